@@ -1,6 +1,5 @@
 package org.reachline.check.local;
 
-import org.junitpioneer.jupiter.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -12,6 +11,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.reachline.check.Answer;
 import org.reachline.check.FakeExploration;
 import org.reachline.check.FakeRun;
@@ -209,7 +209,9 @@ final class LocalRunnerTest {
     }
 
     @Test
-    @ExpectedToFail(value = "a disk that stands still looks like a task that hangs", withExceptions = AssertionError.class)
+    @ExpectedToFail(
+            value = "a disk that stands still looks like a task that hangs",
+            withExceptions = AssertionError.class)
     void aTaskWhoseDiskStandsStillForMinutesStillGetsItsAnswer() throws InterruptedException {
         stepMillis = 2_000;
         try (LocalRunner runner = runner(1)) {

@@ -1,5 +1,6 @@
 package org.reachline.export;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.ImmutableSetMultimap;
@@ -42,7 +43,13 @@ final class StateFindingsTest {
     }
 
     @Test
-    void aStandstillThatIsTooLongToSearchIsUndecided() {
+@ExpectedToFail(value = "each state is judged by a search of single states, with a budget", withExceptions = AssertionError.class)
+void aStateOfATimeLockIsMarkedHoweverLongItsLoopIs() {
+assertThat(alongAPath(COUNTER.formatted(400_000, WAY_BACK), Allowance.NO_TIME_LOCK, 1))
+.containsExactly(List.of("property no_time_lock"));
+}
+
+@Test void aStandstillThatIsTooLongToSearchIsUndecided() {
         String text = """
                 module M { place k = 2000000, j  anytime transition u : k -> j  transition go : j -> when not k }
                 configuration C { instance m : M }

@@ -1,5 +1,7 @@
 package org.reachline.warning;
 
+import org.reachline.testing.ExtremeModels;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
@@ -11,7 +13,7 @@ import org.reachline.testing.Models;
 
 final class JamTest {
     /** The second of four stations breaks for good after its fifth part. A lamp blinks, and an oven takes its time. */
-    private static final Model LINE = Models.parse("""
+    private static final String TEXT = """
             module Station(parts) {
               input condition offered  input event taken  output condition ready = full  output event take = load
               place empty = 1, busy, full, left = parts
@@ -30,7 +32,9 @@ final class JamTest {
               connect b.take -> a.taken  connect c.take -> b.taken  connect d.take -> c.taken
               instance out : Sink  connect d.ready -> out.offered  connect out.take -> d.taken
             }
-            """);
+            """;
+
+private static final Model LINE = Models.parse(TEXT);
 
     @Test
     void stationsBeforeAndBehindAJamBlameTheOneThatBroke() {
@@ -48,7 +52,15 @@ final class JamTest {
         assertThat(causes("oven")).isEmpty();
     }
 
-    private static List<Standstill> causes(String path) {
+    @Test
+@ExpectedToFail(value = "a run of the line has a budget, and each step reads the whole net", withExceptions = AssertionError.class)
+void aJamInALargeLineHasItsCause() {
+Model large = Models.parse(TEXT.replace("place hot = 1", "place hot = 1 " + ExtremeModels.repeat(30_000, "place spare#")));
+
+assertThat(new Jams(new Interpreter(large)).causes(State.declared(large, 0), _ -> true)).extracting(Standstill::instance).contains("b");
+}
+
+private static List<Standstill> causes(String path) {
         return new Jams(new Interpreter(LINE))
                 .causes(State.declared(LINE, 0), instance -> instance.path().equals(path));
     }

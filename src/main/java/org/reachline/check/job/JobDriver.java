@@ -1,5 +1,8 @@
 package org.reachline.check.job;
 
+import org.reachline.check.Answer;
+import org.reachline.task.Goal;
+import java.util.stream.Collectors;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
@@ -89,7 +92,10 @@ final class JobDriver implements Job {
     /** It has ended its tasks, and waits only for the paths to what they had met. */
     private boolean givingUp;
 
-    private record UnderWay(ModelPart part, TaskRun run) {}
+    /** It has taken a task's answer so far as it gave up, and may therefore know all verdicts. */
+private boolean tookInterim;
+
+private record UnderWay(ModelPart part, TaskRun run) {}
 
     private JobDriver(
             JobLabel label,
@@ -223,54 +229,86 @@ final class JobDriver implements Job {
             giveUp(error.orElseThrow(), 0);
         } else if (cover.isPresent()) {
             conclude(cover.orElseThrow());
+proceed();
         } else {
             pursue(items);
         }
     }
 
-    /** Ends the tasks under way, and fails once the paths to what they had met are found or out of time. */
+    /** Ends the tasks under way, and then the job, once the paths to what they had met are found or out of time. */
     private void giveUp(String error, long tracingMillis) {
         if (givingUp) {
             return;
         }
         givingUp = true;
         if (followUps != null) {
-            followUps.abandon(error);
+            followUps.takeInterims();
+followUps.abandon(error);
             finish(inGrace(this::complete));
             return;
         }
         Duration allowance = Duration.ofMillis(Math.max(LEAST_TRACING_MILLIS, tracingMillis));
-        List<CompletableFuture<Void>> traced = new ArrayList<>();
+        List<CompletableFuture<?>> traced = new ArrayList<>();
         for (UnderWay task : List.copyOf(underWay.values())) {
-            List<Sighting> sightings = task.run().sightings();
+            Optional<Answer> interim = task.run().interim();
+            List<Sighting> sightings = withoutPaths(task.run().sightings(), interim);
             drop(task.part().entries());
             if (!sightings.isEmpty()) {
                 traced.add(runner.trace(task.part().canonical().bytes(), sightings, allowance)
-                        .thenAccept(found -> step(() -> agenda.found(task.part(), found))));
+                        .whenComplete((found, failure) -> step(() -> takeLast(task.part(), interim, failure == null ? found : List.of()))));
+            } else if (interim.isPresent()) {
+                takeLast(task.part(), interim, List.of());
             }
         }
         var _ = CompletableFuture.allOf(traced.toArray(CompletableFuture<?>[]::new))
                 .whenComplete((_, failure) -> step(() -> finish(
-                        failed(failure == null ? error : error + "; while tracing: " + Failures.describe(failure)))));
+                        givenUp(failure == null ? error : error + "; while tracing: " + Failures.describe(failure)))));
     }
 
-    private Result stopped(Witness finding) {
+    private static List<Sighting> withoutPaths(List<Sighting> sightings, Optional<Answer> interim) {
+Set<Goal> traced = interim.stream().flatMap(answer -> answer.outcome().witnesses().stream()).filter(witness -> !witness.traceLeftOut()).map(Witness::goal).collect(Collectors.toSet());
+return sightings.stream().filter(sighting -> !traced.contains(sighting.goal())).toList();
+}
+
+private void takeLast(ModelPart part, Optional<Answer> interim, List<Witness> found) {
+if (interim.isPresent()) {
+Answer answer = interim.orElseThrow();
+tookInterim = true;
+work = work.plus(answer.outcome().work());
+agenda.answered(part, answer.withOutcome(answer.outcome().withWitnesses(found)));
+} else {
+agenda.found(part, found);
+}
+}
+
+private Result stopped(Witness finding) {
         Counterexample found = requireNonNull(Iterables.getOnlyElement(
                 agenda.counterexamples(List.of(finding)).values()));
         return new Result.Stopped(label.model(), label.job(), found, label.timed(work));
     }
 
-    private Result failed(String error) {
+    private Result givenUp(String error) {
         List<Witness> findings = inGrace(this::lastFindings);
         if (failFast && !findings.isEmpty()) {
             return inGrace(() -> stopped(findings.getFirst()));
         }
-        List<Counterexample> found =
+        if (tookInterim && inGrace(() -> Interruption.unlessInterrupted(this::concludesFromCover)).orElse(false)) {
+requireNonNull(followUps).abandon(error);
+return inGrace(this::complete);
+}
+List<Counterexample> found =
                 List.copyOf(inGrace(() -> agenda.counterexamples(findings)).values());
         return new Result.Unanswered(label.model(), label.job(), Status.FAILED, error, found);
     }
 
-    /** An interruption costs only the findings that it would take a search to make or to judge. */
+    private boolean concludesFromCover() {
+agenda.confirmEntries();
+Optional<List<PartAnswer>> cover = agenda.cover();
+cover.ifPresent(this::conclude);
+return cover.isPresent();
+}
+
+/** An interruption costs only the findings that it would take a search to make or to judge. */
     private List<Witness> lastFindings() {
         Interruption.untilInterrupted(agenda::confirmEntries);
         List<Witness> met = new ArrayList<>(agenda.findings());
@@ -292,8 +330,7 @@ final class JobDriver implements Job {
         followUps = new FollowUps(conclusion.questions(), runner, options.forFollowUps(), this::step);
         if (agenda.isQuery()) {
             followUps.abandon("a query does not judge it");
-        }
-        proceed();
+}
     }
 
     private Result complete() {

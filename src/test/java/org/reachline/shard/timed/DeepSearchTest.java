@@ -1,5 +1,7 @@
 package org.reachline.shard.timed;
 
+import org.reachline.testing.ExtremeModels;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
@@ -68,7 +70,13 @@ class DeepSearchTest {
     }
 
     @Test
-    void aCycleThatIsSoonOverGetsNoSeeds() {
+@ExpectedToFail(value = "each step of the scout reads the whole net, so it leaves a large one alone", withExceptions = AssertionError.class)
+void idlePlacesDoNotCostALongCycleItsSeeds() {
+Task task = line(ExtremeModels.repeat(20_000, "place spare#"));
+assertThat(scout(new ClockSetSpace(task, PORTIONS))).isPresent();
+}
+
+@Test void aCycleThatIsSoonOverGetsNoSeeds() {
         Task task = Task.of(Models.parse("""
                 module Counter {
                   place a = 1, b, c = 1, d, todo = 4000, done

@@ -53,11 +53,15 @@ private static final Model LINE = Models.parse(TEXT);
     }
 
     @Test
-@ExpectedToFail(value = "a run of the line has a budget, and each step reads the whole net", withExceptions = AssertionError.class)
-void aJamInALargeLineHasItsCause() {
+@ExpectedToFail(value = "all guesses of a result share one budget", withExceptions = AssertionError.class)
+void eachOfManyFailuresOfALargeLineHasItsCause() {
 Model large = Models.parse(TEXT.replace("place hot = 1", "place hot = 1 " + ExtremeModels.repeat(30_000, "place spare#")));
 
-assertThat(new Jams(new Interpreter(large)).causes(State.declared(large, 0), _ -> true)).extracting(Standstill::instance).contains("b");
+Jams jams = new Jams(new Interpreter(large));
+
+for (int failure = 0; failure < 200; failure++) {
+assertThat(jams.causes(State.declared(large, 0), _ -> true)).extracting(Standstill::instance).contains("b");
+}
 }
 
 private static List<Standstill> causes(String path) {

@@ -2,7 +2,15 @@
 
 Case `turns-long-trace-disables-kept-graph`. Found by the tester `turns`, which is a model. 22f48e5 does not have it.
 
-**Open.** It came with the fix of `reuse-kept-graph-keeps-trace-left-out`. `GraphQuery.carryOver` refuses every path that was left out, also one that is too long by itself, so each query and edit explores again.
-That costs time, where the earlier bug cost a trace. To try: give a path that gave way to a shorter one a mark of its own. `pathsThatTheKeptSearchLackedAreSoughtInEveryWay` must then use that mark.
+**How it showed.** With a planned end 400,000 steps deep, every query and every edited invariant explored all states again.
 
-**Test.** `GraphReuseTest.aPathThatIsTooLongByItselfDoesNotKeepTheGraphFromAnswering`, expected to fail.
+**Cause.** The fix of `reuse-kept-graph-keeps-trace-left-out` made `GraphQuery` refuse every path that was left out, also one that no search can give.
+
+**Fix.** A path that gave way is `CROWDED_OUT`, and only one that exceeds the limits by itself is `TOO_LONG`. That mark alone is not enough: a search stops at the room that
+shorter paths have left, so beside any other finding it never learns that a path is too long. So a path that gave way is also carried over while the task still asks for
+all the paths that took the room. The same holds for the traces of properties.
+
+**Tests.** `GraphReuseTest.aPathThatIsTooLongByItselfDoesNotKeepTheGraphFromAnswering` and `aPathThatGaveWayIsSoughtAgainOnlyOnceItsRivalIsGone`. The second replaces
+the `TOO_LONG` row of `pathsThatTheKeptSearchLackedAreSoughtInEveryWay`, which demanded the bug. `LateTracingTest` and `SmallLimitsTest` expect the new mark.
+
+**Cost.** One more value in stored outcomes, under the keys that this round has raised already. An edit that removes a rival of a path that is too long computes the task once more.

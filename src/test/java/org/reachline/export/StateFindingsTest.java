@@ -1,6 +1,5 @@
 package org.reachline.export;
 
-import org.junitpioneer.jupiter.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.ImmutableSetMultimap;
@@ -8,6 +7,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.reachline.interpreter.Interpreter;
 import org.reachline.language.text.Allowance;
 import org.reachline.model.Model;
@@ -43,13 +43,16 @@ final class StateFindingsTest {
     }
 
     @Test
-@ExpectedToFail(value = "each state is judged by a search of single states, with a budget", withExceptions = AssertionError.class)
-void aStateOfATimeLockIsMarkedHoweverLongItsLoopIs() {
-assertThat(alongAPath(COUNTER.formatted(400_000, WAY_BACK), Allowance.NO_TIME_LOCK, 1))
-.containsExactly(List.of("property no_time_lock"));
-}
+    @ExpectedToFail(
+            value = "each state is judged by a search of single states, with a budget",
+            withExceptions = AssertionError.class)
+    void aStateOfATimeLockIsMarkedHoweverLongItsLoopIs() {
+        assertThat(alongAPath(COUNTER.formatted(400_000, WAY_BACK), Allowance.NO_TIME_LOCK, 1))
+                .containsExactly(List.of("property no_time_lock"));
+    }
 
-@Test void aStandstillThatIsTooLongToSearchIsUndecided() {
+    @Test
+    void aStandstillThatIsTooLongToSearchIsUndecided() {
         String text = """
                 module M { place k = 2000000, j  anytime transition u : k -> j  transition go : j -> when not k }
                 configuration C { instance m : M }

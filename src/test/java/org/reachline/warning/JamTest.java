@@ -1,14 +1,14 @@
 package org.reachline.warning;
 
-import org.reachline.testing.ExtremeModels;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.reachline.interpreter.Interpreter;
 import org.reachline.model.Model;
 import org.reachline.model.State;
+import org.reachline.testing.ExtremeModels;
 import org.reachline.testing.Models;
 
 final class JamTest {
@@ -34,7 +34,7 @@ final class JamTest {
             }
             """;
 
-private static final Model LINE = Models.parse(TEXT);
+    private static final Model LINE = Models.parse(TEXT);
 
     @Test
     void stationsBeforeAndBehindAJamBlameTheOneThatBroke() {
@@ -53,18 +53,21 @@ private static final Model LINE = Models.parse(TEXT);
     }
 
     @Test
-@ExpectedToFail(value = "all guesses of a result share one budget", withExceptions = AssertionError.class)
-void eachOfManyFailuresOfALargeLineHasItsCause() {
-Model large = Models.parse(TEXT.replace("place hot = 1", "place hot = 1 " + ExtremeModels.repeat(30_000, "place spare#")));
+    @ExpectedToFail(value = "all guesses of a result share one budget", withExceptions = AssertionError.class)
+    void eachOfManyFailuresOfALargeLineHasItsCause() {
+        Model large = Models.parse(
+                TEXT.replace("place hot = 1", "place hot = 1 " + ExtremeModels.repeat(30_000, "place spare#")));
 
-Jams jams = new Jams(new Interpreter(large));
+        Jams jams = new Jams(new Interpreter(large));
 
-for (int failure = 0; failure < 200; failure++) {
-assertThat(jams.causes(State.declared(large, 0), _ -> true)).extracting(Standstill::instance).contains("b");
-}
-}
+        for (int failure = 0; failure < 200; failure++) {
+            assertThat(jams.causes(State.declared(large, 0), _ -> true))
+                    .extracting(Standstill::instance)
+                    .contains("b");
+        }
+    }
 
-private static List<Standstill> causes(String path) {
+    private static List<Standstill> causes(String path) {
         return new Jams(new Interpreter(LINE))
                 .causes(State.declared(LINE, 0), instance -> instance.path().equals(path));
     }

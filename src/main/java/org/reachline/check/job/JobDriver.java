@@ -1,8 +1,5 @@
 package org.reachline.check.job;
 
-import org.reachline.check.Answer;
-import org.reachline.task.Goal;
-import java.util.stream.Collectors;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
@@ -25,8 +22,10 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.reachline.check.Answer;
 import org.reachline.check.Counterexample;
 import org.reachline.check.Failures;
 import org.reachline.check.Job;
@@ -39,6 +38,7 @@ import org.reachline.language.ParsedModel;
 import org.reachline.model.Property;
 import org.reachline.shard.Sighting;
 import org.reachline.task.CheckOptions;
+import org.reachline.task.Goal;
 import org.reachline.task.NoVerdictException;
 import org.reachline.task.Progress;
 import org.reachline.task.Witness;
@@ -93,9 +93,9 @@ final class JobDriver implements Job {
     private boolean givingUp;
 
     /** It has taken a task's answer so far as it gave up, and may therefore know all verdicts. */
-private boolean tookInterim;
+    private boolean tookInterim;
 
-private record UnderWay(ModelPart part, TaskRun run) {}
+    private record UnderWay(ModelPart part, TaskRun run) {}
 
     private JobDriver(
             JobLabel label,
@@ -229,7 +229,7 @@ private record UnderWay(ModelPart part, TaskRun run) {}
             giveUp(error.orElseThrow(), 0);
         } else if (cover.isPresent()) {
             conclude(cover.orElseThrow());
-proceed();
+            proceed();
         } else {
             pursue(items);
         }
@@ -243,7 +243,7 @@ proceed();
         givingUp = true;
         if (followUps != null) {
             followUps.takeInterims();
-followUps.abandon(error);
+            followUps.abandon(error);
             finish(inGrace(this::complete));
             return;
         }
@@ -255,7 +255,8 @@ followUps.abandon(error);
             drop(task.part().entries());
             if (!sightings.isEmpty()) {
                 traced.add(runner.trace(task.part().canonical().bytes(), sightings, allowance)
-                        .whenComplete((found, failure) -> step(() -> takeLast(task.part(), interim, failure == null ? found : List.of()))));
+                        .whenComplete((found, failure) ->
+                                step(() -> takeLast(task.part(), interim, failure == null ? found : List.of()))));
             } else if (interim.isPresent()) {
                 takeLast(task.part(), interim, List.of());
             }
@@ -266,22 +267,28 @@ followUps.abandon(error);
     }
 
     private static List<Sighting> withoutPaths(List<Sighting> sightings, Optional<Answer> interim) {
-Set<Goal> traced = interim.stream().flatMap(answer -> answer.outcome().witnesses().stream()).filter(witness -> !witness.traceLeftOut()).map(Witness::goal).collect(Collectors.toSet());
-return sightings.stream().filter(sighting -> !traced.contains(sighting.goal())).toList();
-}
+        Set<Goal> traced = interim.stream()
+                .flatMap(answer -> answer.outcome().witnesses().stream())
+                .filter(witness -> !witness.traceLeftOut())
+                .map(Witness::goal)
+                .collect(Collectors.toSet());
+        return sightings.stream()
+                .filter(sighting -> !traced.contains(sighting.goal()))
+                .toList();
+    }
 
-private void takeLast(ModelPart part, Optional<Answer> interim, List<Witness> found) {
-if (interim.isPresent()) {
-Answer answer = interim.orElseThrow();
-tookInterim = true;
-work = work.plus(answer.outcome().work());
-agenda.answered(part, answer.withOutcome(answer.outcome().withWitnesses(found)));
-} else {
-agenda.found(part, found);
-}
-}
+    private void takeLast(ModelPart part, Optional<Answer> interim, List<Witness> found) {
+        if (interim.isPresent()) {
+            Answer answer = interim.orElseThrow();
+            tookInterim = true;
+            work = work.plus(answer.outcome().work());
+            agenda.answered(part, answer.withOutcome(answer.outcome().withWitnesses(found)));
+        } else {
+            agenda.found(part, found);
+        }
+    }
 
-private Result stopped(Witness finding) {
+    private Result stopped(Witness finding) {
         Counterexample found = requireNonNull(Iterables.getOnlyElement(
                 agenda.counterexamples(List.of(finding)).values()));
         return new Result.Stopped(label.model(), label.job(), found, label.timed(work));
@@ -292,23 +299,25 @@ private Result stopped(Witness finding) {
         if (failFast && !findings.isEmpty()) {
             return inGrace(() -> stopped(findings.getFirst()));
         }
-        if (tookInterim && inGrace(() -> Interruption.unlessInterrupted(this::concludesFromCover)).orElse(false)) {
-requireNonNull(followUps).abandon(error);
-return inGrace(this::complete);
-}
-List<Counterexample> found =
+        if (tookInterim
+                && inGrace(() -> Interruption.unlessInterrupted(this::concludesFromCover))
+                        .orElse(false)) {
+            requireNonNull(followUps).abandon(error);
+            return inGrace(this::complete);
+        }
+        List<Counterexample> found =
                 List.copyOf(inGrace(() -> agenda.counterexamples(findings)).values());
         return new Result.Unanswered(label.model(), label.job(), Status.FAILED, error, found);
     }
 
     private boolean concludesFromCover() {
-agenda.confirmEntries();
-Optional<List<PartAnswer>> cover = agenda.cover();
-cover.ifPresent(this::conclude);
-return cover.isPresent();
-}
+        agenda.confirmEntries();
+        Optional<List<PartAnswer>> cover = agenda.cover();
+        cover.ifPresent(this::conclude);
+        return cover.isPresent();
+    }
 
-/** An interruption costs only the findings that it would take a search to make or to judge. */
+    /** An interruption costs only the findings that it would take a search to make or to judge. */
     private List<Witness> lastFindings() {
         Interruption.untilInterrupted(agenda::confirmEntries);
         List<Witness> met = new ArrayList<>(agenda.findings());
@@ -330,7 +339,7 @@ return cover.isPresent();
         followUps = new FollowUps(conclusion.questions(), runner, options.forFollowUps(), this::step);
         if (agenda.isQuery()) {
             followUps.abandon("a query does not judge it");
-}
+        }
     }
 
     private Result complete() {

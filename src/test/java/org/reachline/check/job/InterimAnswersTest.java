@@ -1,6 +1,5 @@
 package org.reachline.check.job;
 
-import org.reachline.check.TaskSpaces;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Path;
@@ -21,6 +20,7 @@ import org.reachline.check.Result;
 import org.reachline.check.Source;
 import org.reachline.check.TaskRun;
 import org.reachline.check.TaskRunner;
+import org.reachline.check.TaskSpaces;
 import org.reachline.check.plan.Planner;
 import org.reachline.explore.node.LocalExplorer;
 import org.reachline.language.ModelReader;
@@ -49,18 +49,23 @@ final class InterimAnswersTest {
         Result.Complete result = (Result.Complete) checkUntilLimit(LINE, InterimAnswersTest::untraced);
 
         assertThat(result.states()).isEqualTo(10);
-        assertThat(result.counterexamples()).extracting(Counterexample::kind)
+        assertThat(result.counterexamples())
+                .extracting(Counterexample::kind)
                 .containsExactly(Counterexample.Kind.INVARIANT, Counterexample.Kind.DEADLOCK);
-        assertThat(result.counterexamples()).extracting(Counterexample::traceLeftOut).doesNotContainNull();
+        assertThat(result.counterexamples())
+                .extracting(Counterexample::traceLeftOut)
+                .doesNotContainNull();
     }
 
     @Test
     void aConfigurationThatIsNotCountedLeavesNoVerdictButTheOthersFindings() {
-        Result.Unanswered result = (Result.Unanswered) checkUntilLimit(
-                LINE, task -> task.model().switches().isEmpty() ? Optional.empty() : untraced(task));
+        Result.Unanswered result = (Result.Unanswered)
+                checkUntilLimit(LINE, task -> task.model().switches().isEmpty() ? Optional.empty() : untraced(task));
 
         assertThat(result.error()).contains("time limit");
-        assertThat(result.counterexamples()).extracting(Counterexample::invariant).contains("some");
+        assertThat(result.counterexamples())
+                .extracting(Counterexample::invariant)
+                .contains("some");
     }
 
     @ParameterizedTest
@@ -79,27 +84,40 @@ final class InterimAnswersTest {
                 LocalExplorer explorer = new LocalExplorer(folder, memory, new TaskSpaces())) {
             Result.Complete result = (Result.Complete) checkUntilLimit(model, task -> {
                 byte[] bytes = CanonicalTask.of(task).bytes();
-                TaskRun run = planner.start(bytes, options, LocalExplorer.group(1), _ -> explorer.start(bytes, options, 1));
+                TaskRun run =
+                        planner.start(bytes, options, LocalExplorer.group(1), _ -> explorer.start(bytes, options, 1));
                 run.answer().join();
                 return run.interim().map(answer -> CanonicalTask.of(task).restore(answer.outcome()));
             });
 
             assertThat(result.states()).isEqualTo(161 * 161);
             assertThat(result.deadlock()).isTrue();
-            assertThat(result.properties()).filteredOn(property -> !property.holds()).extracting(PropertyResult::name).containsExactly("far", "stays");
+            assertThat(result.properties())
+                    .filteredOn(property -> !property.holds())
+                    .extracting(PropertyResult::name)
+                    .containsExactly("far", "stays");
         }
     }
 
     private static Optional<Outcome> untraced(Task task) {
         Outcome whole = PlainExplorer.explore(task);
-        return Optional.of(whole.withWitnesses(
-                Witness.notYetTraced(whole.witnesses().stream().map(Witness::goal).toList())));
+        return Optional.of(whole.withWitnesses(Witness.notYetTraced(
+                whole.witnesses().stream().map(Witness::goal).toList())));
     }
 
     private static Result checkUntilLimit(String model, Function<Task, Optional<Outcome>> soFar) {
-        TaskRunner runner = (task, _) -> new EndlessRun(new CompletableFuture<>(), soFar.apply(CanonicalTask.decode(task)).map(outcome -> new Answer(outcome, Source.EXPLORED, List.of())));
-        CheckOptions limited = new CheckOptions(true, CheckOptions.Method.AUTO, 0, Long.MAX_VALUE, false, 5_000, 1, false);
-        return JobDriver.start(JobLabel.of("model", "job", Duration.ZERO), ModelReader.parse(Models.sources(model)), limited, runner, Runnable::run)
+        TaskRunner runner = (task, _) -> new EndlessRun(
+                new CompletableFuture<>(),
+                soFar.apply(CanonicalTask.decode(task))
+                        .map(outcome -> new Answer(outcome, Source.EXPLORED, List.of())));
+        CheckOptions limited =
+                new CheckOptions(true, CheckOptions.Method.AUTO, 0, Long.MAX_VALUE, false, 5_000, 1, false);
+        return JobDriver.start(
+                        JobLabel.of("model", "job", Duration.ZERO),
+                        ModelReader.parse(Models.sources(model)),
+                        limited,
+                        runner,
+                        Runnable::run)
                 .result()
                 .join();
     }

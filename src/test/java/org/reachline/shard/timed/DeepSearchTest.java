@@ -1,7 +1,5 @@
 package org.reachline.shard.timed;
 
-import org.reachline.testing.ExtremeModels;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
@@ -13,6 +11,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.reachline.graph.Tally;
 import org.reachline.semantics.Nets;
 import org.reachline.shard.Portions;
@@ -25,6 +24,7 @@ import org.reachline.symbolic.marking.RegionFinder;
 import org.reachline.task.MemoryAccount;
 import org.reachline.task.MemoryPool;
 import org.reachline.task.Task;
+import org.reachline.testing.ExtremeModels;
 import org.reachline.testing.Models;
 
 /** Lines whose counters make a long cycle, searched from seeds and in regions, against the search without those. */
@@ -70,13 +70,16 @@ class DeepSearchTest {
     }
 
     @Test
-@ExpectedToFail(value = "each step of the scout reads the whole net, so it leaves a large one alone", withExceptions = AssertionError.class)
-void idlePlacesDoNotCostALongCycleItsSeeds() {
-Task task = line(ExtremeModels.repeat(20_000, "place spare#"));
-assertThat(scout(new ClockSetSpace(task, PORTIONS))).isPresent();
-}
+    @ExpectedToFail(
+            value = "each step of the scout reads the whole net, so it leaves a large one alone",
+            withExceptions = AssertionError.class)
+    void idlePlacesDoNotCostALongCycleItsSeeds() {
+        Task task = line(ExtremeModels.repeat(20_000, "place spare#"));
+        assertThat(scout(new ClockSetSpace(task, PORTIONS))).isPresent();
+    }
 
-@Test void aCycleThatIsSoonOverGetsNoSeeds() {
+    @Test
+    void aCycleThatIsSoonOverGetsNoSeeds() {
         Task task = Task.of(Models.parse("""
                 module Counter {
                   place a = 1, b, c = 1, d, todo = 4000, done

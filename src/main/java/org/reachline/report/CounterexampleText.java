@@ -55,7 +55,12 @@ final class CounterexampleText {
         if (counterexample.traceLeftOut() != null) {
             return List.of(counterexample.traceLeftOut());
         }
-        Model model = playback.get().model();
+        Model model;
+        try {
+            model = playback.get().model();
+        } catch (UntoldStepsException untold) {
+            return List.of("Its steps cannot be told here, but --traces writes them: " + untold.getMessage());
+        }
         int resumeAt = counterexample.trace().size() - LAST_STEPS;
         TextTable table = new TextTable(">Step", ">Time", "Fired", "Places changed");
         Playback.End end = playback.get().play(counterexample, step -> {

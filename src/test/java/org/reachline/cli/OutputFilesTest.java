@@ -56,7 +56,7 @@ class OutputFilesTest {
     }
 
     @Test
-    void aResultThatCannotBeToldHoldsUpNoOther() throws IOException {
+    void aResultWhoseModelCannotBeHadKeepsItsVerdictAndHoldsUpNoOther() throws IOException {
         Result result = local("check", "--json", write("m.tnces", Models.PUSHER))
                 .results()
                 .getFirst();
@@ -66,12 +66,17 @@ class OutputFilesTest {
         Ticket whole = new Ticket(broken.result(), broken.progress(), () -> Models.parse(Models.PUSHER));
         Path junit = folder.resolve("junit.xml");
         Reporting reporting = new Reporting();
-        PrintWriter ignored = new PrintWriter(new StringWriter());
-        CommandLine command = new CommandLine(reporting).setOut(ignored).setErr(ignored);
+        StringWriter out = new StringWriter();
+        CommandLine command = new CommandLine(reporting).setOut(new PrintWriter(out));
         command.parseArgs("--junit=" + junit);
 
-        assertThat(reporting.report(command, () -> List.of(broken, whole))).isEqualTo(3);
-        assertThat(junit).content().contains("with deadlock in Slow", "the job has expired", "<failure");
+        assertThat(reporting.report(command, () -> List.of(broken, whole))).isEqualTo(1);
+        assertThat(out.toString())
+                .containsSubsequence("DEADLOCK", "8 states", "the job has expired", "DEADLOCK", "In the last state");
+        assertThat(junit)
+                .content()
+                .containsSubsequence("<failure", "the job has expired", "<failure", "In the last state")
+                .doesNotContain("<error");
     }
 
     @Test

@@ -1,5 +1,6 @@
 package org.reachline.language;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
@@ -68,6 +69,17 @@ class EditsTest {
         assertThat(between(OLD, OLD.replace("moving", "travelling").replace("travel, inf", "travel, 9"))
                         .modules())
                 .containsExactly("Cylinder");
+    }
+
+    @Test
+    @ExpectedToFail(value = "new names count only inside their module", withExceptions = AssertionError.class)
+    void aRenameIsNoChangeOfAConfigurationThatNamesThePlace() {
+        String old = """
+                module M { place a = 1, b  transition t : a -> b }
+                configuration C { instance m : M  invariant i : not m.b }
+                """;
+
+        assertThat(between(old, old.replaceAll("\\bb\\b", "c")).modules()).isEmpty();
     }
 
     @Test

@@ -47,6 +47,9 @@ class PnmlTest {
                 <place id='b'>&#160;<initialMarking>&#160;<text>2</text></initialMarking>&#8203;</place><arc source='b' target='t'/> | 3/2
                 <arc source='a' target='t'><graphics><type>curve</type><font><weight>700</weight></font></graphics></arc> | 5/4
                 <arc source='a' target='t'><inscription><graphics><offset x='1' y='2'/></graphics><toolspecific tool='e'><x>2</x></toolspecific></inscription></arc> | 5/4
+                <arc source='a' target='t'><toolspecific tool='e'><property name='delay'/><property name='inhibitor' value=''/><weight val='1'/><entry key='reset' type='boolean'><boolean>false</boolean></entry><inscription x='3' y='4'/></toolspecific></arc> | 5/4
+                <arc source='a' target='t'><inscription id='7' visible='false'/></arc> | 5/4
+                <arc source='a' target='t'><toolspecific tool='e'><key>weight</key><value>1</value><key>bends</key><value>2</value></toolspecific></arc> | 5/4
                 <name><text>lone transition</text></name> | 1/1
                 <arc source='a' target='t'><name><text>2</text></name></arc> | 5/4
                 <arc source='a' target='t'/><arc source='a' target='t'/> | 3/2
@@ -102,6 +105,19 @@ class PnmlTest {
                 <arc source='a' target='t'><inscription><graphics><text>2</text></graphics></inscription></arc> | no value
                 <arc source='a' target='t'><inscription><toolspecific tool='e'><value>2</value></toolspecific></inscription></arc> | no value
                 <place id='b'><initialMarking><graphics>2</graphics></initialMarking></place> | no value
+                <arc source='a' target='t'><toolspecific tool='e'><key>weight</key><value>2</value></toolspecific></arc> | weight in tool data
+                <arc source='a' target='t'><toolspecific tool='e'><props><key>owner</key><value>ada</value><key>weight</key><value>2</value></props></toolspecific></arc> | weight in tool data
+                <arc source='a' target='t'><toolspecific tool='e' name='weight' value='2'/></arc> | weight in tool data
+                <arc source='a' target='t'><toolspecific tool='e'><entry key='weight'><int>2</int></entry></toolspecific></arc> | weight in tool data
+                <arc source='a' target='t'><toolspecific tool='e'><entry key='reset'><boolean>true</boolean></entry></toolspecific></arc> | special arc
+                <arc source='a' target='t'><toolspecific tool='e'><weight><int>2</int></weight></toolspecific></arc> | weight in tool data
+                <arc source='a' target='t'><toolspecific tool='e'><weight val='2'/></toolspecific></arc> | weight in tool data
+                <arc source='a' target='t'><toolspecific tool='e'><property name='inhibitor'/></toolspecific></arc> | inhibitor arc in tool data
+                <arc source='a' target='t'><toolspecific tool='e'><type name='inhibitor'/></toolspecific></arc> | inhibitor arc in tool data
+                <arc source='a' target='t'><type name='inhibitor'/></arc> | no value
+                <arc source='a' target='t'><inscription val='2'/></arc> | no value
+                <place id='b'><initialMarking count='2'/></place> | no value
+                <place id='b'><toolspecific tool='e'><tokens count='2'/></toolspecific></place> | marking in tool data
                 <arc source='a'/> | has no 'target'
                 <place id='t'/> | repeated
                 <arc source='a' target='t'><type value='reset'/></arc> | reset arc

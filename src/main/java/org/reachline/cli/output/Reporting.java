@@ -1,5 +1,6 @@
 package org.reachline.cli.output;
 
+import org.reachline.report.UntoldStepsException;
 import com.google.common.base.Suppliers;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
@@ -127,16 +128,31 @@ public final class Reporting {
         try {
             return write(result, Suppliers.memoize(ticket.model()::get), oneOfSeveral);
         } catch (RuntimeException | OutOfMemoryError | StackOverflowError failure) {
+            return writeWithoutSteps(result, causeOf(failure, result), oneOfSeveral);
+        }
+    }
+
+    /** Only the steps need the model, which may be out of reach, or one that only an earlier release reads. */
+    private Report writeWithoutSteps(Result result, String cause, boolean oneOfSeveral) {
+        try {
+            Supplier<Model> none = () -> {
+                throw new UntoldStepsException(cause);
+            };
+            return write(result, none, oneOfSeveral);
+        } catch (RuntimeException | OutOfMemoryError | StackOverflowError failure) {
             List<String> findings =
                     Findings.of(result).stream().map(Finding::name).toList();
             String error = "the result, with %s, cannot be put into words: %s"
                     .formatted(
                             findings.isEmpty() ? "no finding" : Words.some(findings),
-                            Failures.asResult(result.model(), result.job(), failure)
-                                    .error());
+                            causeOf(failure, result));
             Result failed = new Result.Unanswered(result.model(), result.job(), Status.FAILED, error);
             return write(failed, NO_MODEL, oneOfSeveral);
         }
+    }
+
+    private static String causeOf(Throwable failure, Result result) {
+        return Failures.asResult(result.model(), result.job(), failure).error();
     }
 
     private Report write(Result result, Supplier<Model> model, boolean oneOfSeveral) {

@@ -53,6 +53,9 @@ record Element(String name, Map<String, String> attributes, String text, List<El
         if (values.size() > 1) {
             throw error(this + " has more than one value for '" + label + "'");
         }
+        if (values.isEmpty()) {
+            children(label).forEach(Element::refuseLooseValue);
+        }
         values.forEach(value -> Limit.NAME_LENGTH.check(value.length(), location));
         return values.stream().findFirst();
     }
@@ -70,6 +73,14 @@ record Element(String name, Map<String, String> attributes, String text, List<El
     private void requireOnce(String label) {
         if (children(label).size() > 1) {
             throw repeated(label);
+        }
+    }
+
+    private void refuseLooseValue() {
+        for (String value : LooseValues.of(this, List.of())) {
+            if (LooseValues.isNumber(value) || Extension.namesAKindOfArc(Setting.key(value))) {
+                throw error("<%s> has no value, but '%s' in an attribute; write its value as <text>".formatted(name, value));
+            }
         }
     }
 

@@ -72,6 +72,10 @@ enum Extension {
         return NAMES_A_KIND.test(key);
     }
 
+    static boolean namesAKindOfArc(String key) {
+        return READ_ARC.isNamedBy(key) || INHIBITOR_ARC.isNamedBy(key) || OTHER_ARC.isNamedBy(key);
+    }
+
     /** Returns those of the settings that put this extension to use. */
     List<Setting> usesIn(List<Setting> settings) {
         return settings.stream().filter(this::isUsedBy).toList();

@@ -1,5 +1,6 @@
 package org.reachline.language.pnml;
 
+import com.google.common.collect.Streams;
 import com.google.common.base.CharMatcher;
 import java.util.ArrayList;
 import java.util.List;
@@ -39,6 +40,7 @@ record Setting(String key, String value, String path, String tool) {
             "meta",
             "tag");
     private static final List<String> NAME_HOLDERS = List.of("key", "name");
+    private static final List<String> NO_VALUES_OF_PAIRS = List.of("name", "type", "class", "unit");
     private static final Set<String> ARC_ENDS = Set.of("from", "to", "source", "target", "place");
     private static final Set<String> REFERENCES = Set.of("ref", "idref", "transition", "arc");
     private static final Pattern NODE = Pattern.compile("(place|transition)s?/");
@@ -119,13 +121,13 @@ record Setting(String key, String value, String path, String tool) {
         if (startsToolData) {
             settings.add(new Setting("text", normal(element.text()), path, tool));
         } else if (!tool.isEmpty()) {
-            String value = valueOf(element);
-            settings.add(new Setting(key(element), value.isEmpty() && isFlag(element) ? "true" : value, path, tool));
+            valuesOf(element).forEach(value -> settings.add(new Setting(key(element), value, path, tool)));
+        }
+        if (!tool.isEmpty()) {
             // Away from arcs, a name may be that of a thing in the plant, as in <signal name="reset" value="1"/>.
-            statedName(element)
-                    .map(name -> new Setting(name, value, path, tool))
+            statedPairs(element, path, tool).stream()
                     .filter(pair -> pair.isAboutArc() || element.hasAny(Set.of("key")))
-                    .ifPresent(settings::add);
+                    .forEach(settings::add);
         }
         element.attributes().forEach((name, value) -> {
             boolean isProse = Labels.isCosmetic(element.name()) && VALUE_HOLDERS.contains(name);
@@ -134,6 +136,40 @@ record Setting(String key, String value, String path, String tool) {
             }
         });
         element.children().forEach(child -> collect(child, Set.of(), inner, tool, settings));
+    }
+
+    /** Returns an element's value, or else all that may stand for it. A word that has none at all may be a flag. */
+    private static List<String> valuesOf(Element element) {
+        String value = valueOf(element);
+        if (!value.isEmpty() || element.hasAny(VALUE_HOLDERS)) {
+            return List.of(value.isEmpty() && isFlag(element) ? "true" : value);
+        }
+        String key = key(element);
+        if (!isFlag(element)) {
+            List<String> loose = LooseValues.of(element, NO_VALUES_OF_PAIRS);
+            return loose.isEmpty() ? List.of(Extension.namesAKindOfArc(key) ? "true" : "") : loose;
+        }
+        Stream<String> loose = LooseValues.of(element, List.of()).stream()
+                .filter(word -> LooseValues.isNumber(word) || (Extension.namesAKind(key) && !holdsValue(element)));
+        return Stream.concat(Stream.of("true"), loose).toList();
+    }
+
+    /** Returns the pair that an element is, or each of the several that it lists one after the other. */
+    private static List<Setting> statedPairs(Element element, String path, String tool) {
+        List<Element> names = NAME_HOLDERS.stream()
+                .map(element::children)
+                .filter(several -> several.size() > 1)
+                .findFirst()
+                .orElse(List.of());
+        if (names.isEmpty()) {
+            return statedName(element).map(name -> new Setting(name, valueOf(element), path, tool)).stream()
+                    .toList();
+        }
+        return Streams.zip(
+                        names.stream(),
+                        element.children().stream().filter(Setting::holdsValue),
+                        (name, value) -> new Setting(key(valueOf(name)), valueOf(value), path, tool))
+                .toList();
     }
 
     private static boolean isFlag(Element element) {
@@ -149,7 +185,7 @@ record Setting(String key, String value, String path, String tool) {
                 .collect(Collectors.joining());
     }
 
-    private static String normal(String value) {
+    static String normal(String value) {
         return Element.SPACE.trimFrom(value).toLowerCase(Locale.ROOT);
     }
 }

@@ -1,6 +1,5 @@
 package org.reachline.cli.output;
 
-import org.reachline.report.UntoldStepsException;
 import com.google.common.base.Suppliers;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
@@ -28,6 +27,7 @@ import org.reachline.report.AgainstText;
 import org.reachline.report.JUnitReport;
 import org.reachline.report.Json;
 import org.reachline.report.TextReport;
+import org.reachline.report.UntoldStepsException;
 import org.reachline.report.Words;
 import picocli.CommandLine;
 import picocli.CommandLine.Option;
@@ -143,9 +143,7 @@ public final class Reporting {
             List<String> findings =
                     Findings.of(result).stream().map(Finding::name).toList();
             String error = "the result, with %s, cannot be put into words: %s"
-                    .formatted(
-                            findings.isEmpty() ? "no finding" : Words.some(findings),
-                            causeOf(failure, result));
+                    .formatted(findings.isEmpty() ? "no finding" : Words.some(findings), causeOf(failure, result));
             Result failed = new Result.Unanswered(result.model(), result.job(), Status.FAILED, error);
             return write(failed, NO_MODEL, oneOfSeveral);
         }

@@ -79,7 +79,8 @@ record Element(String name, Map<String, String> attributes, String text, List<El
     private void refuseLooseValue() {
         for (String value : LooseValues.of(this, List.of())) {
             if (LooseValues.isNumber(value) || Extension.namesAKindOfArc(Setting.key(value))) {
-                throw error("<%s> has no value, but '%s' in an attribute; write its value as <text>".formatted(name, value));
+                throw error("<%s> has no value, but '%s' in an attribute; write its value as <text>"
+                        .formatted(name, value));
             }
         }
     }

@@ -8,8 +8,8 @@ import java.util.stream.Stream;
 /** What may be the value of an element that has none in the usual places, as in {@code <weight val="2"/>}. */
 final class LooseValues {
     /** They tell which thing it is, or where it is drawn. */
-    private static final Set<String> NO_VALUES =
-            Set.of("id", "key", "ref", "idref", "x", "y", "width", "height", "version", "tool", "graphics", "toolspecific");
+    private static final Set<String> NO_VALUES = Set.of(
+            "id", "key", "ref", "idref", "x", "y", "width", "height", "version", "tool", "graphics", "toolspecific");
 
     private LooseValues() {}
 

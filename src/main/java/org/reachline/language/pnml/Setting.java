@@ -1,7 +1,7 @@
 package org.reachline.language.pnml;
 
-import com.google.common.collect.Streams;
 import com.google.common.base.CharMatcher;
+import com.google.common.collect.Streams;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;

@@ -1,5 +1,7 @@
 package org.reachline.shard;
 
+import org.reachline.model.State;
+
 /** Shards whose tables are in memory. An owner whose states are on disk uses such tables for one slice at a time. */
 public interface MemoryShards extends Shards {
     /**
@@ -23,4 +25,7 @@ public interface MemoryShards extends Shards {
      *     even after memory has run out.
      */
     BitCensus sampleBits(boolean withSteps);
+
+    /** Returns a marking of a {@link #sampleBits census}, with all clocks at 0. */
+    State unpack(long[] bits);
 }

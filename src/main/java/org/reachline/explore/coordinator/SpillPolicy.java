@@ -9,7 +9,6 @@ import org.reachline.explore.message.Note;
 import org.reachline.explore.message.Spill;
 import org.reachline.shard.BitCensus;
 import org.reachline.shard.ShardMap;
-import org.reachline.shard.spill.SpillBudget;
 import org.reachline.task.Progress;
 
 /**
@@ -31,12 +30,6 @@ final class SpillPolicy {
     /** Threads with less than this would spend it on their caches. */
     private static final long BYTES_PER_WORKER = 400 << 20;
 
-    /** No disk is enough for a search that still grows by this factor in each step. */
-    private static final double HOPELESS_GROWTH = 7;
-
-    /** Most searches begin like that. */
-    private static final long FEW_STATES = 500_000;
-
     /** A move sorts all that is on disk again. Without any, one owner might come to hold most of the states. */
     private static final int GROWTH_PER_DIVISION = 4;
 
@@ -56,14 +49,9 @@ final class SpillPolicy {
 
     /** Takes note that memory ran out this far into the search, and returns whether to start again. */
     boolean ranOutOfMemory(Progress progress) {
-        long states = progress.states();
-        double growth = states / (states - progress.frontier() + 1.0);
-        // Nor is the limit, if two such steps would reach it.
-        double mostGrowth =
-                Math.sqrt(SpillBudget.diskPerMemory(session.environment().memory()));
-        boolean hopeless = states > FEW_STATES && growth > Math.min(HOPELESS_GROWTH, mostGrowth);
-        boolean chain = states > CHAIN_STATES && progress.frontier() < CHAIN_FRONTIER && progress.usefulCores() == 1;
-        if (spilling || hopeless || !(chain || allowed.getAsBoolean())) {
+        boolean chain =
+                progress.states() > CHAIN_STATES && progress.frontier() < CHAIN_FRONTIER && progress.usefulCores() == 1;
+        if (spilling || !(chain || allowed.getAsBoolean())) {
             return false;
         }
         spilling = true;

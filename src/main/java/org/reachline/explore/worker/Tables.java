@@ -32,6 +32,7 @@ final class Tables {
                 inMemory,
                 session.files().spillFiles(CheckpointId.spillPrefix(session.attempt(), seat.number())),
                 new SpillBudget(
+                        session.space().task(),
                         pool,
                         spill.workersPerNode(),
                         session.environment().limits().freeSwaps()));

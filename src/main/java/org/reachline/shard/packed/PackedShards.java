@@ -9,6 +9,7 @@ import org.reachline.graph.StateBuffer;
 import org.reachline.graph.StateGraph;
 import org.reachline.graph.Tally;
 import org.reachline.markings.MarkingDiagram;
+import org.reachline.model.State;
 import org.reachline.shard.BitCensus;
 import org.reachline.shard.MemoryShards;
 import org.reachline.shard.Portions;
@@ -113,6 +114,11 @@ final class PackedShards implements MemoryShards {
     @Override
     public BitCensus sampleBits(boolean withSteps) {
         return BitSampler.sample(graph, visited, withSteps);
+    }
+
+    @Override
+    public State unpack(long[] bits) {
+        return graph.unpack(bits, 0);
     }
 
     @Override

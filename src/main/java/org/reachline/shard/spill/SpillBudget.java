@@ -1,14 +1,23 @@
 package org.reachline.shard.spill;
 
+import com.google.common.base.Suppliers;
+import com.google.common.math.LongMath;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.reachline.encoding.Ceilings;
+import org.reachline.model.State;
+import org.reachline.semantics.Nets;
 import org.reachline.task.MemoryPool;
 import org.reachline.task.NoVerdictException;
+import org.reachline.task.Task;
 
 /**
  * What one owner may spend before its search ends without a verdict. It reads no clock, so a pause or a slow disk costs
  * nothing but time. One thread uses it.
  *
- * <p>A search that mostly leaves its slice after a few steps would swap for days. So each turn pays for the tables that it
- * held, and earns by what it expanded, as far as that found states.
+ * <p>An unbounded search that mostly leaves its slice after a few steps would never reach the limit on disk. So each turn
+ * pays for the tables that it held, and earns by what it expanded, as far as that found states. A debt is forgiven while
+ * the states are under their {@link Ceilings}, which cannot last for ever.
  */
 public final class SpillBudget {
     /** A limit that an unbounded model reaches within about thirty times the time that it took to fill the memory. */
@@ -34,6 +43,8 @@ public final class SpillBudget {
     private final MemoryPool pool;
     private final long memoryBytes;
     private final long diskBytes;
+    private final double freeSwappingBytes;
+    private final Supplier<Ceilings> ceilings;
     private double swappingBytesLeft;
 
     /**
@@ -41,16 +52,14 @@ public final class SpillBudget {
      *
      * @param freeSwaps how many times its memory may be loaded before anything is earned
      */
-    public SpillBudget(MemoryPool pool, int owners, int freeSwaps) {
+    public SpillBudget(Task task, MemoryPool pool, int owners, int freeSwaps) {
         this.pool = pool;
         memoryBytes = pool.surelyGrantedBytes() / owners;
-        diskBytes = Math.round(diskPerMemory(pool) * pool.surelyGrantedBytes()) / owners;
-        swappingBytesLeft = (double) freeSwaps * Math.max(memoryBytes, LEAST_SWAP_BYTES);
-    }
-
-    /** Returns how many times the memory of a pool its states may take on disk. */
-    public static double diskPerMemory(MemoryPool pool) {
-        return Math.max(DISK_PER_MEMORY, (double) LEAST_DISK_BYTES / pool.surelyGrantedBytes());
+        diskBytes = Math.max(LongMath.saturatedMultiply(DISK_PER_MEMORY, pool.surelyGrantedBytes()), LEAST_DISK_BYTES)
+                / owners;
+        freeSwappingBytes = (double) freeSwaps * Math.max(memoryBytes, LEAST_SWAP_BYTES);
+        swappingBytesLeft = freeSwappingBytes;
+        ceilings = Suppliers.memoize(() -> new Ceilings(new Nets(task)));
     }
 
     /** Returns the size at which a slice should be split now. Tables grow by copying, so they need as much again. */
@@ -65,14 +74,17 @@ public final class SpillBudget {
         }
     }
 
-    /** Throws {@link NoVerdictException} if the turns so far have earned too little. */
-    void payForTurn(long tableBytes, int expansions, long newStates) {
+    /** Throws {@link NoVerdictException} if the turns so far have earned too little, and the task may be unbounded. */
+    void payForTurn(long tableBytes, int expansions, long newStates, Supplier<Stream<State>> sample) {
         // The last portion may have been next to nothing.
         int portions = Math.max(0, expansions - 1);
         swappingBytesLeft += Math.min((double) BYTES_PER_EXPANSION * portions, (double) BYTES_PER_STATE * newStates)
                 - Math.max(BYTES_PER_TURN, tableBytes);
         if (swappingBytesLeft < 0) {
-            throw spent("far too slow with its states on disk");
+            if (!sample.get().allMatch(ceilings.get()::explain)) {
+                throw spent("far too slow with its states on disk, for a model that may be unbounded");
+            }
+            swappingBytesLeft = freeSwappingBytes;
         }
     }
 
@@ -82,7 +94,8 @@ public final class SpillBudget {
      */
     boolean payForRetry(long tableBytes) {
         swappingBytesLeft -= Math.max(BYTES_PER_TURN, tableBytes);
-        return freeBytes() < memoryBytes / 2 && swappingBytesLeft >= 0;
+        // A slow search is often about to be in debt.
+        return freeBytes() < memoryBytes / 2 && swappingBytesLeft >= -freeSwappingBytes;
     }
 
     private long freeBytes() {

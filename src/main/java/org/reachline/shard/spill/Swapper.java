@@ -127,14 +127,18 @@ final class Swapper implements AutoCloseable {
             }
             return;
         }
+        if (expanding) {
+            long newStates = LongStream.of(current.slice.states).sum() - statesBefore;
+            budget.payForTurn(
+                    current.slice.memoryBytes,
+                    current.expansions(),
+                    newStates,
+                    () -> current.tables.sampleBits(false).markings().stream().map(current.tables::unpack));
+        }
         endTurn();
         // Some unbounded models compress so well that they would take days to fill their files.
         budget.requireRoomFor(
                 slices.all().stream().mapToLong(slice -> slice.memoryBytes).sum());
-        if (expanding) {
-            long newStates = LongStream.of(current.slice.states).sum() - statesBefore;
-            budget.payForTurn(current.slice.memoryBytes, current.expansions(), newStates);
-        }
         split(current.slice);
     }
 

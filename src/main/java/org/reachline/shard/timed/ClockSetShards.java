@@ -1,6 +1,7 @@
 package org.reachline.shard.timed;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
@@ -127,6 +128,13 @@ final class ClockSetShards implements MemoryShards {
     @Override
     public BitCensus sampleBits(boolean withSteps) {
         return BitSampler.sample(graph, store, withSteps ? moves : null, this::collectIfDue);
+    }
+
+    @Override
+    public State unpack(long[] bits) {
+        int[] marking = new int[graph.codec().words()];
+        Arrays.setAll(marking, word -> (int) (bits[word / 2] >>> (word % 2 * Integer.SIZE)));
+        return graph.codec().unpack(marking, 0);
     }
 
     @Override

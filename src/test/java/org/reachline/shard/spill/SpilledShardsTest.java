@@ -127,7 +127,8 @@ class SpilledShardsTest {
             beforeTurn.accept(turns);
             return space.newShards(encoding, pool, turns++);
         };
-        try (SpilledShards shards = new SpilledShards(1, newTables, files, new SpillBudget(pool, 1, freeSwaps))) {
+        try (SpilledShards shards =
+                new SpilledShards(1, newTables, files, new SpillBudget(space.task(), pool, 1, freeSwaps))) {
             shards.assign(ShardMap.even(new byte[0], 1), 0);
             shards.addEntries();
             while (shards.expand()) {

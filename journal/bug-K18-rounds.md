@@ -9,5 +9,6 @@
 - **Test:** `HoldingTest`, with the same seeds, now also with scouts. Without the fix seeds 46 and 51 fail.
 - **Cost:** A number in each end of a stage. It was shown in the simulation only.
 
-Of 1,500 seeds, seven still end with different last rounds, as they did before. The one that was traced had no wait that ran out: its search ended while
+Of 1,500 seeds, seven still end with different last rounds. That is no bug. In all seven the search outgrew its encoding, and its workers were dismissed in the middle of a round, with all that they held. The test's table has no column
+for the start, so it kept their rounds. With the table cleared at each new encoding, none of the 1,500 differs, and all answers were right either way. Rounds only order the work: a count rests on the cuts. An earlier guess was that
 a message was on its way.

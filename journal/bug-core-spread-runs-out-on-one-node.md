@@ -10,5 +10,4 @@ Case `core-spread-runs-out-on-one-node`, found by a tester (a model).
 
 I first blamed a group without spare nodes. That was wrong: other members already count as spares.
 
-Still open, and seen only in simulation: moves deal shards by recent work. With few shards in use and half of the group's memory needed, one owner can get twice its part and
-run out also after the second start (1 seed of 12). `SpreadingTest.aSearchFitsIntoTwiceItsMemoryHoweverUnevenItsWorkIs` shows it, and is expected to fail.
+Moves dealt shards by recent work, so one owner could run out also after the second start (1 seed of 12). See `bug-core-uneven-nodes.md`.

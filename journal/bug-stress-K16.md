@@ -14,3 +14,6 @@ simpler, but time in the queue does not count.
 a leader does not count, and a change of leader may lose 5 s.
 
 **Not changed.** A model that grows through a test for zero still runs until a limit ends it. Boundedness is undecidable with such tests.
+
+A second look found no way to prove this one unbounded: each lap is longer than the last, so no path repeats, and a proof would need an invariant over laps. To stop it sooner without a proof would refuse finite models that look the same for
+their first thousand laps. It still ends once it is on disk, as too slow and above its `Ceilings`.

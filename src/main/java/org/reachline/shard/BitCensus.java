@@ -2,6 +2,7 @@ package org.reachline.shard;
 
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.OptionalInt;
@@ -21,6 +22,12 @@ public record BitCensus(List<long[]> markings, int[] changes) {
 
     /** Costs that differ by less may do so by chance. */
     private static final double NOISE = 1.2;
+
+    /** A part with more than this share of the markings would be sorted again and again, for next to nothing. */
+    private static final double LOPSIDED = 0.85;
+
+    /** Most markings pass each of these on their way through the tree. */
+    private static final int MOST_CUTS = 512;
 
     private record Part(int owner, List<long[]> markings) {}
 
@@ -76,18 +83,50 @@ public record BitCensus(List<long[]> markings, int[] changes) {
             Part largest = parts.remove();
             OptionalInt bit = bestBit(largest.markings);
             if (bit.isPresent()) {
-                SliceTree split = tree.graft(largest.owner, SliceTree.of(bit.getAsInt(), largest.owner, used));
-                for (int owner : new int[] {largest.owner, used++}) {
-                    parts.add(new Part(
-                            owner,
-                            largest.markings.stream()
-                                    .filter(marking -> split.ownerOf(marking, 0) == owner)
-                                    .toList()));
-                }
-                tree = split;
+                tree = tree.graft(largest.owner, SliceTree.of(bit.getAsInt(), largest.owner, used));
+                parts.add(partOf(tree, largest.owner, largest.markings));
+                parts.add(partOf(tree, used++, largest.markings));
             }
         }
+        boolean lopsided = parts.size() > 1 && parts.element().markings.size() > LOPSIDED * markings.size();
+        return lopsided ? evenOut(tree, parts.remove(), parts) : tree;
+    }
+
+    /** Where each bit sets only a few markings apart, the other parts take those of many bits, until all are about equal. */
+    private SliceTree evenOut(SliceTree lopsided, Part largest, Collection<Part> others) {
+        int[] sizes = new int[lopsided.lastOwner() + 1];
+        others.forEach(part -> sizes[part.owner] = part.markings.size());
+        SliceTree tree = lopsided;
+        List<long[]> rest = largest.markings;
+        for (int cuts = 0; cuts < MOST_CUTS && rest.size() > markings.size() / sizes.length; cuts++) {
+            OptionalInt best = bestBit(rest);
+            if (best.isEmpty()) {
+                break;
+            }
+            int bit = best.getAsInt();
+            int taker = others.stream()
+                    .map(Part::owner)
+                    .min(Comparator.comparingInt(owner -> sizes[owner]))
+                    .orElseThrow();
+            int clear = partOf(SliceTree.of(bit, 0, 1), 0, rest).markings.size();
+            tree = tree.graft(
+                    largest.owner,
+                    2 * clear >= rest.size()
+                            ? SliceTree.of(bit, largest.owner, taker)
+                            : SliceTree.of(bit, taker, largest.owner));
+            List<long[]> kept = partOf(tree, largest.owner, rest).markings;
+            sizes[taker] += rest.size() - kept.size();
+            rest = kept;
+        }
         return tree;
+    }
+
+    private static Part partOf(SliceTree tree, int owner, List<long[]> some) {
+        return new Part(
+                owner,
+                some.stream()
+                        .filter(marking -> tree.ownerOf(marking, 0) == owner)
+                        .toList());
     }
 
     /** Of about equal bits it takes the highest, since a counter's upper bits all change too seldom to show in a sample. */

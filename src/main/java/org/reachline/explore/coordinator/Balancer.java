@@ -50,7 +50,7 @@ final class Balancer {
     private final Session session;
     private final long startNanos;
     private final Optional<Stretches> stretches;
-    private final boolean outgrewNode;
+    private final Crowding crowding;
     private Order.Assign current;
     private long memoryBytes;
     private long wideNanos;
@@ -66,8 +66,8 @@ final class Balancer {
             ShardMap map,
             long pendingWork,
             Optional<Stretches> stretches,
-            boolean outgrewNode) {
-        this.outgrewNode = outgrewNode;
+            Crowding crowding) {
+        this.crowding = crowding;
         this.stretches = stretches;
         this.session = session;
         current = new Order.Assign(1, owners, map);
@@ -112,6 +112,15 @@ final class Balancer {
         return stretches.isPresent() || peakPending >= SpillPolicy.CHAIN_FRONTIER;
     }
 
+    /** Whether equal parts might fill the nodes more evenly. Stretches would lose all their locality. */
+    boolean mayDealEqually() {
+        return stretches.isEmpty() && !dealsEqually();
+    }
+
+    private boolean dealsEqually() {
+        return crowding == Crowding.NEEDS_EQUAL_PARTS;
+    }
+
     /** Returns those of the available workers that should own shards. {@code all} overrides a modest frontier. */
     List<Seat> choose(List<Seat> available, boolean all) {
         int present = current.owners().size();
@@ -140,7 +149,11 @@ final class Balancer {
             return waited() || (!moreJoining && wanted.size() >= GROWTH_AT_ONCE * owners.size() && paidForPause());
         }
         double utilisation = (double) (busyNanos - busyNanosAtSurvey) / (sinceSurveyNanos() + 1) / owners.size();
-        return owners.size() > 1 && waited() && isLong(sinceSurveyNanos()) && utilisation < BALANCED_UTILISATION;
+        return owners.size() > 1
+                && !dealsEqually()
+                && waited()
+                && isLong(sinceSurveyNanos())
+                && utilisation < BALANCED_UTILISATION;
     }
 
     /** Returns how many edges each owner should sample. */
@@ -169,6 +182,13 @@ final class Balancer {
                     current.epoch() + 1, owners, stretches.orElseThrow().deal(owners.size(), present, samples)));
         }
         Division division = session.space().divide(samples, owners.size(), map.function());
+        if (dealsEqually()) {
+            int groupSize = division.groupSize() > 1 ? division.groupSize() : ShardMap.SHARDS;
+            return Optional.of(new Order.Assign(
+                    current.epoch() + 1,
+                    owners,
+                    new ShardMap(map.function(), ShardDealer.dealEqually(owners, groupSize, present))));
+        }
         boolean sameShards = Arrays.equals(division.function(), map.function());
         if (!sameShards) {
             Arrays.fill(present, ShardDealer.NOBODY);
@@ -206,7 +226,7 @@ final class Balancer {
     /** The allocator also counts what else a node holds, such as a composition, so it may act this early. */
     private boolean isLarge() {
         double fill = (double) memoryBytes / session.environment().memory().limitBytes();
-        return outgrewNode || (!session.plan().spares().isEmpty() && fill > Demand.MEMORY_FILL / 2);
+        return crowding != Crowding.NONE || (!session.plan().spares().isEmpty() && fill > Demand.MEMORY_FILL / 2);
     }
 
     private boolean isLong(long nanos) {

@@ -26,7 +26,8 @@ final class Ledger {
     private Manifest base = Manifest.empty(new byte[0]);
     private Status latest = Status.NONE;
     private TimeAccount time = TimeAccount.NONE;
-    private long leastStates;
+    private long heldStates;
+    private long mostStates;
     private int scoutedCores;
     private long sentBytes;
     private long receivedBytes;
@@ -38,7 +39,8 @@ final class Ledger {
         base = manifest;
         tallies.clear();
         markingLists.clear();
-        leastStates = manifest.states();
+        heldStates = manifest.states();
+        mostStates = Math.max(mostStates, heldStates);
         latest = Status.NONE;
         sentBytes = 0;
         receivedBytes = 0;
@@ -117,9 +119,15 @@ final class Ledger {
                 : List.of();
     }
 
-    /** Keeps the progress from falling below the present count, as it would while spilled states are sorted. */
+    /** The latest wave has counted no state twice. It may have missed some, as while spilled states are sorted. */
     void keepCount() {
-        leastStates = Math.max(leastStates, latest.totalStates());
+        heldStates = Math.max(heldStates, latest.totalStates());
+        mostStates = Math.max(mostStates, heldStates);
+    }
+
+    /** Returns the count since the last start. The progress shows the largest of all starts, and so never falls. */
+    long heldStates() {
+        return heldStates;
     }
 
     /** The search could use so many cores if it started again. */
@@ -138,7 +146,7 @@ final class Ledger {
 
     private Progress progress(Progress.Phase phase, int usefulCores, long cpuNanos, long memoryBytes) {
         return new Progress(
-                Math.max(leastStates, latest.totalStates()),
+                mostStates,
                 latest.pendingMarkings(),
                 phase,
                 TimeUnit.NANOSECONDS.toMillis(cpuNanos),

@@ -2,7 +2,6 @@ package org.reachline.explore.coordinator;
 
 import static com.google.common.base.Preconditions.checkState;
 
-import com.google.common.math.LongMath;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
@@ -47,9 +46,13 @@ final class SearchController {
     /** Keeps the order to load them far below the largest message. */
     private static final int FILES_PER_ORDER = 4096;
 
+    /** A group that is fuller than this when one node runs out would gain little by equal parts. */
+    private static final double MOST_UNEVEN_FILL = 0.75;
+
     private final Session session;
     private final CheckOptions options;
     private final Parts parts;
+    private final Crowding crowding;
     private final Poller poller;
     private final Balancer balancer;
     private final long startNanos;
@@ -59,6 +62,8 @@ final class SearchController {
     private long savingNanos;
     private long earlierSavingNanos;
     private boolean savedAtEnd;
+    private boolean saveWanted;
+    private boolean savedAsWanted;
 
     /** While shards move, one wave may count some of them twice. */
     private boolean moving;
@@ -81,14 +86,15 @@ final class SearchController {
         void stopped();
     }
 
-    /** The roster has a ready worker. {@code outgrewNode} tells that the states are known not to fit on few nodes. */
-    SearchController(Session session, CheckOptions options, Parts parts, Manifest from, boolean outgrewNode) {
+    /** The roster has a ready worker. */
+    SearchController(Session session, CheckOptions options, Parts parts, Manifest from, Crowding crowding) {
         this.session = session;
         this.options = options;
         this.parts = parts;
+        this.crowding = crowding;
         Optional<Stretches> stretches = session.space().stretches(from.encoding());
         balancer = new Balancer(
-                session, parts.roster().ready(), firstMap(from, stretches), from.pendingWork(), stretches, outgrewNode);
+                session, parts.roster().ready(), firstMap(from, stretches), from.pendingWork(), stretches, crowding);
         poller = new Poller(session, parts.waves(), parts.roster(), parts.ledger(), this::observe);
         startNanos = session.nanoTime();
         savedNanos = startNanos;
@@ -102,6 +108,9 @@ final class SearchController {
         }
         if (stretches.isPresent()) {
             return stretches.orElseThrow().deal(owners);
+        }
+        if (crowding == Crowding.NEEDS_EQUAL_PARTS) {
+            return ShardDealer.dealEqually(parts.roster().ready());
         }
         boolean weighed = from.ranges().isEmpty() || !from.weights().isEmpty();
         Optional<Division> division =
@@ -175,14 +184,29 @@ final class SearchController {
                 == parts.roster().ready().size();
     }
 
-    /** Whether the search could spread, and some members hold none of its states, or all together are under half full. */
-    boolean leavesRoomOnOtherNodes() {
+    /** A worker has run out of memory. Returns how the group could make room by itself, if it could. */
+    Optional<Crowding> roomOnOtherNodes() {
         long nodes = memberNodes();
-        long roomBytes =
-                LongMath.saturatedMultiply(nodes, session.environment().memory().surelyGrantedBytes());
-        return balancer.canSpread()
-                && (Seat.nodesOf(balancer.current().owners()).size() < nodes
-                        || (nodes > 2 && parts.handle().progress().memoryBytes() < roomBytes / 2));
+        if (crowding == Crowding.NONE
+                && balancer.canSpread()
+                && Seat.nodesOf(balancer.current().owners()).size() < nodes) {
+            return Optional.of(Crowding.NEEDS_ALL_NODES);
+        }
+        double roomBytes = (double) nodes * session.environment().memory().surelyGrantedBytes();
+        double fill = (double) parts.handle().progress().memoryBytes() / roomBytes;
+        if (nodes == 1 || !balancer.canSpread()) {
+            return Optional.empty();
+        }
+        if (balancer.mayDealEqually() && fill < MOST_UNEVEN_FILL) {
+            return Optional.of(Crowding.NEEDS_EQUAL_PARTS);
+        }
+        return Optional.of(Crowding.NEEDS_ALL_NODES).filter(_ -> crowding == Crowding.NONE && nodes > 2 && fill < 0.5);
+    }
+
+    /** Asks for a checkpoint as soon as can be, once. Returns whether that has been committed or given up. */
+    boolean saveOutOfTurn() {
+        saveWanted = true;
+        return savedAsWanted && !parts.checkpoints().busy();
     }
 
     private long memberNodes() {
@@ -193,7 +217,7 @@ final class SearchController {
 
     private void observe(Status status) {
         balancer.observe(status.pendingWork(), status.memoryBytes());
-        if (parts.spill().spilling() && !moving) {
+        if (!moving) {
             parts.ledger().keepCount();
         }
         int useful = phase == Progress.Phase.SEARCHING
@@ -249,7 +273,7 @@ final class SearchController {
 
     private void adjustSpilledGroup(List<Seat> available) {
         Order.Assign current = balancer.current();
-        long states = parts.handle().progress().states();
+        long states = parts.ledger().heldStates();
         boolean mayWait = available.containsAll(current.owners());
         boolean due =
                 available.size() > current.owners().size() || parts.spill().divisionDue(states, available.size());
@@ -315,7 +339,9 @@ final class SearchController {
                         : Math.clamp(
                                 (savedNanos - startNanos) / 2, LEAST_SEARCHING_PER_SAVING * costNanos, longestNanos));
         return !parts.checkpoints().busy()
-                && (parts.handle().suspending() || session.nanoTime() - savedNanos >= interval);
+                && (parts.handle().suspending()
+                        || (saveWanted && !savedAsWanted)
+                        || session.nanoTime() - savedNanos >= interval);
     }
 
     private void save() {
@@ -324,6 +350,7 @@ final class SearchController {
         poller.settle(_ -> {
             // Until the cut, the workers took in their batches. That costs nothing more unless they had to load for it.
             long heldNanos = parts.spill().spilling() ? askedNanos : session.nanoTime();
+            savedAsWanted = saveWanted;
             List<Seat> owners = balancer.current().owners();
             Manifest manifest = parts.ledger()
                     .cut(

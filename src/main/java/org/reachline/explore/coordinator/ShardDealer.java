@@ -3,11 +3,16 @@ package org.reachline.explore.coordinator;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.PriorityQueue;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.reachline.explore.message.Seat;
 import org.reachline.shard.Division;
 import org.reachline.shard.ShardMap;
+import org.reachline.transport.Peer;
 
 /** Deals shards out to owners by their speeds, and leaves each with its present owner if that has room. */
 final class ShardDealer {
@@ -50,9 +55,51 @@ final class ShardDealer {
     static ShardMap dealAnew(Division division, int owners) {
         double[] speeds = new double[owners];
         Arrays.fill(speeds, 1.0 / owners);
+        return new ShardMap(division.function(), deal(division, speeds, unowned()));
+    }
+
+    /**
+     * Gives each node an equal part of every group of shards, whatever its number of owners. That fills the nodes alike,
+     * whichever groups come to hold the states.
+     */
+    static short[] dealEqually(List<Seat> owners, int groupSize, short[] present) {
+        Map<Peer, List<Integer>> byNode = IntStream.range(0, owners.size())
+                .boxed()
+                .collect(Collectors.groupingBy(
+                        owner -> owners.get(owner).node(), LinkedHashMap::new, Collectors.toList()));
+        List<List<Integer>> nodes = List.copyOf(byNode.values());
+        short[] dealt = new short[ShardMap.SHARDS];
+        for (int first = 0; first < dealt.length; first += groupSize) {
+            int[] room = new int[owners.size()];
+            for (int shard = first; shard < first + groupSize; shard++) {
+                List<Integer> node = nodes.get(shard % nodes.size());
+                room[node.get(shard / nodes.size() % node.size())]++;
+            }
+            for (int shard = first; shard < first + groupSize; shard++) {
+                dealt[shard] = present[shard] != NOBODY && room[present[shard]]-- > 0 ? present[shard] : NOBODY;
+            }
+            short owner = 0;
+            for (int shard = first; shard < first + groupSize; shard++) {
+                if (dealt[shard] == NOBODY) {
+                    while (room[owner]-- <= 0) {
+                        owner++;
+                    }
+                    dealt[shard] = owner;
+                }
+            }
+        }
+        return dealt;
+    }
+
+    /** Does the same for shards that have no owner yet. They divide the markings by a hash of all their bits. */
+    static ShardMap dealEqually(List<Seat> owners) {
+        return new ShardMap(new byte[0], dealEqually(owners, 1, unowned()));
+    }
+
+    private static short[] unowned() {
         short[] present = new short[ShardMap.SHARDS];
         Arrays.fill(present, NOBODY);
-        return new ShardMap(division.function(), deal(division, speeds, present));
+        return present;
     }
 
     /** Returns the time that the slowest owner needs for its part, where the whole group needs 1 at best. */

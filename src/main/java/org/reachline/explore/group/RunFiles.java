@@ -15,9 +15,12 @@ public interface RunFiles {
 
     /**
      * Syncs a written file, and a copy on the first of the candidates that takes it, or else on another node. Gives the nodes that hold it, and
-     * fails if there are candidates and none does.
+     * fails if none does, unless the cluster has no other node.
      */
     CompletableFuture<List<Peer>> secure(String name, List<Peer> candidates);
+
+    /** Returns the node that {@link #secure} would now ask first. */
+    Optional<Peer> firstKeeper(List<Peer> candidates);
 
     /** Reads one node's copy, or gives nothing if that is missing or damaged. Fails if the node does not say. */
     CompletableFuture<Optional<byte[]>> read(String name, Peer holder);

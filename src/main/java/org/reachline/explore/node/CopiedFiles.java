@@ -47,15 +47,22 @@ final class CopiedFiles implements RunFiles {
     public CompletableFuture<List<Peer>> secure(String name, List<Peer> candidates) {
         CompletableFuture<Void> synced = CompletableFuture.runAsync(() -> folders.sync(run, name), syncs);
         List<Peer> targets = keepers.order(candidates);
-        if (targets.isEmpty()) {
+        if (targets.stream().allMatch(this::isSelf)) {
             return synced.thenApply(_ -> List.of(transport.self()));
         }
         return synced.thenApplyAsync(_ -> folders.read(run, name).orElseThrow(), disk)
                 .thenCompose(content -> firstOf(
                         targets,
-                        peer -> call(peer, Operation.KEEP, name, content)
-                                .whenComplete((_, failure) -> keepers.note(peer, failure == null))
-                                .thenApply(_ -> List.of(transport.self(), peer))));
+                        peer -> isSelf(peer)
+                                ? CompletableFuture.completedFuture(List.of(peer))
+                                : call(peer, Operation.KEEP, name, content)
+                                        .whenComplete((_, failure) -> keepers.note(peer, failure == null))
+                                        .thenApply(_ -> List.of(transport.self(), peer))));
+    }
+
+    @Override
+    public Optional<Peer> firstKeeper(List<Peer> candidates) {
+        return keepers.order(candidates).stream().filter(peer -> !isSelf(peer)).findFirst();
     }
 
     @Override

@@ -10,7 +10,8 @@ import org.reachline.transport.Peer;
 
 /**
  * Orders the nodes that are asked to keep a copy of a file. An attempt's own candidates are fixed when it starts, and may
- * all be lost, so other nodes of the cluster stand behind them. Those that have failed come last. Thread-safe.
+ * all be lost, so other nodes of the cluster stand behind them. Those that have failed come last. A cluster that is left with one
+ * machine makes do with that. Thread-safe.
  */
 final class CopyChoice {
     private final Peer self;
@@ -34,6 +35,7 @@ final class CopyChoice {
         failed.removeIf(peer -> nodes.contains(peer) && !before.contains(peer));
     }
 
+    /** This node comes last if its own disk is all that the cluster has left. */
     synchronized List<Peer> order(List<Peer> candidates) {
         Set<Peer> all = new LinkedHashSet<>(candidates);
         all.addAll(standIns);
@@ -41,7 +43,16 @@ final class CopyChoice {
             all.remove(peer);
             all.add(peer);
         });
-        return CopyTargets.among(self, List.copyOf(all));
+        List<Peer> keepers = new ArrayList<>(CopyTargets.among(self, List.copyOf(all)));
+        if (!standIns.isEmpty()
+                && standIns.stream().allMatch(peer -> peer.machine().equals(self.machine()))) {
+            // Each file would otherwise wait for the lost ones first.
+            keepers.removeIf(peer -> failed.contains(peer) && !standIns.contains(peer));
+            List<Peer> neighbours = CopyTargets.among(
+                    self, all.stream().filter(standIns::contains).toList());
+            keepers.addAll(neighbours.isEmpty() ? List.of(self) : neighbours);
+        }
+        return keepers.stream().distinct().toList();
     }
 
     synchronized void note(Peer keeper, boolean tookCopy) {

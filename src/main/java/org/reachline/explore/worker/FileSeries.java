@@ -28,7 +28,7 @@ final class FileSeries {
     /** The holders of each file that has been secured, from the first on. */
     private final List<List<Peer>> secured = new ArrayList<>();
 
-    /** The secured files whose copy is gone, or on a node that does not answer. */
+    /** The secured files whose copy is gone, is on a node that does not answer, or could now be further away. */
     private final BitSet alone = new BitSet();
 
     private int begun;
@@ -67,15 +67,29 @@ final class FileSeries {
 
     /**
      * Syncs and copies the first {@code count} files, which are written, one at a time. Those that an earlier checkpoint
-     * secured are copied again if their copy has been lost since. Then it gives all that are secured, which are more
+     * secured are copied again if their copy has been lost since, or was made while there was no better place. Then it gives all that are secured, which are more
      * only if a later checkpoint has replaced the caller's.
      */
     void secure(int count, List<Peer> copyTargets, Consumer<List<FileRange>> then, Consumer<Throwable> onFailure) {
+        session.files().firstKeeper(copyTargets).ifPresent(keeper -> {
+            for (int number = 0; number < secured.size(); number++) {
+                if (isSaferOn(keeper, secured.get(number))) {
+                    alone.set(number);
+                }
+            }
+        });
         List<Peer> keepers = secured.stream()
                 .flatMap(holders -> holders.stream().skip(1))
                 .distinct()
                 .toList();
         new Securing(count, new ArrayList<>(copyTargets), then, onFailure).check(keepers.iterator());
+    }
+
+    private static boolean isSaferOn(Peer keeper, List<Peer> holders) {
+        String machine = holders.getFirst().machine();
+        return holders.size() == 1
+                || (!keeper.machine().equals(machine)
+                        && holders.getLast().machine().equals(machine));
     }
 
     /** Deletes the files that no checkpoint can have. */

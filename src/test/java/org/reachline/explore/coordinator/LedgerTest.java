@@ -32,6 +32,7 @@ final class LedgerTest {
                 List.of());
         ledger.record(searched);
         ledger.recordWhole(searched);
+        ledger.keepCount();
         OwnerTime time = new OwnerTime(750, 250, 500);
 
         assertThat(ledger.counting(SECOND_NANOS, 4))

@@ -2,11 +2,18 @@ package org.reachline.explore.coordinator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Streams;
 import java.util.Arrays;
+import java.util.List;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.reachline.explore.message.Seat;
 import org.reachline.shard.Division;
 import org.reachline.shard.ShardMap;
+import org.reachline.testing.MemoryNetwork;
+import org.reachline.transport.Peer;
 
 class ShardDealerTest {
     private static final int GROUP = 32;
@@ -31,6 +38,27 @@ class ShardDealerTest {
         short[] present = ShardDealer.deal(division, SPEEDS, unowned());
 
         assertThat(ShardDealer.deal(division, SPEEDS, present)).isEqualTo(present);
+    }
+
+    @Test
+    void everyNodeGetsAnEqualPartOfEachGroupAndANewcomerMovesOnlyItsOwn() {
+        List<Seat> owners = Streams.mapWithIndex(
+                        Stream.of("a", "a", "a", "b", "c", "d"),
+                        (node, number) -> new Seat((int) number, MemoryNetwork.peer(node)))
+                .toList();
+        short[] before = ShardDealer.dealEqually(owners.subList(0, 5)).owners();
+
+        short[] after = ShardDealer.dealEqually(owners, GROUP, before);
+
+        for (int first = 0; first < ShardMap.SHARDS; first += GROUP) {
+            assertThat(IntStream.range(first, first + GROUP)
+                            .mapToObj(shard -> owners.get(after[shard]).node())
+                            .collect(Collectors.groupingBy(Peer::name, Collectors.counting()))
+                            .values())
+                    .containsOnly(GROUP / 4L);
+        }
+        assertThat(IntStream.range(0, ShardMap.SHARDS).filter(shard -> before[shard] != after[shard]))
+                .hasSize(ShardMap.SHARDS / 4);
     }
 
     private static Division withHalfOfTheWorkInTheFirstGroup() {

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.common.reflect.Reflection;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.reachline.explore.group.Environment;
 import org.reachline.explore.group.Session;
 import org.reachline.explore.message.Plan;
@@ -21,9 +20,6 @@ final class SpillPolicyTest {
 
     /** Taking three of 240 tokens is as wide as this, and ends at 2,304,201 states, which the disk would hold. */
     @Test
-    @ExpectedToFail(
-            value = "a search that still grows fast is taken to be too large for any disk",
-            withExceptions = AssertionError.class)
     void aSearchWithAVeryWideFrontierGoesToDisk() {
         assertThat(goesToDisk(1_000_000, 980_000)).isTrue();
     }

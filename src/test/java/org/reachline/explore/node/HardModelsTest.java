@@ -60,12 +60,13 @@ class HardModelsTest {
                 .matches(witness -> witness.moves().size() > 6 * side);
     }
 
+    /** When the memory is full, nearly all the states that are known have yet to be expanded. */
     @Test
-    void aSearchThatStillGrowsManyfoldDoesNotGoToDisk() {
-        String text = "module M { place a = 1, b  transition t : a -> b }\nconfiguration C { %s }"
-                .formatted(lines(200, "instance m# : M"));
-        assertThatThrownBy(() -> explore(text, 128 << 20, Long.MAX_VALUE))
-                .hasMessageEndingWith("out of memory: the limit of 128 MiB is reached");
+    void aSearchThatStillGrowsManyfoldIsCountedOnDisk() {
+        String text = "module M { place k = 4\n%s }\nconfiguration C { instance m : M }"
+                .formatted(lines(80, "place a# = 1  transition t# : k + a# ->"));
+        assertThat(explore(text, 24 << 20, Long.MAX_VALUE).shares().getFirst().states())
+                .isEqualTo(1 + 80 + 3_160 + 82_160 + 1_581_580);
     }
 
     @Test

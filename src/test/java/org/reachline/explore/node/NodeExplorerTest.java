@@ -17,7 +17,8 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.reachline.explore.Assignment;
 import org.reachline.explore.CheckpointLog;
 import org.reachline.explore.Exploration;
@@ -183,15 +184,13 @@ class NodeExplorerTest {
         Grids.assertExplored(later.outcome().join(), 6, 12);
     }
 
-    @Test
-    @ExpectedToFail(
-            value = "a lost node on another machine is preferred to a live one on the same",
-            withExceptions = AssertionError.class)
-    void aSearchSavesCheckpointsOnceOnlyItsOwnMachineIsLeft() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aSearchSavesCheckpointsOnceOnlyItsOwnMachineIsLeft(boolean hasNeighbour) {
         Peer self = MemoryNetwork.peer("a");
         Peer neighbour = new Peer("e", self.host(), self.port(), self.machine());
         node(neighbour);
-        node(self).useStandIns(List.of(self, neighbour));
+        node(self).useStandIns(hasNeighbour ? List.of(self, neighbour) : List.of(self));
         Exploration exploration = start(1, List.of(MemoryNetwork.peer("lost")), "a");
         awaitSomeStates(exploration);
 
@@ -199,5 +198,6 @@ class NodeExplorerTest {
 
         assertThatThrownBy(exploration.outcome()::join).hasCauseInstanceOf(InterruptedAttemptException.class);
         assertThat(committed).hasSize(1);
+        assertThat(folder.resolve("e/run/manifest-1-1").toFile().exists()).isEqualTo(hasNeighbour);
     }
 }

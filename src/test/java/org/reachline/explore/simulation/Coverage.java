@@ -37,6 +37,7 @@ final class Coverage {
         WIDENED_TIMED,
         MOVED_STRETCHES,
         RESUMED_STRETCHES,
+        SPILLED_STRETCHES,
         USED_GRID,
         WITHHELD_CREDIT,
         LOST_A_FILE,
@@ -117,6 +118,7 @@ final class Coverage {
             }
             if (world.space.stretches(join.encoding()).isPresent()) {
                 inStretches.add(envelope.attempt());
+                note(Feature.SPILLED_STRETCHES, join.spill() != null);
             }
         } else if (inStretches.contains(envelope.attempt())) {
             note(Feature.RESUMED_STRETCHES, order instanceof Order.Load);

@@ -5,8 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.reachline.explore.Assignment;
 import org.reachline.explore.Exploration;
 import org.reachline.shard.packed.PackedSpace;
 import org.reachline.task.Progress;
@@ -25,12 +28,34 @@ class LostCopiesTest {
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void checkpointsAfterTheLossOfTheCopiesOutliveTheSearchingNode(boolean comesBackEmpty) {
-        LongStream.iterate(0, seed -> seed + 1)
+        packedWorlds().limit(6).forEach(world -> loseKeeperAndLaterSearcher(world, comesBackEmpty));
+    }
+
+    @Test
+    void filesThatHadNoCopyGetOneWhenAnotherMachineJoins() {
+        packedWorlds().limit(3).forEach(world -> {
+            Peer searcher = world.peers.getFirst();
+            Exploration exploration = world.startCalmly(List.of(searcher), List.of());
+            world.timeline.runUntil(() -> world.catalog.commits() == 2, Duration.ofHours(1));
+            exploration.resize(
+                    List.of(new Assignment.Member(searcher, 1), new Assignment.Member(world.peers.get(1), 1)));
+            world.timeline.runUntil(
+                    () -> !world.node(world.peers.get(1)).disk.names().isEmpty(), Duration.ofHours(1));
+            world.breaches.clear();
+            int wanted = world.catalog.commits() + 1;
+
+            world.timeline.runUntil(() -> world.catalog.commits() == wanted, Duration.ofHours(1));
+
+            assertThat(world.catalog.commits()).isEqualTo(wanted);
+            assertThat(world.breaches).isEmpty();
+        });
+    }
+
+    private Stream<Simulation> packedWorlds() {
+        return LongStream.iterate(0, seed -> seed + 1)
                 .mapToObj(seed -> new Simulation(seed, task, 0, 4))
                 .filter(world -> world.space.real() instanceof PackedSpace
-                        && world.peers.stream().map(Peer::machine).distinct().count() == 4)
-                .limit(6)
-                .forEach(world -> loseKeeperAndLaterSearcher(world, comesBackEmpty));
+                        && world.peers.stream().map(Peer::machine).distinct().count() == 4);
     }
 
     private void loseKeeperAndLaterSearcher(Simulation world, boolean comesBackEmpty) {

@@ -8,6 +8,7 @@ import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.reachline.explore.Exploration;
 import org.reachline.task.Progress;
 import org.reachline.task.Task;
@@ -59,6 +60,14 @@ class RecoveryTest {
     void holdersThatAreLateOrBusyAreWaitedFor(int seconds) {
         assertThat(resumedStates(resumeWithout(holders, Duration.ofSeconds(seconds))))
                 .isPositive();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "holders that are silent for long cannot be told from destroyed ones",
+            withExceptions = AssertionError.class)
+    void holdersThatAreAwayForMinutesCostNoWork() {
+        assertThat(resumedStates(resumeWithout(holders, Duration.ofMinutes(3)))).isPositive();
     }
 
     @Test

@@ -8,6 +8,7 @@ import java.util.Optional;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.reachline.explore.Assignment;
 import org.reachline.explore.Exploration;
 import org.reachline.shard.Scout;
 import org.reachline.shard.timed.ClockSetSpace;
@@ -85,6 +86,30 @@ class ScoutingTest {
 
         assertThat(resumed.outcome().join().work().resumedStates()).isPositive();
         assertThat(world.coverage.reached).contains(Coverage.Feature.RESUMED_STRETCHES);
+    }
+
+    @Test
+    void aSearchThatGetsMoreCoresSavesItsWorkFirst() {
+        Simulation world = newWorld(0);
+        List<Peer> first = world.peers.subList(0, 1);
+        world.startCalmly(first, List.of());
+        world.timeline.runUntil(() -> world.catalog.commits() == 1, Duration.ofHours(1));
+        world.restart(world.node(first.getFirst()));
+        Exploration resumed = world.startCalmly(first, List.of());
+        world.timeline.runUntil(
+                () -> resumed.progress().usefulCores() > 1
+                        && resumed.progress().states() > world.catalog.savedStates() + 100,
+                Duration.ofHours(1));
+        long found = resumed.progress().states();
+
+        resumed.resize(
+                world.peers.stream().map(peer -> new Assignment.Member(peer, 1)).toList());
+        world.timeline.runUntil(
+                () -> world.coverage.reached.contains(Coverage.Feature.RESUMED_STRETCHES), Duration.ofHours(1));
+
+        assertThat(world.coverage.reached).contains(Coverage.Feature.RESUMED_STRETCHES);
+        assertThat(world.catalog.savedStates()).isGreaterThanOrEqualTo(found);
+        finish(world, resumed);
     }
 
     private Simulation newWorld(long bytesPerState) {

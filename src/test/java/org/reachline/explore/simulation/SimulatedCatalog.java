@@ -26,6 +26,7 @@ final class SimulatedCatalog {
     private Map<String, List<String>> newest = Map.of();
 
     private long lastAttempt;
+    private long savedStates;
 
     SimulatedCatalog(Simulation world) {
         this.world = world;
@@ -33,6 +34,11 @@ final class SimulatedCatalog {
 
     int commits() {
         return committed.size();
+    }
+
+    /** Returns the states of the last checkpoint that was to be committed. */
+    long savedStates() {
+        return savedStates;
     }
 
     void writing(String name, byte[] bytes) {
@@ -82,7 +88,8 @@ final class SimulatedCatalog {
         Map<String, List<String>> files = new HashMap<>();
         files.put(manifest, pointer.get("holders").findValuesAsText("name"));
         JsonNode content = Cbor.read(Zstd.decompress(everWritten.get(manifest)), JsonNode.class);
-        if (content.get("states").asLong() > 0 && content.get("ranges").isEmpty()) {
+        savedStates = content.get("states").asLong();
+        if (savedStates > 0 && content.get("ranges").isEmpty()) {
             world.breaches.add("a checkpoint was committed without the states that it counts");
         }
         for (JsonNode range : content.get("ranges")) {

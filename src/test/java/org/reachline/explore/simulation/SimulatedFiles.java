@@ -68,6 +68,11 @@ final class SimulatedFiles implements RunFiles {
     }
 
     @Override
+    public Optional<Peer> firstKeeper(List<Peer> candidates) {
+        return candidates.stream().findFirst();
+    }
+
+    @Override
     public CompletableFuture<Optional<byte[]>> read(String name, Peer holder) {
         return ask(holder, () -> world.node(holder).disk.find(name));
     }

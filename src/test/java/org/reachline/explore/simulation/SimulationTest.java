@@ -125,6 +125,20 @@ class SimulationTest {
     }
 
     @Test
+    void stretchesThatGoToDiskAreCountedRightWhateverFails() {
+        Task task = deepLine();
+        long bytesPerState = bytesPerState(task, 8);
+        Multiset<Coverage.Feature> reached = ConcurrentHashMultiset.create();
+        assertThat(LongStream.range(FIRST_SEED, FIRST_SEED + SEEDS / 100)
+                        .parallel()
+                        .filter(seed -> new Simulation(seed, task, 0, 1).space.real() instanceof ClockSetSpace)
+                        .mapToObj(seed -> failureOf(seed, () -> simulate(seed, task, bytesPerState), reached))
+                        .flatMap(Optional::stream))
+                .isEmpty();
+        assertThat(reached.count(Coverage.Feature.SPILLED_STRETCHES)).isGreaterThanOrEqualTo(SEEDS / 1_200);
+    }
+
+    @Test
     void everyVerdictIsRightWhateverFails() {
         Multiset<Coverage.Feature> reached = ConcurrentHashMultiset.create();
         int seeds = SEEDS / 8;

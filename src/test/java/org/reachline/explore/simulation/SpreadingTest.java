@@ -4,10 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
 import java.util.List;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.reachline.explore.Exploration;
 import org.reachline.task.Task;
 import org.reachline.testing.Models;
@@ -28,18 +26,8 @@ class SpreadingTest {
             """));
 
     @ParameterizedTest
-    @ValueSource(longs = {0, 1, 2, 3, 4, 5, 6, 7, 9, 10, 11})
+    @ValueSource(longs = {0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11})
     void aSearchThatOutgrowsOneNodeTakesTheRestOfItsGroup(long seed) {
-        fillHalfOfAGroup(seed);
-    }
-
-    @Test
-    @ExpectedToFail("Shards are dealt by their recent work, so one owner may get twice its part of the states")
-    void aSearchFitsIntoTwiceItsMemoryHoweverUnevenItsWorkIs() {
-        fillHalfOfAGroup(8);
-    }
-
-    private void fillHalfOfAGroup(long seed) {
         long states = PlainExplorer.explore(task).work().exploredStates();
         Simulation world = new Simulation(seed, task, 3 * SimulatedNode.MEMORY_BYTES / states, 6);
         SmallSpace drawn = world.space;

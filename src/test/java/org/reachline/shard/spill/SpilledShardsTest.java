@@ -98,7 +98,25 @@ class SpilledShardsTest {
         freeSwaps = 1;
         assertThatThrownBy(() -> explore(space))
                 .isInstanceOf(NoVerdictException.class)
-                .hasMessage("out of memory, and far too slow with its states on disk");
+                .hasMessage(
+                        "out of memory, and far too slow with its states on disk, for a model that may be unbounded");
+    }
+
+    /** Both counters run through all their values again and again, and no sum of tokens bounds them. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aFiniteSearchThatKeepsChangingItsSliceIsCounted(boolean asSets) {
+        Task task = Task.of(Models.parse("""
+                module Wheels { place a = 4001, b = 100
+                  transition turn : a + b ->
+                  transition windA : -> 4001 * a when not a
+                  transition windB : -> 100 * b when not b and a }
+                configuration C { instance w : Wheels }
+                """));
+        freeSwaps = 0;
+        Tally tally = explore(asSets ? new ClockSetSpace(task) : new PackedSpace(task));
+        assertThat(tally.states()).isEqualTo(4001 * 100 + 4001 + 100);
+        assertThat(turns).isGreaterThan(8);
     }
 
     /** Returns counters that run down independently. As sets, their markings have one state each. */

@@ -4,10 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.Arrays;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.reachline.model.State;
 import org.reachline.semantics.Nets;
 import org.reachline.task.Task;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.reachline.testing.Models;
 
 final class CeilingsTest {

@@ -11,6 +11,7 @@ import org.reachline.check.Answer;
 import org.reachline.check.Source;
 import org.reachline.markings.MarkingDiagram;
 import org.reachline.shard.Sighting;
+import org.reachline.task.MemoryAccount;
 import org.reachline.task.MemoryPool;
 import org.reachline.task.NoVerdictException;
 import org.reachline.task.Outcome;
@@ -84,7 +85,13 @@ final class GraphReuse {
 
     private Optional<Answer> answer(Task task, Dynamics dynamics, KeptGraph kept, PlannedRun run) {
         Tracing tracing = new Tracing(kept, run);
-        try {
+        try (MemoryAccount packed = new MemoryAccount(memory)) {
+            long packedBytes = kept.diagrams().stream()
+                    .mapToLong(diagram -> diagram.compressed().length)
+                    .sum();
+            if (packedBytes > UnpackedDiagrams.SPARE_BYTES) {
+packed.take(packedBytes - UnpackedDiagrams.SPARE_BYTES);
+}
             GraphQuery query;
             List<Verdict> verdicts;
             try (UnpackedDiagrams unpacked = new UnpackedDiagrams(memory)) {

@@ -17,7 +17,7 @@ final class UnpackedDiagrams implements AutoCloseable {
     private static final long MOST_KEPT_BYTES = 100 << 20;
 
     /** This much comes from the heap's spare part, as the task's model does, so that a full pool costs no small graph. */
-    private static final long SPARE_BYTES = 1 << 20;
+    static final long SPARE_BYTES = 1 << 20;
 
     private final MemoryAccount memory;
     private final Map<MarkingDiagram, MarkingSet> sets = new HashMap<>();

@@ -59,7 +59,7 @@ public final class Coordinator extends Actor {
     private long heardNanos;
     private boolean proofTried;
     private boolean searching = true;
-    private boolean outgrewNode;
+    private Crowding crowding = Crowding.NONE;
     private @Nullable SearchController controller;
     private @Nullable Runnable restart;
     private @Nullable AfterCount afterCount;
@@ -129,11 +129,13 @@ public final class Coordinator extends Actor {
         handle.show(ledger.progress(Progress.Phase.PREPARING, useful));
         SearchController.Parts parts =
                 new SearchController.Parts(waves, roster, checkpoints, ledger, handle, spill, new AfterSearch());
-        int workers = options.spread() > 0 || outgrewNode || !manifest.ranges().isEmpty()
+        int workers = options.spread() > 0
+                        || crowding != Crowding.NONE
+                        || !manifest.ranges().isEmpty()
                 ? Integer.MAX_VALUE
                 : planned.orElse(1);
         roster.enlist(handle.members(), workers, () -> {
-            controller = new SearchController(session, options, parts, manifest, outgrewNode);
+            controller = new SearchController(session, options, parts, manifest, crowding);
             controller.start(manifest, recovery.patience());
         });
     }
@@ -212,11 +214,14 @@ public final class Coordinator extends Actor {
         return mayTrace && paths().advanceBesideSearch(handle.sightings()) ? 0 : restNanos;
     }
 
-    /** A search that has come far goes on from a checkpoint, and waits for one if it has none. */
+    /** A search that has come far saves a checkpoint, and goes on from that. If that fails, an older one will do. */
     private void changeTo(byte[] better) {
         if (scouting.mayStartAfresh()) {
             restartWith(() -> startFrom(ledger.newStart(better)));
-        } else if (scouting.suitsCheckpoints() && !checkpoints.committed().isEmpty()) {
+        } else if (scouting.suitsCheckpoints()
+                && controller != null
+                && controller.saveOutOfTurn()
+                && !checkpoints.committed().isEmpty()) {
             restartWith(() -> recovery.findNewest(saved -> startFrom(
                     Arrays.equals(saved.encoding(), ledger.encoding())
                             ? ledger.goOnFrom(saved, better)
@@ -311,12 +316,11 @@ public final class Coordinator extends Actor {
         if (scouting.yieldMemory()) {
             return true;
         }
-        if (!outgrewNode
-                && !spill.spilling()
-                && afterCount == null
-                && controller != null
-                && controller.leavesRoomOnOtherNodes()) {
-            outgrewNode = true;
+        Optional<Crowding> roomier = spill.spilling() || afterCount != null || controller == null
+                ? Optional.empty()
+                : controller.roomOnOtherNodes().filter(next -> next.compareTo(crowding) > 0);
+        if (roomier.isPresent()) {
+            crowding = roomier.orElseThrow();
             return true;
         }
         return session.space().task().claims().isEmpty() && spill.ranOutOfMemory(handle.progress());

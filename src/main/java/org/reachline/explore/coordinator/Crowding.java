@@ -1,6 +1,6 @@
 package org.reachline.explore.coordinator;
 
-/** What a search has learnt by running out of memory on one node of its group. */
+/** What a search has learnt by running out of memory on one node of its group. It only ever moves down this list. */
 enum Crowding {
     /** It takes as many owners as it can keep busy, and deals its shards by their work. */
     NONE,

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.math.BigInteger;
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
@@ -97,6 +98,29 @@ final class WarmStoreTest {
                 assertThat(new GraphReuse(results, memory, 0)
                                 .answer(edited, run)
                                 .isPresent())
+                        .isEqualTo(mebibytes > 2);
+                assertThat(memory.usedBytes()).isZero();
+            }
+        }
+    }
+
+    @Test
+    void aGraphIsChargedForTheDiagramsThatStayPacked() {
+        plan(store, new MemoryPool(1 << 30), pusher, COMPOSING, right);
+        Task task = CanonicalTask.decode(pusher);
+        try (StoredResults from = new StoredResults(store);
+                StoredResults to = new StoredResults(new MemoryStore())) {
+            List<MarkingDiagram> diagrams =
+                    new ArrayList<>(from.graph(Dynamics.of(task)).orElseThrow().diagrams());
+            diagrams.add(new MarkingDiagram(0, MarkingDiagram.Kind.AT_REST, 1, new byte[4 << 20]));
+            new GraphReuse(to, new MemoryPool(0), 0)
+                    .keep(pusher, new Answer(right, Source.EXPLORED, List.of()), 0, diagrams);
+
+            for (int mebibytes : List.of(2, 64)) {
+                MemoryPool memory = new MemoryPool(mebibytes << 20);
+                PlannedRun run = new PlannedRun(LocalExplorer.group(1), _ -> new FakeExploration(1));
+
+                assertThat(new GraphReuse(to, memory, 0).answer(task, run).isPresent())
                         .isEqualTo(mebibytes > 2);
                 assertThat(memory.usedBytes()).isZero();
             }

@@ -90,8 +90,8 @@ final class GraphReuse {
                     .mapToLong(diagram -> diagram.compressed().length)
                     .sum();
             if (packedBytes > UnpackedDiagrams.SPARE_BYTES) {
-packed.take(packedBytes - UnpackedDiagrams.SPARE_BYTES);
-}
+                packed.take(packedBytes - UnpackedDiagrams.SPARE_BYTES);
+            }
             GraphQuery query;
             List<Verdict> verdicts;
             try (UnpackedDiagrams unpacked = new UnpackedDiagrams(memory)) {

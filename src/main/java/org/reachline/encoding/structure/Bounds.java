@@ -17,19 +17,18 @@ final class Bounds {
     private final Flow flow;
     private final int transitions;
 
-    private List<Row> rows = new ArrayList<>();
-    private long work;
+    /** The indexes of the two rows at hand. One such set for each row would take the square of the places. */
+    private final BitSet joined = new BitSet();
 
-    private record Row(SparseVector vector, BitSet places) {}
+    /** Each has what the transitions do to its sum, and then the positive weights of its places. */
+    private List<SparseVector> rows;
+
+    private long work;
 
     private Bounds(Flow flow) {
         this.flow = flow;
         transitions = flow.transitions().size();
-        for (SparseVector vector : flow.rows()) {
-            BitSet place = new BitSet();
-            place.set(rows.size());
-            rows.add(new Row(vector, place));
-        }
+        rows = flow.rows();
     }
 
     /** Returns the most tokens of each place, or {@link Structure#UNKNOWN}. */
@@ -50,8 +49,7 @@ final class Bounds {
     private int cheapest(long[] bounds) {
         long[] raising = new long[transitions];
         long[] lowering = new long[transitions];
-        for (Row row : rows) {
-            SparseVector vector = row.vector();
+        for (SparseVector vector : rows) {
             boolean raised = false;
             int position = 0;
             for (; vector.indexes()[position] < transitions; position++) {
@@ -89,36 +87,45 @@ final class Bounds {
     }
 
     private void eliminate(int transition) {
-        List<Row> raised = new ArrayList<>();
-        List<Row> lowered = new ArrayList<>();
-        List<Row> kept = new ArrayList<>();
-        for (Row row : rows) {
-            long change = row.vector().get(transition);
+        List<SparseVector> raised = new ArrayList<>();
+        List<SparseVector> lowered = new ArrayList<>();
+        List<SparseVector> kept = new ArrayList<>();
+        for (SparseVector row : rows) {
+            long change = row.get(transition);
             (change == 0 ? kept : change > 0 ? raised : lowered).add(row);
         }
         int limit = flow.placeCount() + SPARE_ROWS;
-        for (Row up : raised) {
+        for (SparseVector up : raised) {
             for (int index = 0; index < lowered.size() && kept.size() < limit && work < MAX_WORK; index++) {
-                Row down = lowered.get(index);
-                BitSet places = (BitSet) up.places().clone();
-                places.or(down.places());
-                if (isMinimal(places, kept)) {
-                    up.vector().cancel(transition, down.vector()).ifPresent(sum -> kept.add(new Row(sum, places)));
+                SparseVector down = lowered.get(index);
+                if (isMinimal(up, down, kept)) {
+                    up.cancel(transition, down).ifPresent(kept::add);
                 }
             }
         }
         rows = kept;
     }
 
-    private boolean isMinimal(BitSet places, List<Row> others) {
-        BitSet outside = (BitSet) places.clone();
-        outside.flip(0, flow.placeCount());
+    /** Whether each of the other rows has a place that neither of two has. */
+    private boolean isMinimal(SparseVector up, SparseVector down, List<SparseVector> others) {
+        joined.clear();
+        Arrays.stream(up.indexes()).forEach(joined::set);
+        Arrays.stream(down.indexes()).forEach(joined::set);
         work += others.size();
-        for (Row other : others) {
-            if (!other.places().intersects(outside)) {
+        for (SparseVector other : others) {
+            if (!hasFurtherPlace(other.indexes())) {
                 return false;
             }
         }
         return true;
+    }
+
+    private boolean hasFurtherPlace(int[] indexes) {
+        for (int position = indexes.length - 1; position >= 0 && indexes[position] >= transitions; position--) {
+            if (!joined.get(indexes[position])) {
+                return true;
+            }
+        }
+        return false;
     }
 }

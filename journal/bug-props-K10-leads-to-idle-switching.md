@@ -13,3 +13,5 @@ bounds the rows from what the switches keep. The case takes as long as its contr
 
 **Cost.** 4 bytes a marking for each layer, only after the first rounds. Still open: with rows of over 255 switches, and under `--method compose`, it takes a round for each step as before.
 The other half of K10, that a busy loop counts as progress, is not part of this fix.
+Both were looked at again, and left. Fewer layers than the longest row would drop states that can avoid the response, and so pass a property that fails. A composition
+follows `AF` back a step at a time in any case. `IdleSwitchesTest` shows the missing bound, and is expected to fail.

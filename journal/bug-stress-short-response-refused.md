@@ -12,3 +12,7 @@ It could then still be told whether the property holds, but neither its value no
 **Tests.** `ConclusionTest` (seen to fail before).
 
 **Cost.** None.
+
+**Later.** A time that was cut is a lower bound, and lies above every `within`. So such a property now holds or fails, only without a `value`, and its trace runs until the bound is passed.
+`aResponseThatIsTooLongToHoldCostsNoOtherVerdict` asked for `undecided`, and was replaced by `aResponseThatIsTooLongToMeasureHoldsWithoutAValue`. A time of exactly 4,294,967,294 still has
+no value if any other was cut: the diagrams have no number left to tell the two apart.

@@ -104,16 +104,17 @@ final class ResponseCheck {
         }
         try (ReachableSets.Stays stays = sets.stays(waiting)) {
             long time = stays.longest(starts);
-            if (time == ReachableSets.Stays.TOO_LONG) {
-                return Verdict.UNDECIDED;
+            boolean exact = time != ReachableSets.Stays.TOO_LONG;
+            BigInteger value = exact ? BigInteger.valueOf(time) : Verdict.atLeast(ReachableSets.LONGEST_STAY);
+            // Every bound that a model can state lies below the longest stay.
+            if (Math.min(time, ReachableSets.LONGEST_STAY) <= limit) {
+                return new Verdict(true, value, null);
             }
-            if (time <= limit) {
-                return new Verdict(true, BigInteger.valueOf(time), null);
-            }
-            return trace.showing(false, BigInteger.valueOf(time), () -> {
-                int lasting = algebra.define(set -> stays.computeLasting(set, time));
+            long shown = exact ? time : limit + 1;
+            return trace.showing(false, value, () -> {
+                int lasting = algebra.define(set -> stays.computeLasting(set, shown));
                 trace.goTo(ReachableSets.ALL, algebra.intersection(starts, lasting));
-                trace.stay(stays, time);
+                trace.stay(stays, shown);
             });
         }
     }

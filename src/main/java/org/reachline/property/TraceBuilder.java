@@ -137,7 +137,7 @@ final class TraceBuilder {
         loop = requireNonNull(rounds.get(digest(end)));
     }
 
-    /** Goes on until the waits add up to the longest stay from here, which is {@code time}. */
+    /** Goes on until the waits add up to {@code time} or more. The longest stay from here is at least that. */
     void stay(ReachableSets.Stays stays, long time) {
         for (long left = time; left > 0; ) {
             for (Edge edge : untilWait(stays, left)) {
@@ -148,7 +148,7 @@ final class TraceBuilder {
     }
 
     /**
-     * Returns edges that keep the stay as long as it is, up to the first that is a step or has a wait. Switches with no
+     * Returns edges that keep the stay long enough, up to the first that is a step or has a wait. Switches with no
      * wait may form cycles, so they are searched breadth first.
      */
     private List<Edge> untilWait(ReachableSets.Stays stays, long time) {
@@ -176,7 +176,7 @@ final class TraceBuilder {
     private static List<Edge> keeping(ReachableSets.Stays stays, long time, List<Edge> edges) {
         long[] rest = stays.from(Lists.transform(edges, Edge::target));
         return IntStream.range(0, rest.length)
-                .filter(index -> edges.get(index).move().delay() + rest[index] == time)
+                .filter(index -> edges.get(index).move().delay() + rest[index] >= time)
                 .mapToObj(edges::get)
                 .toList();
     }

@@ -11,7 +11,8 @@ import org.reachline.model.Move;
 /**
  * The answer to one of a task's claims.
  *
- * @param value the longest time, the number of states or the bound, if the claim has one
+ * @param value the longest time, the number of states or the bound, if the claim has one. It is negative for
+ *     a time that is only known to be {@link #atLeast} so long.
  * @param trace shows why the claim fails, or leads to a counted state; otherwise null
  */
 public record Verdict(
@@ -30,6 +31,16 @@ public record Verdict(
         public static Trace leftOut(Witness.Path why) {
             return new Trace(List.of(), NO_LOOP, why);
         }
+    }
+
+    /** Returns the value for a time that is too long to measure. It may be multiplied by a unit, as any other. */
+    public static BigInteger atLeast(long time) {
+        return BigInteger.valueOf(time).negate();
+    }
+
+    /** Returns the value, unless that is not known exactly. */
+    public @Nullable BigInteger exactValue() {
+        return value == null || value.signum() < 0 ? null : value;
     }
 
     /** Returns the same verdict without its trace's moves, which are too many to keep. */

@@ -5,7 +5,6 @@ import com.google.common.collect.Streams;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
@@ -18,7 +17,6 @@ import org.reachline.language.ParsedModel;
 import org.reachline.language.text.Allowance;
 import org.reachline.language.text.FindingRules;
 import org.reachline.model.Property;
-import org.reachline.property.ReachableSets;
 import org.reachline.task.Verdict;
 import org.reachline.task.Witness;
 import org.reachline.task.Work;
@@ -31,11 +29,6 @@ import org.reachline.warning.ZeroTimeCycles;
  * thread-safe.
  */
 final class Conclusion {
-    private static final String TOO_LONG = String.format(
-            Locale.ROOT,
-            "the response always comes, but its longest time is over %,d units; use a coarser unit",
-            ReachableSets.LONGEST_STAY);
-
     private final ParsedModel parsed;
     private final BuiltInProperties properties;
     private final Agenda agenda;
@@ -118,7 +111,7 @@ final class Conclusion {
                 .forEach((doubt, cause) -> doubt.unlessRuled(parsed, cause).ifPresent(undecided::add));
         Streams.forEachPair(parsed.properties().stream(), own.stream(), (property, verdict) -> {
             if (verdict.equals(Verdict.UNDECIDED)) {
-                String cause = agenda.whyClaimsAreDropped().orElse(TOO_LONG);
+                String cause = agenda.whyClaimsAreDropped().orElseThrow();
                 undecided.add(new Undecided(
                         property.name(),
                         null,

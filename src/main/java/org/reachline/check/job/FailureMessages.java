@@ -27,7 +27,10 @@ record FailureMessages(
             case Claim.LeadsTo leads ->
                 verdict.value() == null
                         ? "the response need not come at all" + causes(leads.response())
-                        : late(verdict.value().longValueExact(), leads.limit());
+                        : verdict.exactValue() == null
+                                ? "the response can take %s or more, and the limit is %s"
+                                        .formatted(verdict.value().abs(), leads.limit())
+                                : late(verdict.value().longValueExact(), leads.limit());
             case Claim.Holds(StateFormula.Not(StateFormula.ExistsUntil until))
             when isFinally(until) ->
                 until.goal() instanceof StateFormula.Not(StateFormula.ExistsUntil again) && isFinally(again)

@@ -78,7 +78,7 @@ final class OwnProperties {
         return new PropertyResult(
                 property.name(),
                 verdict.holds(),
-                verdict.value(),
+                verdict.exactValue(),
                 trace == null ? null : counterexample(property, trace, end),
                 null,
                 null,

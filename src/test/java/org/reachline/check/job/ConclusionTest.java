@@ -1,8 +1,10 @@
 package org.reachline.check.job;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
 
 import java.io.IOException;
+import java.math.BigInteger;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -264,11 +266,13 @@ final class ConclusionTest {
     }
 
     @Test
-    void aResponseThatIsTooLongToHoldCostsNoOtherVerdict() {
+    void aResponseThatIsTooLongToMeasureHoldsWithoutAValue() {
         Result.Complete result = check(KILN + "property whole : k.heat leads to k.done", EXPLORING);
 
-        assertThat(result.undecidedNames()).containsExactly("whole");
-        assertThat(result.properties().getLast().value()).isEqualTo(5);
+        assertThat(result.undecidedNames()).isEmpty();
+        assertThat(result.properties())
+                .extracting(PropertyResult::name, PropertyResult::holds, PropertyResult::value)
+                .endsWith(tuple("handover", true, BigInteger.valueOf(5)), tuple("whole", true, null));
     }
 
     @Test
@@ -285,9 +289,6 @@ final class ConclusionTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "a time that was cut leaves its property undecided, whatever the bound",
-            withExceptions = AssertionError.class)
     void aResponseThatIsTooLongToHoldMissesAShortBound() {
         String text = """
                 module Kiln { place heat = 1, soak, cool, done
@@ -299,7 +300,12 @@ final class ConclusionTest {
                 property whole : k.heat leads to k.done within 5
                 """;
 
-        assertThat(failing(check(text, EXPLORING))).containsExactly("whole");
+        Result.Complete result = check(text, EXPLORING);
+
+        assertThat(failing(result)).containsExactly("whole");
+        assertThat(result.counterexamples().getFirst().trace()).isNotEmpty();
+        assertThat(result.properties().getLast().value()).isNull();
+        assertThat(result.properties().getLast().message()).contains("can take 4294967294 or more");
     }
 
     @Test

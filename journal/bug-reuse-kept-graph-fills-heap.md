@@ -8,7 +8,8 @@ Case `reuse-kept-graph-fills-heap`, found by a tester (a model).
 - **Test:** `WarmStoreTest.aGraphIsUnpackedOnlyWithinTheMemory` and `aValueThatFillsTheHeapCostsNoVerdict`.
 - **Cost:** A graph that does not fit beside other tasks is not used.
 
-The compressed bytes (at most about 96 MiB) are still read outside the account; a full heap there now costs only the graph.
+The compressed bytes (at most about 96 MiB) are charged too, for as long as a query holds them (`WarmStoreTest.aGraphIsChargedForTheDiagramsThatStayPacked`).
+The store does not tell a size before it reads, so the moment of reading is outside the account; a full heap there costs only the graph. No failure of that kind was seen on a running system.
 
 `GraphReuseTest.aGraphThatWasTooCostlyToKeepIsKeptOnceItsQuestionsHaveChanged` failed on the way, and I wrongly blamed the new account. The note that a graph was not kept
 was queued from a writer's own thread, and dropped when the writers were closing. It is now written at once, and the test is unchanged.

@@ -10,3 +10,5 @@ Case `stress-time-limit-after-count`. Found by the tester `stress`, a model.
 - **Cost:** Past some thousand failures in a large net, the later ones name no likely cause. With thousands of wide traces, a job that gives up can end about 2 s later than
   the manual says.
 - **Tried on the way:** at first the warnings, which come after the replays, were interrupted too, and the job then failed. They are now shielded.
+- **Looked at again, and left:** 7,000 wide traces ended 4 to 5 s past the limit on a busy machine, start-up included. The graces of the step, the tracing, the last search and the replays add up.
+  One deadline for all would take the time from tracing, and cost ordinary jobs their counterexamples on a busy node. No test shows it, since that would assert speed.

@@ -1,5 +1,8 @@
 package org.reachline.catalog;
 
+import java.util.Collection;
+import org.junit.jupiter.api.AfterEach;
+import org.reachline.catalog.FaultyDisks.Operation;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.reachline.catalog.TestGroup.await;
 import static org.reachline.catalog.TestGroup.awaitTrue;
@@ -26,13 +29,15 @@ import org.slf4j.LoggerFactory;
 
 /**
  * The operator's changes, each followed by a fault, under steady writes. Disks may come back from any earlier time, and
- * so with any earlier members. The seed fixes the steps, though not the threads' timing. For a long run, set {@code
+ * so with any earlier members. Any number of them may fail to read, write or sync for a while, and every stop is a power
+ * cut. The seed fixes the steps, though not the threads' timing. For a long run, set {@code
  * -Dreachline.torture.rounds} and {@code -Dreachline.torture.seed}.
  */
 class ChangingMembersTortureTest {
     private static final int ROUNDS = Integer.getInteger("reachline.torture.rounds", 1);
     private static final long SEED = Long.getLong("reachline.torture.seed", 1);
     private static final int MOST_MEMBERS = 5;
+    private static final int ERROR_STEPS = 50;
 
     private enum Change {
         ADD,
@@ -52,18 +57,26 @@ class ChangingMembersTortureTest {
     private SplittableRandom random = new SplittableRandom(SEED);
     private History history = new History(random.split());
     private List<Peer> members = List.of();
+    private FaultyDisks disks;
     private int newNodes;
+
+    @AfterEach
+    void closeDisks() throws IOException {
+        disks.close();
+    }
 
     @ParameterizedTest
     @ValueSource(ints = {1, 2, 3, 5})
     void noAcknowledgedWriteIsLost(int size) throws Exception {
         random = new SplittableRandom(SEED * 10 + size);
+        disks = new FaultyDisks(root, random.split());
         try (TestGroup group = new TestGroup(root, size)) {
             members = group.peers();
             settle(group);
             for (int round = 0; round < ROUNDS; round++) {
                 for (Change change : shuffled(List.of(Change.values()))) {
                     LoggerFactory.getLogger(getClass()).info("Next: {} on {}", change, names());
+                    writeThroughIoErrors(group);
                     backUpSome(group);
                     make(group, change);
                     settle(group);
@@ -87,7 +100,7 @@ class ChangingMembersTortureTest {
             case REPLACE -> {
                 Peer node = startNewNode(group);
                 if (members.size() > 2 && random.nextBoolean()) {
-                    group.stop(any);
+                    stop(group, List.of(any));
                 }
                 runUnderWrites(group, node, admin -> admin.replace(any, node));
                 if (group.member(any) == null) {
@@ -103,19 +116,26 @@ class ChangingMembersTortureTest {
         }
     }
 
-    /** May kill the newcomer in the middle. */
+    /** May kill the newcomer in the middle, and make disks fail. */
     private void runUnderWrites(TestGroup group, Peer newcomer, Command command)
             throws IOException, InterruptedException, ExecutionException {
         CatalogAdmin admin = group.admin(members);
         FutureTask<List<Peer>> task = new FutureTask<>(() -> command.run(admin));
         Thread.ofPlatform().daemon().start(task);
         boolean kills = random.nextBoolean() && members.size() > 2;
+        boolean meetsErrors = random.nextInt(3) == 0;
         while (!task.isDone()) {
             write(group, 1);
             if (kills && group.member(newcomer.name()).isMember()) {
                 kills = false;
-                group.stop(newcomer.name());
+                stop(group, List.of(newcomer.name()));
                 start(group, List.of(newcomer.name()));
+            }
+            if (meetsErrors && group.member(newcomer.name()).isMember()) {
+                meetsErrors = false;
+                failSome(group.runningNames(), List.of(Operation.values()));
+                write(group, ERROR_STEPS);
+                disks.mend();
             }
         }
         members = task.get();
@@ -126,7 +146,7 @@ class ChangingMembersTortureTest {
         List<Peer> former = members;
         List<String> others =
                 names().stream().filter(name -> !name.equals(survivor)).toList();
-        group.stop(names());
+        stop(group, names());
         start(group, List.of(survivor));
         await(() -> group.standing(survivor));
         Peer node = startNewNode(group);
@@ -139,7 +159,7 @@ class ChangingMembersTortureTest {
 
     /** Only the writes since the backup may be lost. Other backups then hold the history that was cut off. */
     private void restore(TestGroup group, String source) throws IOException {
-        group.stop(group.runningNames());
+        stop(group, group.runningNames());
         group.backUp(source);
         backedUp.add(source);
         start(group, names());
@@ -147,7 +167,7 @@ class ChangingMembersTortureTest {
         history = new History(random.split());
         settle(group);
         Standing lost = await(() -> group.standing(group.leader()));
-        group.stop(names());
+        stop(group, names());
         for (String name : names()) {
             if (!name.equals(source)) {
                 group.backUp(name);
@@ -161,15 +181,47 @@ class ChangingMembersTortureTest {
         start(group, names());
     }
 
+    /** Ends with a write that is acknowledged after the errors, and which the next power cut must not take. */
+    private void writeThroughIoErrors(TestGroup group) {
+        int before = disks.errors();
+        failSome(names(), List.of(Operation.WRITE, Operation.FORCE));
+        awaitTrue(() -> {
+            write(group, ERROR_STEPS);
+            return disks.errors() > before;
+        });
+        disks.mend();
+        int acknowledged = history.acknowledgedWrites();
+        awaitTrue(() -> {
+            write(group, 1);
+            return history.acknowledgedWrites() > acknowledged;
+        });
+    }
+
+    /** Half of the time all disks fail, as if they shared a controller. */
+    private void failSome(Collection<String> nodes, List<Operation> operations) {
+        List<String> failing = shuffled(List.copyOf(nodes))
+                .subList(0, random.nextBoolean() ? nodes.size() : 1 + random.nextInt(nodes.size()));
+        Operation operation = shuffled(operations).getFirst();
+        double chance = random.nextBoolean() ? 1 : 0.2;
+        LoggerFactory.getLogger(getClass()).info("{} fails on {} with chance {}", operation, failing, chance);
+        disks.fail(failing, Set.of(operation), chance);
+    }
+
+    /** The next start may meet errors. */
     private void backUpSome(TestGroup group) throws IOException {
-        group.stop(names());
+        stop(group, names());
         for (String name : names()) {
             if (random.nextInt(3) == 0 || !backedUp.contains(name)) {
                 group.backUp(name);
                 backedUp.add(name);
             }
         }
+        if (random.nextBoolean()) {
+            failSome(names(), List.of(Operation.values()));
+        }
         start(group, names());
+        write(group, ERROR_STEPS);
+        disks.mend();
         settle(group);
     }
 
@@ -177,7 +229,7 @@ class ChangingMembersTortureTest {
     private void bringBackBadDisks(TestGroup group) throws IOException {
         List<String> order = shuffled(names());
         List<String> bad = order.subList(0, members.size() / 2);
-        group.stop(members.size() > 2 && random.nextBoolean() ? bad : order);
+        stop(group, members.size() > 2 && random.nextBoolean() ? bad : order);
         for (String name : bad) {
             int fault = random.nextInt(5);
             List<Path> files = group.files(name);
@@ -219,6 +271,10 @@ class ChangingMembersTortureTest {
         String name = "new-" + newNodes++;
         start(group, List.of(name));
         return MemoryNetwork.peer(name);
+    }
+
+    private void stop(TestGroup group, Collection<String> nodes) throws IOException {
+        disks.cutPower(nodes, () -> group.stop(nodes));
     }
 
     private void start(TestGroup group, List<String> nodes) throws IOException {

@@ -48,6 +48,40 @@ class LocalClusterTest {
     }
 
     @Test
+    void nodesThatCouldNotStartAreNotRemembered() throws Exception {
+        up(1).expect(0);
+        Files.createSymbolicLink(folder.resolve("cluster/node-3"), Path.of("nowhere"));
+        assertThat(up(3).err()).contains("node-3 could not start");
+
+        up(1).expect(0);
+
+        assertThat(reachline("cluster", "ps", "--data", "cluster").out()).doesNotContain("node-2");
+        assertThat(ProcessHandle.of(Long.parseLong(Files.readString(folder.resolve("cluster/pids/node-2"))))
+                        .flatMap(process -> process.info().commandLine()))
+                .isEmpty();
+    }
+
+    @Test
+    void aBackupFromBeforeTheClusterGrewIsGrownAgain() throws Exception {
+        up(1).expect(0);
+        stop();
+        Path first = folder.resolve("cluster/node-1");
+        assertThat(new ProcessBuilder("cp", "-a", first.toString(), folder + "/backup")
+                        .start()
+                        .waitFor())
+                .isZero();
+        up(2).expect(0);
+        stop();
+        Folders.deleteIfExists(first);
+        Folders.deleteIfExists(folder.resolve("cluster/node-2"));
+        Files.move(folder.resolve("backup"), first);
+
+        up(2).expect(0);
+
+        assertThat(folder.resolve("cluster/node-2/catalog/1/group")).exists();
+    }
+
+    @Test
     void aFirstStartThatBrokeOffIsCarriedOn() throws Exception {
         Path obstacle = Files.createDirectories(folder.resolve("cluster")).resolve("node-2");
         Files.createSymbolicLink(obstacle, Path.of("nowhere"));

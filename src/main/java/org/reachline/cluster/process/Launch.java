@@ -39,8 +39,18 @@ final class Launch {
         this.layout = layout;
     }
 
+    /** Waits until all nodes have joined the leader. The file may list some that a restored catalog does not have. */
+    void startAll() throws IOException {
+        run(layout.peers(), false);
+    }
+
+    /** Waits until the listed members have caught up, and serve HTTP. */
+    void awaitMembers() throws IOException {
+        run(layout.peers().stream().filter(cluster::lists).toList(), true);
+    }
+
     /** The catalog's members go first, since no node is ready without them. */
-    void run(List<Peer> nodes) throws IOException {
+    private void run(List<Peer> nodes, boolean asMembers) throws IOException {
         List<Peer> unready = new ArrayList<>(nodes);
         unready.sort(Comparator.comparing(node -> !cluster.lists(node)));
         int atOnce = cluster.catalog().size() + Runtime.getRuntime().availableProcessors();
@@ -50,10 +60,10 @@ final class Launch {
                 Map<Peer, CompletableFuture<Boolean>> answers = new HashMap<>();
                 for (Peer node : unready.subList(0, Math.min(atOnce, unready.size()))) {
                     keepRunning(node);
-                    answers.put(node, Readiness.of(node, cluster.lists(node), transport));
+                    answers.put(node, Readiness.of(node, asMembers, transport));
                 }
                 if (unready.removeIf(
-                        node -> answers.containsKey(node) && answers.get(node).join() && servesHttp(node))) {
+                        node -> answers.containsKey(node) && answers.get(node).join() && (!asMembers || servesHttp(node)))) {
                     sinceProgress.reset().start();
                 } else if (sinceProgress.elapsed().compareTo(PATIENCE) > 0) {
                     throw failure(unready.getFirst(), "did not become ready");
@@ -76,8 +86,8 @@ final class Launch {
         started.put(node, new Started(processes.start(node, layout), times + 1));
     }
 
-    private boolean servesHttp(Peer node) {
-        return !cluster.lists(node) || PortProbe.isListening(node.host(), ClusterFile.apiPort(node));
+    private static boolean servesHttp(Peer node) {
+        return PortProbe.isListening(node.host(), ClusterFile.apiPort(node));
     }
 
     private IOException failure(Peer node, String what) {

@@ -1,5 +1,6 @@
 package org.reachline.cluster.process;
 
+import org.reachline.cluster.ClusterFile;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
@@ -104,6 +105,20 @@ record Layout(
                 newThreads == 0 ? threads : newThreads,
                 newMemoryBytes == 0 ? memoryBytes : newMemoryBytes,
                 newRetentionDays == 0 ? retentionDays : newRetentionDays);
+    }
+
+    Layout withOnly(int firstNodes) {
+        return new Layout(version, machine, firstPort, firstNodes, threads, memoryBytes, retentionDays);
+    }
+
+    /** Returns how many of the first nodes it takes to have all members that are among them. */
+    int nodesUpToTheLastOf(ClusterFile cluster) {
+        List<Peer> peers = peers();
+        return 1
+                + IntStream.range(0, nodes)
+                        .filter(index -> cluster.lists(peers.get(index)))
+                        .max()
+                        .orElse(0);
     }
 
     double keptDays() {

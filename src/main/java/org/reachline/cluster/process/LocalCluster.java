@@ -50,6 +50,7 @@ public final class LocalCluster {
                         FileChannel.open(data.resolve("lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
                 var _ = lock.lock()) {
             Processes processes = processes();
+            int formerNodes = Files.exists(layoutFile()) ? layout().nodes() : 0;
             Layout before = prepare(nodes == 0 ? DEFAULT_NODES : nodes, port, processes);
             Layout layout = before.with(nodes, threads, memoryBytes, retentionDays);
             checkArgument(
@@ -62,8 +63,7 @@ public final class LocalCluster {
                     "the cluster in %s was formed on port %s",
                     data,
                     layout.firstPort());
-            DurableFiles.write(layoutFile(), JSON.writeValueAsBytes(layout));
-            new Launch(processes, ClusterFile.read(processes.clusterFile()), layout).run(layout.peers());
+            launch(layout, formerNodes, processes);
             growCatalog(layout, processes);
         }
     }
@@ -87,8 +87,24 @@ public final class LocalCluster {
 
     /** Stops all nodes, and returns when they are gone. Those that do not stop when asked are killed. */
     public void down() throws IOException {
-        List<Peer> nodes = layout().peers();
-        Processes processes = processes();
+        stop(layout().peers(), processes());
+    }
+
+    /** The layout is written first, so that {@link #down} finds all nodes. A failure takes back those that are new. */
+    private void launch(Layout layout, int formerNodes, Processes processes) throws IOException {
+        ClusterFile cluster = ClusterFile.read(processes.clusterFile());
+        DurableFiles.write(layoutFile(), JSON.writeValueAsBytes(layout));
+        try {
+            new Launch(processes, cluster, layout).startAll();
+        } catch (IOException e) {
+            int kept = Math.max(formerNodes, layout.nodesUpToTheLastOf(cluster));
+            stop(layout.peers().subList(kept, layout.nodes()), processes);
+            DurableFiles.write(layoutFile(), JSON.writeValueAsBytes(layout.withOnly(kept)));
+            throw e;
+        }
+    }
+
+    private static void stop(List<Peer> nodes, Processes processes) throws IOException {
         Supplier<List<ProcessHandle>> running = () ->
                 nodes.stream().flatMap(node -> processes.find(node).stream()).toList();
         running.get().forEach(ProcessHandle::destroy);
@@ -159,12 +175,9 @@ public final class LocalCluster {
         DurableFiles.sync(data);
     }
 
-    /** Makes further nodes members, until the catalog has as many as that of a new cluster of this size. */
+    /** Makes further nodes members, until the catalog has as many as that of a new cluster of this size, and lists them. */
     private static void growCatalog(Layout layout, Processes processes) throws IOException, InterruptedException {
         ClusterFile cluster = ClusterFile.read(processes.clusterFile());
-        if (cluster.catalog().size() >= layout.members()) {
-            return;
-        }
         try (NettyTransport transport = NettyTransport.forCaller(cluster.credentials())) {
             CatalogAdmin admin = new CatalogAdmin(transport, cluster.catalog());
             List<Peer> members = admin.members();
@@ -174,8 +187,10 @@ public final class LocalCluster {
                 }
             }
             ClusterFile grown = cluster.withCatalog(members);
-            grown.write(processes.clusterFile());
-            new Launch(processes, grown, layout).run(layout.peers());
+            if (members.size() != cluster.catalog().size() || !members.stream().allMatch(cluster::lists)) {
+                grown.write(processes.clusterFile());
+            }
+            new Launch(processes, grown, layout).awaitMembers();
         }
     }
 

@@ -45,8 +45,9 @@ record Census(Map<Peer, Request.Look.Reply> replies, Set<Peer> ofOtherRelease) {
                     census.ofOtherRelease.add(node);
                 }
             }));
-            next = census.standings()
-                    .flatMap(standing -> standing.group().members().stream())
+            next = Stream.concat(
+                            census.standings().flatMap(standing -> standing.group().members().stream()),
+                            census.replies.values().stream().flatMap(reply -> reply.callers().stream()))
                     .filter(peer -> !asked.contains(peer))
                     .distinct()
                     .toList();
@@ -91,7 +92,7 @@ record Census(Map<Peer, Request.Look.Reply> replies, Set<Peer> ofOtherRelease) {
 
     /** Tells whether enough members may vote to elect a leader without help. */
     boolean majorityCounts() {
-        return isMajority(member -> standings()
+        return !isBestOnlyOutside() && isMajority(member -> standings()
                 .anyMatch(standing ->
                         standing.member().equals(member) && standing.admitted() && !copies().isStale(standing)));
     }
@@ -155,6 +156,13 @@ record Census(Map<Peer, Request.Look.Reply> replies, Set<Peer> ofOtherRelease) {
                                 .filter(standing.group().members()::contains)
                                 .count()))
                 .map(Standing::roster);
+    }
+
+    /** Such a copy is a backup on a node that became a member after it was taken. Nobody can be elected with it. */
+    private boolean isBestOnlyOutside() {
+        return mostComplete()
+                .filter(best -> holders().noneMatch(holder -> best.group().contains(holder.member())))
+                .isPresent();
     }
 
     private Copies copies() {

@@ -1,5 +1,6 @@
 package org.reachline.catalog;
 
+import org.reachline.catalog.raft.LogTail;
 import java.io.IOException;
 import java.util.Optional;
 import org.reachline.catalog.disk.CatalogFolder;
@@ -100,7 +101,7 @@ final class Custody {
         long generation = latestGeneration();
         for (Copy copy : folder.shelved()) {
             if (copy.generation() < generation) {
-                return Optional.of(new StoredCopy(transport.self(), copy, StoredRoster.read(copy, listing), listing));
+                return Optional.of(stored(copy));
             }
         }
         return Optional.empty();
@@ -113,6 +114,17 @@ final class Custody {
                 .map(Departure::generation)
                 .orElse(0L);
         return Math.max(folder.generation(), superseding);
+    }
+
+    /** Reads the entries that continue another member's log. For any thread. */
+    byte[] tailAfter(Position end) throws IOException {
+        return LogTail.read(stored(current()), end);
+    }
+
+    void extendLog(Position end, byte[] tail) throws IOException {
+        if (LogTail.append(stored(current()), end, tail)) {
+            LOG.info("Took the entries after {} from a member that cannot lead", end.index());
+        }
     }
 
     Table emptyTable() {
@@ -153,6 +165,10 @@ final class Custody {
                 "This node's copy holds acknowledged writes that the catalog has gone on without, so jobs and results "
                         + "may be lost. It will be kept in {} until it is deleted by hand",
                 folder.asideFolder());
+    }
+
+    private StoredCopy stored(Copy copy) throws IOException {
+        return new StoredCopy(transport.self(), copy, StoredRoster.read(copy, listing), listing);
     }
 
     private void noteWritesLeftOut(Roster present) throws IOException {

@@ -62,9 +62,9 @@ final class IdleCopy {
 
     Request.Look.Reply look(Copy copy) throws IOException {
         return switch (state) {
-            case Unknown _ -> new Request.Look.Reply(read(copy), false);
-            case Sound(Standing standing) -> new Request.Look.Reply(standing, false);
-            case Unusable unusable -> new Request.Look.Reply(unusable.salvageable(), true);
+            case Unknown _ -> Request.Look.Reply.of(read(copy), false);
+            case Sound(Standing standing) -> Request.Look.Reply.of(standing, false);
+            case Unusable unusable -> Request.Look.Reply.of(unusable.salvageable(), true);
         };
     }
 

@@ -1,5 +1,8 @@
 package org.reachline.catalog;
 
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import org.reachline.transport.Peer;
 import static com.google.common.base.Preconditions.checkState;
 
 import com.google.common.util.concurrent.Uninterruptibles;
@@ -52,6 +55,7 @@ final class Keeper implements AutoCloseable {
     private final Function<Replica, Surveyor> surveyors;
     private final ScheduledThreadPoolExecutor thread = new SchedulingThread("catalog-keeper");
     private final AtomicBoolean stepping = new AtomicBoolean();
+    private final Set<Peer> callers = ConcurrentHashMap.newKeySet();
     private volatile @Nullable Standing news;
     private volatile @Nullable Run run;
     private boolean pruned;
@@ -85,6 +89,10 @@ final class Keeper implements AutoCloseable {
         return idle.standing().filter(_ -> run == null);
     }
 
+    byte[] tailAfter(Position end) throws IOException {
+        return custody.tailAfter(end);
+    }
+
     /** Tells where this node stands, also between two runs. */
     Request.Look.Reply look() throws IOException {
         Optional<Replica> running =
@@ -92,7 +100,7 @@ final class Keeper implements AutoCloseable {
         if (running.isPresent() || !hasCopy()) {
             Optional<Standing> own = running.map(Replica::standing);
             Optional<Standing> earlier = own.filter(Standing::holdsLog).isPresent() ? Optional.empty() : superseded();
-            return new Request.Look.Reply(earlier.or(() -> own).orElse(null), earlier.isPresent());
+            return new Request.Look.Reply(earlier.or(() -> own).orElse(null), earlier.isPresent(), earlier.isPresent() ? Set.copyOf(callers) : Set.of());
         }
         return idle.look(custody.current());
     }
@@ -101,6 +109,9 @@ final class Keeper implements AutoCloseable {
     void hearOf(Standing caller) {
         Group group = caller.invited();
         idle.hearOf(group);
+        if (group.generation() > Group.FIRST_GENERATION) {
+            callers.addAll(group.members());
+        }
         boolean matters = replica()
                 .map(Replica::roster)
                 .map(own -> own.group().generation() < group.generation() && own.sharesCatalogWith(caller.roster()))
@@ -195,12 +206,16 @@ final class Keeper implements AutoCloseable {
         Optional<Survey> survey = current.surveyor().survey();
         Optional<Departure> departure = survey.flatMap(Survey::departure);
         Optional<Roster> replacement = survey.flatMap(Survey::replacement);
+        Optional<byte[]> tail = survey.flatMap(current.surveyor()::fetchTail);
         if (departure.isPresent()) {
             stop();
             custody.depart(departure.get(), survey.orElseThrow().roster());
         } else if (replacement.isPresent()) {
             stop();
             custody.replace(replacement.get());
+        } else if (tail.isPresent()) {
+            stop();
+            custody.extendLog(survey.orElseThrow().own().last(), tail.get());
         } else {
             current.replica().maintain();
             if (!pruned && current.replica().hasCaughtUp()) {

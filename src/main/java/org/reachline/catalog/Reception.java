@@ -43,6 +43,7 @@ final class Reception implements AutoCloseable {
             CompletableFuture<?> reply = switch (request) {
                 case Request.Look _ -> CompletableFuture.completedFuture(keeper.look());
                 case Request.Ask ask -> CompletableFuture.completedFuture(answer(ask));
+                case Request.Tail(Standing asker) -> CompletableFuture.completedFuture(tailFor(asker));
                 case Request.Raft call ->
                     CompletableFuture.completedFuture(replicaFor(call.caller()).answer(call));
                 case Request.Regroup(Group wanted) -> replica().regroup(wanted).thenApply(_ -> wanted);
@@ -62,12 +63,27 @@ final class Reception implements AutoCloseable {
 
     private Request.Ask.Reply answer(Request.Ask ask) throws IOException {
         Optional<Standing> idle = keeper.idleStanding();
+        Optional<Standing> unproven = keeper.replica()
+                .filter(own -> !own.roster().sharesCatalogWith(ask.asker().roster()))
+                .map(Replica::standing)
+                .filter(own -> own.mayBePastOf(ask.asker().roster()));
+        if (unproven.isPresent()) {
+            return new Request.Ask.Reply(unproven.get());
+        }
         if (keeper.hasCopy() && idle.isEmpty()) {
             return new Request.Ask.Reply(replicaFor(ask.asker()).answer(ask));
         }
         keeper.hearOf(ask.asker());
         idle.ifPresent(own -> requireFellow(own.roster(), ask.asker()));
         return new Request.Ask.Reply(idle.orElse(null));
+    }
+
+    private byte[] tailFor(Standing asker) throws IOException {
+        Standing own = keeper.idleStanding()
+                .or(() -> keeper.replica().map(Replica::standing).filter(run -> run.standsOutside() && !run.admitted()))
+                .orElseThrow(() -> new IOException("this member can be elected itself"));
+        requireFellow(own.roster(), asker);
+        return keeper.tailAfter(asker.last());
     }
 
     private Replica replicaFor(Standing caller) throws IOException {

@@ -1,5 +1,6 @@
 package org.reachline.catalog;
 
+import java.util.function.Predicate;
 import com.google.common.base.Stopwatch;
 import java.io.IOException;
 import java.time.Duration;
@@ -43,6 +44,7 @@ final class Surveyor {
     private final Function<Survey, Optional<Floor>> admission;
     private final Stopwatch sinceSurvey = Stopwatch.createStarted();
     private final Stopwatch sinceReport = Stopwatch.createStarted();
+    private final Stopwatch sinceCallOnFormer = Stopwatch.createStarted();
     private boolean reportedCatchUp;
     private List<Peer> heardOf = List.of();
 
@@ -89,6 +91,16 @@ final class Surveyor {
         return Optional.of(survey);
     }
 
+    /** Returns entries without which this member cannot be elected, if their holder cannot be elected either. */
+    Optional<byte[]> fetchTail(Survey survey) {
+        return survey.absentBetter()
+                .filter(_ -> !replica.hasCaughtUp())
+                .flatMap(better -> new Request.Tail(survey.own())
+                        .sendToAll(transport, List.of(better.member()), TIMEOUT).values().stream()
+                                .findAny())
+                .filter(tail -> tail.length > 0);
+    }
+
     /** Asks some nodes, and then those that their answers name. */
     private Survey ask(List<Peer> nodes) throws IOException {
         Request.Ask ask = new Request.Ask(replica.standing(), replica.guard().run());
@@ -114,17 +126,39 @@ final class Surveyor {
     }
 
     private Survey surveyOf(Map<Peer, Request.Ask.Reply> answers) {
+        Standing own = replica.standing();
         return new Survey(
-                replica.standing(),
-                answers.values().stream()
-                        .map(Request.Ask.Reply::standing)
-                        .filter(Objects::nonNull)
-                        .distinct()
-                        .toList(),
+                own,
+                counted(
+                        own,
+                        answers.values().stream()
+                                .map(Request.Ask.Reply::standing)
+                                .filter(Objects::nonNull)
+                                .distinct()
+                                .toList()),
                 answers.entrySet().stream()
                         .filter(answer -> answer.getValue().standing() == null)
                         .map(answer -> answer.getKey().name())
                         .collect(Collectors.toSet()));
+    }
+
+    /**
+     * A copy that cannot show whose it is counts as an empty disk, if most members hold logs of this catalog. Once those
+     * have caught up they take on the file's certificate, by which that copy knows them. Fewer could be the foreign ones.
+     */
+    private List<Standing> counted(Standing own, List<Standing> others) {
+        Predicate<Standing> isFellow = other -> own.roster().sharesCatalogWith(other.roster());
+        Set<String> holders = Stream.concat(Stream.of(own), others.stream().filter(isFellow))
+                .filter(standing -> standing.holdsLog() && !standing.last().equals(standing.group().start()))
+                .map(standing -> standing.member().name())
+                .collect(Collectors.toSet());
+        boolean mostHold = Stream.of(own.group().members(), listing.members())
+                .allMatch(members ->
+                        members.stream().map(Peer::name).filter(holders::contains).count() > members.size() / 2);
+        return others.stream()
+                .filter(other -> mostHold || isFellow.test(other))
+                .map(other -> isFellow.test(other) ? other : Standing.wiped(other.member(), own.roster()))
+                .toList();
     }
 
     private void judge(Survey survey) throws IOException {
@@ -183,9 +217,16 @@ final class Surveyor {
         }
     }
 
-    /** The question alone tells them of the present members. Most are gone for good, so no answer is waited for. */
+    /**
+     * The question alone tells them of the present members. Most are gone for good, so no answer is waited for.
+     * After a recovery they are also called while nobody leads, so that the next one does not start from their old copies.
+     */
     private void callOnFormerMembers(Request.Ask ask) {
-        if (replica.leadingTerm().isPresent()) {
+        boolean lacksLeader = replica.leader().isEmpty()
+                && ask.asker().group().generation() > Group.FIRST_GENERATION
+                && ask.asker().holdsLog();
+        if (replica.leadingTerm().isPresent() || (lacksLeader && sinceCallOnFormer.elapsed().compareTo(REST) >= 0)) {
+            sinceCallOnFormer.reset().start();
             for (Peer former : ask.asker().roster().formerMembers()) {
                 var _ = ask.send(transport, former, TIMEOUT);
             }
@@ -196,6 +237,10 @@ final class Surveyor {
         Roster own = survey.own().roster();
         if (survey.showsLoss()) {
             return "Every catalog member's log has lost acknowledged writes. They wait for 'catalog recover'";
+        }
+        if (survey.own().standsOutside() && survey.own().holdsLog() && survey.others().stream().noneMatch(Standing::holdsLog)) {
+            return "This node is not one of its copy's members " + survey.own().group().names()
+                    + ", and none of them has answered with a copy. If it is a backup that was restored, run 'catalog recover' and name this node";
         }
         if (survey.silent().isEmpty() && survey.isPassedOver()) {
             return "Other nodes have gone on from a copy that is older than this catalog member's, with the members "

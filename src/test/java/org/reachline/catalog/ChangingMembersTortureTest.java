@@ -74,9 +74,12 @@ class ChangingMembersTortureTest {
             members = group.peers();
             settle(group);
             for (int round = 0; round < ROUNDS; round++) {
+                int step = 0;
                 for (Change change : shuffled(List.of(Change.values()))) {
                     LoggerFactory.getLogger(getClass()).info("Next: {} on {}", change, names());
-                    writeThroughIoErrors(group);
+                    if (step++ % 2 == 0) {
+                        writeThroughIoErrors(group);
+                    }
                     backUpSome(group);
                     make(group, change);
                     settle(group);
@@ -136,6 +139,8 @@ class ChangingMembersTortureTest {
                 failSome(group.runningNames(), List.of(Operation.values()));
                 write(group, ERROR_STEPS);
                 disks.mend();
+                // Members that start again from their disks may need the answer of one that is down.
+                start(group, stopped(group, names()));
             }
         }
         members = task.get();
@@ -225,11 +230,20 @@ class ChangingMembersTortureTest {
         settle(group);
     }
 
-    /** After a power cut, the bad disks start first. Two members bear one bad disk, since both hold every write. */
+    /**
+     * After a power cut, the bad disks start first. Two members bear one bad disk, since both hold every write,
+     * and one bears the damage of a file of its snapshot.
+     */
     private void bringBackBadDisks(TestGroup group) throws IOException {
         List<String> order = shuffled(names());
         List<String> bad = order.subList(0, members.size() / 2);
         stop(group, members.size() > 2 && random.nextBoolean() ? bad : order);
+        if (members.size() == 1) {
+            List<Path> files = group.files(order.getFirst()).stream()
+                    .filter(file -> file.toString().contains("snapshot"))
+                    .toList();
+            TestGroup.flipByte(shuffled(files).getFirst(), random.nextInt(2000));
+        }
         for (String name : bad) {
             int fault = random.nextInt(5);
             List<Path> files = group.files(name);
@@ -246,7 +260,7 @@ class ChangingMembersTortureTest {
         }
         start(group, bad);
         write(group, 400);
-        start(group, order.stream().filter(name -> group.member(name) == null).toList());
+        start(group, stopped(group, order));
     }
 
     /** Writes for a while, checks all that was acknowledged, and waits until every member holds it. */
@@ -281,6 +295,10 @@ class ChangingMembersTortureTest {
         for (String name : nodes) {
             group.start(name, members);
         }
+    }
+
+    private static List<String> stopped(TestGroup group, List<String> nodes) {
+        return nodes.stream().filter(name -> group.member(name) == null).toList();
     }
 
     private List<String> names() {

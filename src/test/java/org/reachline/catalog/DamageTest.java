@@ -1,7 +1,6 @@
 package org.reachline.catalog;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.reachline.catalog.TestGroup.awaitTrue;
 
 import java.io.IOException;
@@ -13,11 +12,12 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.reachline.catalog.guard.Survey;
 
 /** Damage costs only what lies behind it, and never in silence. */
 class DamageTest {
+    private static final String LARGE = "x".repeat((int) TestGroup.QUICK.snapshotAfterBytes());
+
     @TempDir
     Path root;
 
@@ -151,22 +151,81 @@ class DamageTest {
         }
     }
 
+    @ParameterizedTest
+    @CsvSource({"/snapshots/, false", "/snapshots/, true", "/spare-snapshot/, false"})
+    void theOnlyMemberLosesNothingWithAnyFileOfItsSnapshot(String folder, boolean deleted) throws IOException {
+        try (TestGroup group = new TestGroup(root, 1)) {
+            putIntoSnapshot(group, "early");
+            group.put("late", "in the log");
+            // The second round needs the files that the first has mended.
+            for (String part : List.of(folder, "/snapshots/")) {
+                group.stop("a");
+                for (Path file : group.files("a")) {
+                    if (file.toString().contains(part)) {
+                        TestGroup.flipByte(file, 10);
+                        if (deleted) {
+                            Files.delete(file);
+                        }
+                    }
+                }
+                group.start("a");
+
+                assertThat(group.get("early")).isEqualTo(LARGE);
+                assertThat(group.get("late")).isEqualTo("in the log");
+            }
+        }
+    }
+
     @Test
-    @ExpectedToFail(value = "a log is of no use without its snapshot", withExceptions = AssertionError.class)
-    void theOnlyMemberIsRecoveredWithTheWritesBehindItsDamagedSnapshot() throws IOException {
+    void rotInEitherSnapshotOfTheOnlyMemberIsMendedWhileItRuns() throws IOException {
+        try (TestGroup group = new TestGroup(root, 1, IoErrorTest.WATCHFUL, Survey::floor)) {
+            putIntoSnapshot(group, "job");
+            Path name = CopyFiles.named(group, "a", ".values").getFileName();
+            for (String folder : List.of("/spare-snapshot/", "/snapshots/")) {
+                Path file = CopyFiles.named(group, "a", folder + name);
+                Files.delete(file);
+                awaitTrue(() -> Files.exists(file));
+            }
+            assertThat(group.get("job")).isEqualTo(LARGE);
+        }
+    }
+
+    @Test
+    void theOnlyMemberGoesBackToItsSpareIfTheNextSnapshotIsDamagedBeforeItHasOne() throws IOException {
         try (TestGroup group = new TestGroup(root, 1)) {
             group.put("job", "in the log");
             group.stop("a");
-            TestGroup.flipByte(CopyFiles.named(group, "a", "/snapshots/"), 10);
-            group.start("a");
-            awaitTrue(() -> !Census.take(group.network.join("observer"), group.peers())
-                    .replies()
-                    .isEmpty());
+            Path index = CopyFiles.named(group, "a", "/snapshots/");
+            TestGroup.flipByte(Files.move(index, index.resolveSibling("0000000000000000003")), 10);
 
-            assertThatCode(() -> group.admin().recover(List.of(), false)).doesNotThrowAnyException();
+            group.start("a");
 
             assertThat(group.get("job")).isEqualTo("in the log");
         }
+    }
+
+    @Test
+    void aDamagedDigitOfTheStoredTermDoesNotBecomeTheCatalogs() throws IOException {
+        try (TestGroup group = new TestGroup(root, 1)) {
+            group.put("job", "kept");
+            long term = TestGroup.await(() -> group.standing("a")).term();
+            group.stop("a");
+            Files.writeString(CopyFiles.named(group, "a", "/raft-meta"), "term=" + (term + 8_000_000_000L) + "\n");
+
+            group.start("a");
+
+            assertThat(TestGroup.await(group.member("a")::lead).term()).isBetween(term + 1, term + 1000);
+        }
+    }
+
+    /** Returns once the snapshot before is gone, and its spare too. */
+    private static void putIntoSnapshot(TestGroup group, String key) {
+        group.leader();
+        Path first = CopyFiles.named(group, "a", "/snapshots/");
+        group.put(key, LARGE);
+        awaitTrue(() -> Files.notExists(first)
+                && Files.notExists(
+                        first.getParent().resolveSibling("spare-snapshot").resolve(first.getFileName())));
     }
 
     /** A new term closes the log's open file. */

@@ -131,6 +131,7 @@ class DiskFaultTest {
             group.put("job", "lost");
             group.stop("a");
             Files.delete(CopyFiles.named(group, "a", "/snapshots/"));
+            Files.delete(CopyFiles.named(group, "a", "/spare-snapshot/"));
             group.start("a");
             group.assertStalls();
             assertThatThrownBy(() -> group.admin().recover(List.of(), false)).hasMessageContaining("--start-empty");
@@ -217,6 +218,8 @@ class DiskFaultTest {
             group.awaitAllCaughtUp();
             String leader = group.leader();
             Catalog.Lead lead = await(() -> group.member(leader).lead());
+            // Until the snapshot names the file, a restart would only write it anew from the log.
+            awaitTrue(() -> Files.notExists(group.folder(leader).resolve("1/snapshots/0000000000000000001")));
             TestGroup.flipByte(await(() -> valueFile(group, leader)), 100);
             assertThatThrownBy(() -> lead.get("result")).isInstanceOf(UnreadableException.class);
             awaitTrue(() -> Files.exists(new CatalogFolder(group.folder(leader)).asideFolder()));

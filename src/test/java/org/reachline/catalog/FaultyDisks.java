@@ -18,7 +18,6 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.util.Collection;
-import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.Locale;
 import java.util.Map;
@@ -40,6 +39,7 @@ import net.bytebuddy.asm.Advice;
  */
 final class FaultyDisks implements AutoCloseable {
     private static final String HOOK = "reachline.faulty-disks";
+    private static final Set<Operation> CHANGES = Set.of(Operation.WRITE, Operation.FORCE);
 
     /** Is named after the channel's method. */
     enum Operation {
@@ -78,6 +78,7 @@ final class FaultyDisks implements AutoCloseable {
     private final SplittableRandom random;
     private final ResettableClassFileTransformer transformer;
     private final Map<String, Fault> faults = new HashMap<>();
+    private final Map<String, Integer> syncsLeft = new HashMap<>();
     private final Map<FileChannel, Object> fileKeys = new WeakHashMap<>();
     private final Map<Object, Unsynced> unsynced = new HashMap<>();
     private int errors;
@@ -103,6 +104,11 @@ final class FaultyDisks implements AutoCloseable {
         disks.forEach(disk -> faults.put(disk, new Fault(operations, chance)));
     }
 
+    /** Lets some more syncs pass, and fails the next and all writes and syncs after it. */
+    synchronized void failAfterSyncs(String disk, int syncs) {
+        syncsLeft.put(disk, syncs);
+    }
+
     synchronized void mend() {
         faults.clear();
     }
@@ -113,7 +119,7 @@ final class FaultyDisks implements AutoCloseable {
 
     /** Nothing reaches these disks while their nodes are stopped. */
     void cutPower(Collection<String> disks, Runnable stop) throws IOException {
-        fail(disks, EnumSet.of(Operation.WRITE, Operation.FORCE), 1);
+        fail(disks, CHANGES, 1);
         stop.run();
         loseUnsynced(disks);
     }
@@ -143,6 +149,7 @@ final class FaultyDisks implements AutoCloseable {
         }
         unsynced.values().removeIf(bytes -> disks.contains(bytes.disk()));
         faults.keySet().removeAll(disks);
+        syncsLeft.keySet().removeAll(disks);
     }
 
     private IOException failureOf(Object[] call) {
@@ -160,6 +167,9 @@ final class FaultyDisks implements AutoCloseable {
     private synchronized void carryOut(Operation operation, FileChannel channel, Path path, Object[] arguments)
             throws IOException {
         String disk = root.relativize(path).getName(0).toString();
+        if (operation == Operation.FORCE && syncsLeft.containsKey(disk) && syncsLeft.merge(disk, -1, Integer::sum) < 0) {
+            fail(Set.of(disk), CHANGES, 1);
+        }
         Fault fault = faults.get(disk);
         boolean fails = fault != null && fault.operations().contains(operation) && random.nextDouble() < fault.chance();
         try {

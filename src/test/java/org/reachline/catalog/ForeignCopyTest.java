@@ -92,7 +92,7 @@ class ForeignCopyTest {
     }
 
     /** That cluster ran on the same machines, and was recovered onto this one. */
-    private static void startOnAForeignCopy(TestGroup group, String name) throws IOException {
+    static void startOnAForeignCopy(TestGroup group, String name) throws IOException {
         List<Peer> members = List.of(peer(name));
         CatalogFolder folder = new CatalogFolder(group.folder(name));
         folder.seed(

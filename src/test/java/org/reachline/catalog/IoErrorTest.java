@@ -21,7 +21,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.reachline.catalog.guard.Survey;
 import org.reachline.catalog.raft.Tuning;
 import org.reachline.store.Folders;
@@ -154,20 +153,41 @@ class IoErrorTest {
         }
     }
 
-    @Test
-    @ExpectedToFail(
-            value = "the others cannot tell that the entry was never acknowledged",
-            withExceptions = AssertionError.class)
-    void aMemberThatCannotWriteAndAloneHoldsTheLastEntryStallsNobody() throws IOException {
-        try (TestGroup group = new TestGroup(root, 3)) {
+    /** The others cannot tell whether that entry was acknowledged, so they must not go on without it. */
+    @ParameterizedTest
+    @ValueSource(ints = {3, 5})
+    void aMemberThatCannotWriteAndAloneHoldsTheLastEntryStallsNobody(int members) throws IOException {
+        try (TestGroup group = new TestGroup(root, members)) {
             String full = stopWithAnEntryOnlyOnTheLeader(group);
             preventWrites(group, full);
 
             group.start(group.names);
-            group.names.forEach(name -> await(() -> group.standing(name)));
-            LockSupport.parkNanos(Duration.ofSeconds(4).toNanos());
 
-            assertThat(group.leads()).isNotEmpty();
+            assertThat(group.get("job")).isEqualTo("never acknowledged");
+        }
+    }
+
+    @Test
+    void whatOnlyAMemberThatCannotWriteStillHoldsIsKept() throws IOException {
+        try (TestGroup group = new TestGroup(root, 3)) {
+            group.put("early", "kept");
+            group.awaitAllCaughtUp();
+            group.stop(group.names);
+            group.backUp("b");
+            group.start(group.names);
+            group.awaitAllCaughtUp();
+            group.stop("c");
+            group.put("late", "on a and b");
+            group.stop(group.names);
+            group.restore("b");
+            Path obstacle = preventWrites(group, "a");
+
+            group.start(group.names);
+
+            assertThat(group.get("late")).isEqualTo("on a and b");
+            Folders.deleteIfExists(obstacle);
+            group.awaitAllCaughtUp();
+            assertThat(CopyFiles.aside(group, "a")).doesNotExist();
         }
     }
 

@@ -1,5 +1,10 @@
 package org.reachline.catalog;
 
+import java.io.IOException;
+import java.nio.file.Files;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Predicate;
+import org.reachline.catalog.protocol.Standing;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -15,7 +20,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import org.junit.jupiter.api.Test;
@@ -148,21 +152,78 @@ class RepeatedChangeTest {
         }
     }
 
+    @Test
+    void aChangeWhoseCopyKeepsBreakingOffEndsAndNamesTheCause() throws Exception {
+        try (TestGroup group = new TestGroup(root, 1)) {
+            group.put("job", "x".repeat(3_000_000));
+            awaitTrue(() -> Files.notExists(group.folder("a").resolve("1/snapshots/0000000000000000001")));
+            AtomicInteger parts = new AtomicInteger();
+            startRefusing(
+                    group, "small", call -> call.kind() == Request.Raft.Kind.SNAPSHOT && parts.incrementAndGet() % 2 == 0);
+
+            assertThatThrownBy(new Request.Regroup(new Group(1, List.of(peer("a"), peer("small"))))
+                            .send(group.network.join("first"), peer(group.leader()), Duration.ofMinutes(2))::join)
+                    .hasMessageContaining("keeps breaking off: small: java.io.IOException: refused");
+
+            assertThat(group.add("spare")).containsExactly(peer("a"), peer("spare"));
+        }
+    }
+
+    @Test
+    void aPowerCutWhileOnlyTheLeaderHoldsItsOwnRemovalStallsNobody() throws Exception {
+        try (TestGroup group = new TestGroup(root, 3)) {
+            group.put("job", "kept");
+            group.stop(group.names);
+            for (String name : group.names) {
+                startRefusing(group, name, call -> call.caller().standsOutside());
+            }
+            awaitTrue(() -> {
+                group.leads().keySet().forEach(leader -> {
+                    var _ = new Request.Regroup(new Group(1, group.peers()).without(leader))
+                            .send(group.network.join("operator"), peer(leader), Duration.ofSeconds(1));
+                });
+                return group.names.stream()
+                        .anyMatch(name -> group.standing(name).filter(Standing::standsOutside).isPresent());
+            });
+            // The entry is written just after it takes effect.
+            Thread.sleep(200);
+            group.stop(group.names);
+
+            group.start(group.names);
+
+            assertThat(group.get("job")).isEqualTo("kept");
+        }
+    }
+
+    private static void startRefusing(TestGroup group, String name, Predicate<Request.Raft> refused) throws IOException {
+        Transport transport = holdingUp(
+                group.network.join(name),
+                call -> refused.test(call)
+                        ? CompletableFuture.failedFuture(new IOException("refused"))
+                        : CompletableFuture.completedFuture(null));
+        group.start(transport, TestGroup.listing(group.peers()));
+    }
+
     /** Returns a transport that takes in the parts of a snapshot slowly. */
     private static Transport slowlyServing(Transport transport, Duration eachPart) {
+        return holdingUp(transport, call -> new CompletableFuture<Void>()
+                .completeOnTimeout(
+                        null, call.kind() == Request.Raft.Kind.SNAPSHOT ? eachPart.toMillis() : 0, TimeUnit.MILLISECONDS));
+    }
+
+    /** Returns a transport that serves each of Ratis's calls only once a future has completed. */
+    private static Transport holdingUp(Transport transport, Function<Request.Raft, CompletableFuture<Void>> gate) {
         return Reflection.newProxy(Transport.class, (_, method, arguments) -> {
             if (!method.getName().equals("serve")) {
                 return method.invoke(transport, arguments);
             }
             @SuppressWarnings("unchecked")
             var service = (Function<byte[], CompletableFuture<byte[]>>) arguments[1];
-            transport.serve((Topic) arguments[0], request -> {
-                boolean part = Cbor.read(request, Request.class) instanceof Request.Raft call
-                        && call.kind() == Request.Raft.Kind.SNAPSHOT;
-                Executor later =
-                        CompletableFuture.delayedExecutor(part ? eachPart.toMillis() : 0, TimeUnit.MILLISECONDS);
-                return CompletableFuture.completedFuture(request).thenComposeAsync(service, later);
-            });
+            transport.serve(
+                    (Topic) arguments[0],
+                    request -> Cbor.read(request, Request.class) instanceof Request.Raft call
+                            ? gate.apply(call).thenCompose(_ -> service.apply(request))
+                            : service.apply(request));
             return null;
         });
     }

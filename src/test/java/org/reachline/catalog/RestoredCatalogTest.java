@@ -1,5 +1,7 @@
 package org.reachline.catalog;
 
+import java.nio.file.Files;
+import org.reachline.catalog.protocol.Standing;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.reachline.catalog.TestGroup.await;
 import static org.reachline.catalog.TestGroup.awaitTrue;
@@ -71,6 +73,28 @@ class RestoredCatalogTest {
             for (Peer member : members) {
                 group.start(member.name(), members);
             }
+
+            assertThat(group.get("job")).isEqualTo("backed up");
+        }
+    }
+
+    @Test
+    void aBackupOnANodeThatJoinedAfterItWasTakenCanBeRecovered() throws Exception {
+        try (TestGroup group = new TestGroup(root, 3)) {
+            backUp(group);
+            List<Peer> members = group.replace("c", "d");
+            group.stop(group.runningNames());
+            List<String> nodes = List.of("a", "b", "c", "d");
+            for (String name : nodes) {
+                group.wipe(name);
+            }
+            Files.move(group.folder("a-backup"), group.folder("d"));
+            for (String name : nodes) {
+                group.start(name, members);
+            }
+            group.names.forEach(name -> await(() -> group.standing(name).filter(Standing::admitted)));
+
+            group.admin(members).recover(List.of(), false);
 
             assertThat(group.get("job")).isEqualTo("backed up");
         }

@@ -26,6 +26,41 @@ class SupersededCopyTest {
     Path root;
 
     @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aRecoveryWithAnOldFileFindsTheMembersThatHaveGoneOn(boolean theyLead) throws Exception {
+        try (TestGroup group = new TestGroup(root, 3)) {
+            group.put("job", "old");
+            group.awaitAllCaughtUp();
+            group.stop(group.names);
+            group.start("a");
+            TestGroup.await(() -> group.standing("a"));
+            group.admin().recover(List.of(), false);
+            List<Peer> members = group.add("d", "e");
+            group.put("job", "new");
+            group.awaitAllCaughtUp();
+            group.start(List.of("b", "c"));
+            TestGroup.awaitTrue(() -> !group.member("b").isMember() && !group.member("c").isMember());
+            group.stop(theyLead ? List.of("a", "b", "c") : group.runningNames());
+            for (String name : List.of("b", "c", "d", "e")) {
+                if (group.member(name) == null) {
+                    group.start(name, members);
+                }
+            }
+            if (theyLead) {
+                group.leader();
+            }
+            TestGroup.awaitTrue(() -> Census.take(group.network.join("observer"), group.peers())
+                    .answers(members.getLast()));
+
+            Recovery recovery = group.admin().recover(List.of(), false);
+
+            assertThat(recovery.earlier()).isEqualTo(theyLead);
+            assertThat(recovery.members()).extracting(Peer::name).contains("d", "e").doesNotContain("b", "c");
+            assertThat(group.get("job")).isEqualTo("new");
+        }
+    }
+
+    @ParameterizedTest
     @ValueSource(strings = {"b", "spare"})
     void aRecoveryWhoseSourceIsLostAtOnceCanBeRunAgain(String successor) throws Exception {
         try (TestGroup group = new TestGroup(root, 5)) {

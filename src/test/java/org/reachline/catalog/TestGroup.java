@@ -1,5 +1,6 @@
 package org.reachline.catalog;
 
+import org.reachline.transport.Transport;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -156,7 +157,12 @@ final class TestGroup implements AutoCloseable {
     }
 
     void start(String name, Listing listing) throws IOException {
-        running.put(name, CatalogMember.start(network.join(name), folder(name), listing, tuning, admission));
+        start(network.join(name), listing);
+    }
+
+    void start(Transport transport, Listing listing) throws IOException {
+        String name = transport.self().name();
+        running.put(name, CatalogMember.start(transport, folder(name), listing, tuning, admission));
     }
 
     void start(List<String> members) throws IOException {
@@ -294,7 +300,7 @@ final class TestGroup implements AutoCloseable {
     }
 
     /** Also spares the second that Ratis waits for this thread when it closes. */
-    private static void killLogWriter(String name) {
+    static void killLogWriter(String name) {
         Thread.getAllStackTraces().keySet().stream()
                 .filter(thread -> thread.getName().matches(name + "@.*SegmentedRaftLogWorker.*"))
                 .forEach(Thread::interrupt);

@@ -1,5 +1,8 @@
 package org.reachline.catalog;
 
+import java.time.Duration;
+import java.util.concurrent.locks.LockSupport;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.reachline.catalog.TestGroup.await;
 import static org.reachline.catalog.TestGroup.awaitTrue;
@@ -94,6 +97,79 @@ class UnknownPastTest {
             group.start("c");
 
             assertThat(group.get("job")).isEqualTo("kept");
+        }
+    }
+
+    @Test
+    void aDiskFromBeforeAnUpgradeAndARecoveryCatchesUpWithNewCredentials() throws Exception {
+        try (TestGroup group = new TestGroup(root, 3)) {
+            group.put("job", "early");
+            group.stop(group.names);
+            group.backUp("a");
+            group.start(List.of("a", "b"));
+            await(() -> group.standing("a"));
+            await(() -> group.standing("b"));
+            group.admin().recover(List.of(), false);
+            group.add("c");
+            group.put("job", "kept");
+            group.awaitAllCaughtUp();
+            group.stop(group.names);
+            group.restore("a");
+            loseTheRoster(group, "a", Cause.EARLIER_RELEASE);
+
+            startWithNewCredentials(group, group.names);
+
+            assertThat(group.get("job")).isEqualTo("kept");
+            group.awaitAllCaughtUp();
+        }
+    }
+
+    @Test
+    void aFolderThatIsFormedAgainWithNewCredentialsCatchesUp() throws IOException {
+        try (TestGroup group = new TestGroup(root, 3)) {
+            stopWithOneBehind(group, "b");
+            group.wipe("a");
+            CatalogMember.form(group.folder("a"), new Listing("renewed certificate", group.peers()));
+
+            startWithNewCredentials(group, group.names);
+
+            assertThat(group.get("job")).isEqualTo("kept");
+            group.awaitAllCaughtUp();
+        }
+    }
+
+    @Test
+    void oneForeignFolderDoesNotSupersedeTheCopiesOfAnEarlierRelease() throws IOException {
+        try (TestGroup group = new TestGroup(root, 3)) {
+            stopWithOneBehind(group, "c");
+            loseTheRoster(group, "a", Cause.EARLIER_RELEASE);
+            loseTheRoster(group, "b", Cause.EARLIER_RELEASE);
+            group.wipe("c");
+            group.start(List.of("a", "b"));
+
+            ForeignCopyTest.startOnAForeignCopy(group, "c");
+
+            group.assertStalls();
+            assertThat(CopyFiles.aside(group, "a")).doesNotExist();
+            assertThat(CopyFiles.aside(group, "b")).doesNotExist();
+        }
+    }
+
+    @Test
+    @ExpectedToFail(value = "the name may as well be that of a newer member", withExceptions = AssertionError.class)
+    void anEmptyMemberWhoseOldFileNamesAForgottenOneDoesNotStallAnUpgrade() throws IOException {
+        try (TestGroup group = new TestGroup(root, 3)) {
+            stopWithOneBehind(group, "a");
+            group.wipe("a");
+            loseTheRoster(group, "b", Cause.EARLIER_RELEASE);
+            loseTheRoster(group, "c", Cause.EARLIER_RELEASE);
+
+            group.start("a", List.of(peer("a"), peer("b"), peer("replaced")));
+            group.start(List.of("b", "c"));
+            group.names.forEach(name -> await(() -> group.standing(name)));
+            LockSupport.parkNanos(Duration.ofSeconds(3).toNanos());
+
+            assertThat(group.leads()).isNotEmpty();
         }
     }
 

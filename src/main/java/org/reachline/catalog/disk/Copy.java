@@ -29,6 +29,10 @@ public record Copy(Path folder) {
         return new Snapshots(folder.resolve("snapshots"));
     }
 
+    public SpareSnapshot spareSnapshot() {
+        return new SpareSnapshot(folder.resolve("spare-snapshot"), snapshots());
+    }
+
     /** Returns the folder for a snapshot that is still arriving. */
     public Path arriving() {
         return folder.resolve("arriving");

@@ -81,7 +81,7 @@ public record Snapshots(Path folder) {
                         (_, body) -> TableIndex.readHeader(body).position());
     }
 
-    private Optional<Path> latestIndex() throws IOException {
+    Optional<Path> latestIndex() throws IOException {
         return Folders.list(folder).stream()
                 .filter(file ->
                         INDEX_NAME.matcher(file.getFileName().toString()).matches())

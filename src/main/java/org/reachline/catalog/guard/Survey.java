@@ -102,6 +102,16 @@ public record Survey(Standing own, List<Standing> others, Set<String> withoutCop
                         .anyMatch(standing -> standing.acknowledged().compareTo(best().last()) > 0);
     }
 
+    /** Returns the best of all copies, if this admitted member needs its log, and no member that counts has that. */
+    public Optional<Standing> absentBetter() {
+        return bestOfAll()
+                .filter(best -> own.admitted()
+                        && own.holdsLog()
+                        && best.group().generation() == own.group().generation()
+                        && all().noneMatch(other ->
+                                other.leads() || (other.admitted() && other.last().compareTo(best.last()) >= 0)));
+    }
+
     /** Returns the floor, if these standings are enough to know one. */
     public Optional<Floor> floor() {
         if (departure().isPresent()

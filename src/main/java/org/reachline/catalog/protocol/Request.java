@@ -54,8 +54,13 @@ public sealed interface Request<R> {
          * A node that holds no copy of the catalog has no standing.
          *
          * @param damaged whether its copy serves only for a recovery, which would get as far as the standing tells
+         * @param callers the members of a recovered catalog that have called it, and so have gone on without its copy
          */
-        public record Reply(@Nullable Standing standing, boolean damaged) {}
+        public record Reply(@Nullable Standing standing, boolean damaged, Set<Peer> callers) {
+            public static Reply of(@Nullable Standing standing, boolean damaged) {
+                return new Reply(standing, damaged, Set.of());
+            }
+        }
 
         @Override
         public Class<Look.Reply> replyType() {
@@ -65,12 +70,20 @@ public sealed interface Request<R> {
 
     /** A member's question for another's standing. The {@code run} is drawn anew each time the asker starts. */
     record Ask(Standing asker, long run) implements Request<Ask.Reply> {
-        /** A node that holds no copy of the catalog has no standing. */
+        /** A node without a copy has no standing. One with another catalog's answers only if it {@link Standing#mayBePastOf}. */
         public record Reply(@Nullable Standing standing) {}
 
         @Override
         public Class<Ask.Reply> replyType() {
             return Ask.Reply.class;
+        }
+    }
+
+    /** A member's question for the entries that follow its log, to one that cannot be elected. */
+    record Tail(Standing asker) implements Request<byte[]> {
+        @Override
+        public Class<byte[]> replyType() {
+            return byte[].class;
         }
     }
 

@@ -44,8 +44,30 @@ public record Standing(
                 leads);
     }
 
+    /** Tells whether the members that it knows do not include itself. */
+    public boolean standsOutside() {
+        return !group.contains(member);
+    }
+
     public boolean holdsLog() {
         return !last.equals(Position.NONE);
+    }
+
+    /**
+     * Tells whether this copy may be an old disk of a catalog with which it has no certificate in common: it is of an
+     * earlier generation and has stored none, or it has only just been formed.
+     */
+    public boolean mayBePastOf(Roster other) {
+        boolean unproven = roster.presumed()
+                ? group.generation() < other.group().generation()
+                : group.generation() == Group.FIRST_GENERATION && last.equals(group.start());
+        return unproven && group.meets(other.seen());
+    }
+
+    /** Returns where a member would stand that had lost its disk, and had then been called by one with this roster. */
+    public static Standing wiped(Peer member, Roster roster) {
+        return new Standing(
+                member, roster, roster.group(), null, List.of(), 0, Position.NONE, Position.NONE, false, false);
     }
 
     /** Tells whether its log has come as far as the change of members that it knows of. */

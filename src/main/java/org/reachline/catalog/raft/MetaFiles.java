@@ -1,5 +1,6 @@
 package org.reachline.catalog.raft;
 
+import java.time.Instant;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
@@ -21,18 +22,27 @@ final class MetaFiles {
     private static final String TERM_FILE = "raft-meta";
     private static final Pattern STORED_TERM = Pattern.compile("^term=([0-9]{1,18})$", Pattern.MULTILINE);
 
+    /** Terms follow the clock's seconds. One this far beyond both that and the log is a damaged digit. */
+    private static final long MOST_TERMS_AHEAD = 10_000;
+
     private MetaFiles() {}
 
     static void renew(Path folder, long leastTerm) throws IOException {
         Files.deleteIfExists(folder.resolve("raft-meta.conf"));
         // A run that Ratis never finished closing keeps its lock. The node's own lock keeps other processes out.
         Files.deleteIfExists(folder.resolveSibling("in_use.lock"));
-        long term = Math.max(leastTerm, term(folder));
+        long term = term(folder, leastTerm);
         DurableFiles.write(folder.resolve(TERM_FILE), ("term=" + term + "\nvotedFor=\n").getBytes(UTF_8));
     }
 
-    /** Returns the stored term, or 0 if it is lost. */
-    static long term(Path folder) throws IOException {
+    /** Returns the stored term, or that of the log if it is lost or damaged. */
+    static long term(Path folder, long logTerm) throws IOException {
+        long stored = storedTerm(folder);
+        boolean credible = stored - Math.max(logTerm, Instant.now().getEpochSecond()) <= MOST_TERMS_AHEAD;
+        return credible ? Math.max(logTerm, stored) : logTerm;
+    }
+
+    private static long storedTerm(Path folder) throws IOException {
         try {
             byte[] bytes = ReadFailure.reading(folder.resolve(TERM_FILE), InputStream::readAllBytes);
             Matcher stored = STORED_TERM.matcher(new String(bytes, UTF_8));

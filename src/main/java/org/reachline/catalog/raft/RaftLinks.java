@@ -47,6 +47,7 @@ final class RaftLinks implements RaftServerRpc {
     private final Replica replica;
     private final TableMachine machine;
     private final AtomicInteger idleLooks = new AtomicInteger();
+    private final Setbacks setbacks = new Setbacks();
     private final Tickets tickets = new Tickets();
     private final Map<RaftPeerId, FollowerInfo> followers = new ConcurrentHashMap<>();
     private final Map<String, Long> freeBytes = new ConcurrentHashMap<>();
@@ -65,6 +66,10 @@ final class RaftLinks implements RaftServerRpc {
                 && replica.group().member(follower.getId().toString()).isPresent()) {
             replica.fail("its log cannot be sent to " + follower.getId());
         }
+    }
+
+    Setbacks setbacksOfNewcomer() {
+        return setbacks;
     }
 
     /** Returns the disk space that a member last told of. One that has not answered yet is taken to have plenty. */
@@ -143,8 +148,17 @@ final class RaftLinks implements RaftServerRpc {
         Votes.floor(guard);
         Standing own = replica.glance();
         Peer peer = own.invited().member(name).orElseThrow(() -> new IOException(name + " is no member"));
+        boolean isNewcomer = !own.group().contains(peer);
+        if (isNewcomer) {
+            setbacks.requireFew();
+        }
         CompletableFuture<byte[]> reply = new Request.Raft(own, kind, ticket, message.toByteArray())
                 .send(transport, peer, TIMEOUT)
+                .whenComplete((_, failure) -> {
+                    if (isNewcomer) {
+                        setbacks.note(failure);
+                    }
+                })
                 .thenApply(answer -> {
                     tickets.note(name, answer.ticket());
                     freeBytes.put(name, answer.freeBytes());

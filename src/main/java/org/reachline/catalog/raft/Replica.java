@@ -75,7 +75,7 @@ public final class Replica implements AutoCloseable {
         this.tuning = tuning;
         self = transport.self();
         generation = group.generation();
-        machine = new TableMachine(copy, roster, this::fail);
+        machine = new TableMachine(self.name(), copy, roster, this::fail);
         links = new RaftLinks(transport, guard, this, machine);
         RaftServer server = RaftServers.build(self, copy, group, tuning, machine, links, this::fail);
         division = server.getDivision(RaftTypes.groupId(generation));
@@ -256,8 +256,14 @@ public final class Replica implements AutoCloseable {
         checkArgument(
                 wanted.generation() == generation && changed.size() == 1, "the members are now %s", current.names());
         checkState(joining.compareAndSet(null, changed.iterator().next()), "another change of members is under way");
+        Setbacks setbacks = links.setbacksOfNewcomer();
+        setbacks.reset();
         try {
-            return client.setMembers(current, wanted).whenComplete((_, _) -> joining.set(null));
+            return client.setMembers(current, wanted)
+                    .exceptionallyCompose(failure -> CompletableFuture.failedFuture(setbacks.lastFailure()
+                            .<Throwable>map(cause -> new IOException("the copy keeps breaking off: " + cause))
+                            .orElse(failure)))
+                    .whenComplete((_, _) -> joining.set(null));
         } catch (IOException | RuntimeException e) {
             joining.set(null);
             throw e;

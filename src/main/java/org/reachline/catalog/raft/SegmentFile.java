@@ -1,5 +1,7 @@
 package org.reachline.catalog.raft;
 
+import org.apache.ratis.thirdparty.com.google.protobuf.CodedOutputStream;
+import com.google.common.primitives.Ints;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import com.google.common.io.ByteStreams;
@@ -62,6 +64,22 @@ record SegmentFile(Path path, long first, long last) {
                 name.group(1) != null
                         ? new SegmentFile(path, Long.parseLong(name.group(1)), OPEN)
                         : new SegmentFile(path, Long.parseLong(name.group(2)), Long.parseLong(name.group(3))));
+    }
+
+    static Path openFrom(Path folder, long first) {
+        return folder.resolve("log_inprogress_" + first);
+    }
+
+    static byte[] bytesOf(List<LogEntryProto> entries) throws IOException {
+        ByteArrayOutputStream file = new ByteArrayOutputStream();
+        file.write(HEADER);
+        for (LogEntryProto entry : entries) {
+            byte[] frame = new byte[CodedOutputStream.computeMessageSizeNoTag(entry)];
+            CodedOutputStream.newInstance(frame).writeMessageNoTag(entry);
+            file.write(frame);
+            file.write(Ints.toByteArray(Checksum.of(frame)));
+        }
+        return file.toByteArray();
     }
 
     boolean isOpen() {

@@ -48,13 +48,13 @@ public record StoredCopy(Peer self, Copy copy, Roster roster, Listing listing) {
                 group = entry.members();
             }
         }
-        long term = Math.max(log.end().term(), MetaFiles.term(files()));
+        long term = MetaFiles.term(files(), log.end().term());
         Position acknowledged = copy.readWatermark().position();
         return new Standing(
                 self, roster, group, null, roster.strangers(listing), term, log.end(), acknowledged, false, false);
     }
 
-    private Path files() {
+    Path files() {
         return RaftServers.files(copy, roster.group());
     }
 }

@@ -51,13 +51,14 @@ final class TableMachine extends BaseStateMachine {
     private final StoredRoster roster;
     private final Path logFolder;
     private final SnapshotStorage snapshots;
+    private final SpareKeeper spare;
     private final AtomicLong bytesSinceSnapshot = new AtomicLong();
     private volatile Replay replay;
     private volatile boolean installing;
     private boolean frozen;
     private List<SegmentFile> syncedLogFiles = List.of();
 
-    TableMachine(Copy copy, StoredRoster roster, Consumer<String> onFailure) throws IOException {
+    TableMachine(String self, Copy copy, StoredRoster roster, Consumer<String> onFailure) throws IOException {
         this.copy = copy;
         this.onFailure = onFailure;
         logFolder = RaftServers.files(copy, roster.get().group());
@@ -65,7 +66,15 @@ final class TableMachine extends BaseStateMachine {
         watermark = copy.readWatermark();
         snapshots = new SnapshotStorage(copy);
         snapshots.clearArrivals();
-        replay = load();
+        spare = new SpareKeeper(copy, () -> roster.get().group().names().equals(List.of(self)));
+        spare.mendSnapshot();
+        try {
+            replay = load();
+        } catch (DamageException e) {
+            spare.fallBack(e);
+            replay = load();
+        }
+        spare.update(snapshots.files(), snapshots.files());
     }
 
     Table table() {
@@ -186,6 +195,7 @@ final class TableMachine extends BaseStateMachine {
         }
         try {
             snapshots.publish(copy.snapshots().write(table()));
+            spare.update(snapshots.files(), List.of(snapshots.files().getFirst()));
         } catch (DamageException e) {
             onFailure.accept(String.valueOf(e.getMessage()));
             throw e;
@@ -203,6 +213,7 @@ final class TableMachine extends BaseStateMachine {
         try {
             if (mayWrite() && files.contains(file)) {
                 Snapshot.verify(file);
+                spare.update(files, List.of(file));
             }
         } catch (DamageException | ReadFailure e) {
             if (file.equals(files.getFirst())) {

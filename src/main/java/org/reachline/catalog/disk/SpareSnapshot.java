@@ -1,0 +1,117 @@
+package org.reachline.catalog.disk;
+
+import java.util.Optional;
+import java.nio.file.StandardCopyOption;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+import org.reachline.store.DurableFiles;
+import org.reachline.store.Folders;
+
+/**
+ * A second set of a snapshot's files, for a member that has no other to get them from. Neither set is written from a
+ * file that fails its checksum. For one thread at a time.
+ *
+ * <p>After a crash it may be of the snapshot before. The log still reaches back to that, if it is purged only once
+ * {@link #keep} has returned.
+ */
+public record SpareSnapshot(Path folder, Snapshots original) {
+    /** Is more than the room that new jobs need, so that the spare gives way before they are refused. */
+    private static final long LEAST_FREE_BYTES = 64 << 20;
+
+    /** Replaces each file of the original that is missing, damaged or unreadable, and returns those that it replaced. */
+    public List<Path> mendOriginal() throws IOException {
+        List<Path> mended = new ArrayList<>();
+        for (Path spare : Folders.list(folder)) {
+            Path file = original.folder().resolve(spare.getFileName());
+            if (!spare.toString().endsWith(DurableFiles.PARTIAL_SUFFIX) && !isSound(file) && isSound(spare)) {
+                copy(spare, file);
+                mended.add(file);
+            }
+        }
+        return mended;
+    }
+
+    /**
+     * Puts the spare in place of a damaged original, if it is of an earlier snapshot, and tells whether it did.
+     *
+     * @param damaged the folder that takes the original's index
+     */
+    public boolean replaceLaterOriginal(Path damaged) throws IOException {
+        Optional<Path> own = new Snapshots(folder).latestIndex();
+        Optional<Path> index = original.latestIndex();
+        if (own.isEmpty() || index.isEmpty() || !isSound(own.get()) || !differs(index.get())) {
+            return false;
+        }
+        Path saved = Files.createDirectories(damaged).resolve(index.get().getFileName());
+        Files.move(index.get(), saved, StandardCopyOption.ATOMIC_MOVE);
+        var _ = mendOriginal();
+        return true;
+    }
+
+    /**
+     * Makes this the same as a snapshot, and tells whether there is room for that.
+     *
+     * @param suspects the files whose spare may differ though it exists
+     */
+    public boolean keep(List<Path> files, Collection<Path> suspects, long freeBytes) throws IOException {
+        List<Path> wanted = new ArrayList<>();
+        long wantedBytes = 0;
+        // The index comes last, so that it never names a file that is not there yet.
+        for (Path file : files.reversed()) {
+            if (suspects.contains(file) ? differs(file) : !Folders.exists(spareOf(file))) {
+                Snapshot.verify(file);
+                wanted.add(file);
+                wantedBytes += Files.size(file);
+            }
+        }
+        if (freeBytes - wantedBytes < LEAST_FREE_BYTES) {
+            discard();
+            return false;
+        }
+        for (Path file : wanted) {
+            copy(file, spareOf(file));
+        }
+        Set<Path> kept = files.stream().map(this::spareOf).collect(Collectors.toSet());
+        for (Path spare : Folders.list(folder)) {
+            if (!kept.contains(spare)) {
+                Files.delete(spare);
+            }
+        }
+        return true;
+    }
+
+    public void discard() throws IOException {
+        Folders.deleteIfExists(folder);
+    }
+
+    private boolean differs(Path file) {
+        try {
+            return Files.mismatch(file, spareOf(file)) >= 0;
+        } catch (IOException missingOrUnreadable) {
+            return true;
+        }
+    }
+
+    private Path spareOf(Path file) {
+        return folder.resolve(file.getFileName());
+    }
+
+    private static boolean isSound(Path file) throws IOException {
+        try {
+            Snapshot.verify(file);
+            return true;
+        } catch (DamageException | ReadFailure _) {
+            return false;
+        }
+    }
+
+    private static void copy(Path from, Path to) throws IOException {
+        DurableFiles.write(to, output -> Files.copy(from, output));
+    }
+}

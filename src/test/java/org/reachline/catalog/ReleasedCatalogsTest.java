@@ -1,0 +1,95 @@
+package org.reachline.catalog;
+
+import java.nio.file.Files;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.reachline.catalog.TestGroup.await;
+import static org.reachline.catalog.TestGroup.awaitTrue;
+
+import com.google.common.collect.Maps;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.reachline.catalog.disk.CatalogFolder;
+import org.reachline.catalog.disk.Copy;
+import org.reachline.catalog.guard.Survey;
+import org.reachline.catalog.protocol.Group;
+import org.reachline.catalog.raft.StoredRoster;
+import org.reachline.catalog.raft.Tuning;
+import org.reachline.testing.MemoryNetwork;
+import org.reachline.testing.ReleasedFiles;
+
+/** The first start on the catalog of a released version, which converts it. */
+class ReleasedCatalogsTest {
+    private static final Tuning HASTY = new Tuning(Duration.ofMillis(50), Tuning.DEFAULT.snapshotAfterBytes());
+
+    @TempDir
+    Path root;
+
+    @ParameterizedTest
+    @CsvSource({
+        "1d06273.zip, node/catalog",
+        "db93b1b-catalog.zip, catalog",
+        "6543d02-catalog.zip, catalog",
+        "4f94e73-catalog.zip, catalog",
+        "22f48e5-catalog.zip, catalog"
+    })
+    void aPowerCutAtAnySyncOfItLosesNothing(String archive, String entry) throws IOException {
+        try (FaultyDisks disks = new FaultyDisks(Files.createDirectory(root.resolve("disks")), new SplittableRandom(1))) {
+            Map<String, ByteBuffer> whole = contentsOf(unpack(archive, "whole").resolve(entry));
+            assertThat(whole).isNotEmpty();
+
+            boolean converted = false;
+            for (int syncs = 0; !converted; syncs++) {
+                String disk = "cut-after-" + syncs;
+                Path folder = unpack(archive, disk).resolve(entry);
+                int errors = disks.errors();
+                disks.failAfterSyncs(disk, syncs);
+                CatalogMember member = start(folder);
+                awaitTrue(() -> disks.errors() > errors || member.caughtUp());
+                converted = member.caughtUp();
+                disks.cutPower(List.of(disk), () -> stop(member));
+
+                assertThat(contentsOf(folder)).as(disk).isEqualTo(whole);
+            }
+        }
+    }
+
+    /** The files are written elsewhere, so that they count as synced. */
+    private Path unpack(String archive, String disk) throws IOException {
+        Path folder = Files.createDirectory(root.resolve(disk));
+        ReleasedFiles.unpack(archive, folder);
+        return Files.move(folder, root.resolve("disks").resolve(disk));
+    }
+
+    private static Map<String, ByteBuffer> contentsOf(Path folder) throws IOException {
+        CatalogMember member = start(folder);
+        try {
+            return Map.copyOf(Maps.transformValues(await(member::lead).scan(""), ByteBuffer::wrap));
+        } finally {
+            stop(member);
+        }
+    }
+
+    private static CatalogMember start(Path folder) throws IOException {
+        Copy copy = new CatalogFolder(folder).current().orElseThrow();
+        Group group = StoredRoster.read(copy, TestGroup.listing(List.of())).group();
+        return CatalogMember.start(
+                new MemoryNetwork().join(group.members().getFirst()),
+                folder,
+                TestGroup.listing(group.members()),
+                HASTY,
+                Survey::floor);
+    }
+
+    private static void stop(CatalogMember member) {
+        TestGroup.killLogWriter("node-1");
+        member.close();
+    }
+}

@@ -92,9 +92,11 @@ record Census(Map<Peer, Request.Look.Reply> replies, Set<Peer> ofOtherRelease) {
 
     /** Tells whether enough members may vote to elect a leader without help. */
     boolean majorityCounts() {
-        return !isBestOnlyOutside() && isMajority(member -> standings()
-                .anyMatch(standing ->
-                        standing.member().equals(member) && standing.admitted() && !copies().isStale(standing)));
+        return !isBestOnlyOutside()
+                && isMajority(member -> standings()
+                        .anyMatch(standing -> standing.member().equals(member)
+                                && standing.admitted()
+                                && !copies().isStale(standing)));
     }
 
     /** Tells whether a node that has left is being added again, or is a member for one that knows that it had left. */

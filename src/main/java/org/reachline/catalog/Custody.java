@@ -1,6 +1,5 @@
 package org.reachline.catalog;
 
-import org.reachline.catalog.raft.LogTail;
 import java.io.IOException;
 import java.util.Optional;
 import org.reachline.catalog.disk.CatalogFolder;
@@ -15,6 +14,7 @@ import org.reachline.catalog.protocol.Position;
 import org.reachline.catalog.protocol.Request;
 import org.reachline.catalog.protocol.Roster;
 import org.reachline.catalog.protocol.Standing;
+import org.reachline.catalog.raft.LogTail;
 import org.reachline.catalog.raft.StoredCopy;
 import org.reachline.catalog.raft.StoredRoster;
 import org.reachline.transport.Transport;

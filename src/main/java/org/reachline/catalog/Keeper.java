@@ -1,8 +1,5 @@
 package org.reachline.catalog;
 
-import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
-import org.reachline.transport.Peer;
 import static com.google.common.base.Preconditions.checkState;
 
 import com.google.common.util.concurrent.Uninterruptibles;
@@ -10,7 +7,9 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
@@ -32,6 +31,7 @@ import org.reachline.catalog.raft.Replica;
 import org.reachline.catalog.raft.StoredCopy;
 import org.reachline.catalog.raft.Tuning;
 import org.reachline.concurrent.SchedulingThread;
+import org.reachline.transport.Peer;
 import org.reachline.transport.Transport;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -100,7 +100,10 @@ final class Keeper implements AutoCloseable {
         if (running.isPresent() || !hasCopy()) {
             Optional<Standing> own = running.map(Replica::standing);
             Optional<Standing> earlier = own.filter(Standing::holdsLog).isPresent() ? Optional.empty() : superseded();
-            return new Request.Look.Reply(earlier.or(() -> own).orElse(null), earlier.isPresent(), earlier.isPresent() ? Set.copyOf(callers) : Set.of());
+            return new Request.Look.Reply(
+                    earlier.or(() -> own).orElse(null),
+                    earlier.isPresent(),
+                    earlier.isPresent() ? Set.copyOf(callers) : Set.of());
         }
         return idle.look(custody.current());
     }

@@ -1,6 +1,5 @@
 package org.reachline.catalog;
 
-import java.util.function.Predicate;
 import com.google.common.base.Stopwatch;
 import java.io.IOException;
 import java.time.Duration;
@@ -12,6 +11,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -149,12 +149,16 @@ final class Surveyor {
     private List<Standing> counted(Standing own, List<Standing> others) {
         Predicate<Standing> isFellow = other -> own.roster().sharesCatalogWith(other.roster());
         Set<String> holders = Stream.concat(Stream.of(own), others.stream().filter(isFellow))
-                .filter(standing -> standing.holdsLog() && !standing.last().equals(standing.group().start()))
+                .filter(standing -> standing.holdsLog()
+                        && !standing.last().equals(standing.group().start()))
                 .map(standing -> standing.member().name())
                 .collect(Collectors.toSet());
         boolean mostHold = Stream.of(own.group().members(), listing.members())
-                .allMatch(members ->
-                        members.stream().map(Peer::name).filter(holders::contains).count() > members.size() / 2);
+                .allMatch(members -> members.stream()
+                                .map(Peer::name)
+                                .filter(holders::contains)
+                                .count()
+                        > members.size() / 2);
         return others.stream()
                 .filter(other -> mostHold || isFellow.test(other))
                 .map(other -> isFellow.test(other) ? other : Standing.wiped(other.member(), own.roster()))
@@ -225,7 +229,8 @@ final class Surveyor {
         boolean lacksLeader = replica.leader().isEmpty()
                 && ask.asker().group().generation() > Group.FIRST_GENERATION
                 && ask.asker().holdsLog();
-        if (replica.leadingTerm().isPresent() || (lacksLeader && sinceCallOnFormer.elapsed().compareTo(REST) >= 0)) {
+        if (replica.leadingTerm().isPresent()
+                || (lacksLeader && sinceCallOnFormer.elapsed().compareTo(REST) >= 0)) {
             sinceCallOnFormer.reset().start();
             for (Peer former : ask.asker().roster().formerMembers()) {
                 var _ = ask.send(transport, former, TIMEOUT);
@@ -238,8 +243,11 @@ final class Surveyor {
         if (survey.showsLoss()) {
             return "Every catalog member's log has lost acknowledged writes. They wait for 'catalog recover'";
         }
-        if (survey.own().standsOutside() && survey.own().holdsLog() && survey.others().stream().noneMatch(Standing::holdsLog)) {
-            return "This node is not one of its copy's members " + survey.own().group().names()
+        if (survey.own().standsOutside()
+                && survey.own().holdsLog()
+                && survey.others().stream().noneMatch(Standing::holdsLog)) {
+            return "This node is not one of its copy's members "
+                    + survey.own().group().names()
                     + ", and none of them has answered with a copy. If it is a backup that was restored, run 'catalog recover' and name this node";
         }
         if (survey.silent().isEmpty() && survey.isPassedOver()) {

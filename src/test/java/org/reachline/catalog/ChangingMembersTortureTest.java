@@ -1,8 +1,5 @@
 package org.reachline.catalog;
 
-import java.util.Collection;
-import org.junit.jupiter.api.AfterEach;
-import org.reachline.catalog.FaultyDisks.Operation;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.reachline.catalog.TestGroup.await;
 import static org.reachline.catalog.TestGroup.awaitTrue;
@@ -11,6 +8,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
@@ -19,9 +17,11 @@ import java.util.SplittableRandom;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.locks.LockSupport;
+import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.reachline.catalog.FaultyDisks.Operation;
 import org.reachline.catalog.protocol.Standing;
 import org.reachline.testing.MemoryNetwork;
 import org.reachline.transport.Peer;

@@ -167,7 +167,9 @@ final class FaultyDisks implements AutoCloseable {
     private synchronized void carryOut(Operation operation, FileChannel channel, Path path, Object[] arguments)
             throws IOException {
         String disk = root.relativize(path).getName(0).toString();
-        if (operation == Operation.FORCE && syncsLeft.containsKey(disk) && syncsLeft.merge(disk, -1, Integer::sum) < 0) {
+        if (operation == Operation.FORCE
+                && syncsLeft.containsKey(disk)
+                && syncsLeft.merge(disk, -1, Integer::sum) < 0) {
             fail(Set.of(disk), CHANGES, 1);
         }
         Fault fault = faults.get(disk);

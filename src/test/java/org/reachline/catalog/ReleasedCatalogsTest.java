@@ -1,6 +1,5 @@
 package org.reachline.catalog;
 
-import java.nio.file.Files;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.reachline.catalog.TestGroup.await;
 import static org.reachline.catalog.TestGroup.awaitTrue;
@@ -8,6 +7,7 @@ import static org.reachline.catalog.TestGroup.awaitTrue;
 import com.google.common.collect.Maps;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -41,7 +41,8 @@ class ReleasedCatalogsTest {
         "22f48e5-catalog.zip, catalog"
     })
     void aPowerCutAtAnySyncOfItLosesNothing(String archive, String entry) throws IOException {
-        try (FaultyDisks disks = new FaultyDisks(Files.createDirectory(root.resolve("disks")), new SplittableRandom(1))) {
+        try (FaultyDisks disks =
+                new FaultyDisks(Files.createDirectory(root.resolve("disks")), new SplittableRandom(1))) {
             Map<String, ByteBuffer> whole = contentsOf(unpack(archive, "whole").resolve(entry));
             assertThat(whole).isNotEmpty();
 

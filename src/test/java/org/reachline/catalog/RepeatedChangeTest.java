@@ -1,10 +1,5 @@
 package org.reachline.catalog;
 
-import java.io.IOException;
-import java.nio.file.Files;
-import java.util.concurrent.atomic.AtomicInteger;
-import java.util.function.Predicate;
-import org.reachline.catalog.protocol.Standing;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -14,6 +9,8 @@ import static org.reachline.testing.MemoryNetwork.peer;
 
 import com.google.common.reflect.Reflection;
 import com.google.common.util.concurrent.Uninterruptibles;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -21,11 +18,14 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.reachline.catalog.protocol.Group;
 import org.reachline.catalog.protocol.Request;
+import org.reachline.catalog.protocol.Standing;
 import org.reachline.store.Cbor;
 import org.reachline.transport.Peer;
 import org.reachline.transport.Topic;
@@ -159,7 +159,9 @@ class RepeatedChangeTest {
             awaitTrue(() -> Files.notExists(group.folder("a").resolve("1/snapshots/0000000000000000001")));
             AtomicInteger parts = new AtomicInteger();
             startRefusing(
-                    group, "small", call -> call.kind() == Request.Raft.Kind.SNAPSHOT && parts.incrementAndGet() % 2 == 0);
+                    group,
+                    "small",
+                    call -> call.kind() == Request.Raft.Kind.SNAPSHOT && parts.incrementAndGet() % 2 == 0);
 
             assertThatThrownBy(new Request.Regroup(new Group(1, List.of(peer("a"), peer("small"))))
                             .send(group.network.join("first"), peer(group.leader()), Duration.ofMinutes(2))::join)
@@ -183,7 +185,9 @@ class RepeatedChangeTest {
                             .send(group.network.join("operator"), peer(leader), Duration.ofSeconds(1));
                 });
                 return group.names.stream()
-                        .anyMatch(name -> group.standing(name).filter(Standing::standsOutside).isPresent());
+                        .anyMatch(name -> group.standing(name)
+                                .filter(Standing::standsOutside)
+                                .isPresent());
             });
             // The entry is written just after it takes effect.
             Thread.sleep(200);
@@ -195,7 +199,8 @@ class RepeatedChangeTest {
         }
     }
 
-    private static void startRefusing(TestGroup group, String name, Predicate<Request.Raft> refused) throws IOException {
+    private static void startRefusing(TestGroup group, String name, Predicate<Request.Raft> refused)
+            throws IOException {
         Transport transport = holdingUp(
                 group.network.join(name),
                 call -> refused.test(call)
@@ -206,9 +211,13 @@ class RepeatedChangeTest {
 
     /** Returns a transport that takes in the parts of a snapshot slowly. */
     private static Transport slowlyServing(Transport transport, Duration eachPart) {
-        return holdingUp(transport, call -> new CompletableFuture<Void>()
-                .completeOnTimeout(
-                        null, call.kind() == Request.Raft.Kind.SNAPSHOT ? eachPart.toMillis() : 0, TimeUnit.MILLISECONDS));
+        return holdingUp(
+                transport,
+                call -> new CompletableFuture<Void>()
+                        .completeOnTimeout(
+                                null,
+                                call.kind() == Request.Raft.Kind.SNAPSHOT ? eachPart.toMillis() : 0,
+                                TimeUnit.MILLISECONDS));
     }
 
     /** Returns a transport that serves each of Ratis's calls only once a future has completed. */

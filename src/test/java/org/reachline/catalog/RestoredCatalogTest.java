@@ -1,18 +1,18 @@
 package org.reachline.catalog;
 
-import java.nio.file.Files;
-import org.reachline.catalog.protocol.Standing;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.reachline.catalog.TestGroup.await;
 import static org.reachline.catalog.TestGroup.awaitTrue;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.reachline.catalog.protocol.Standing;
 import org.reachline.transport.Peer;
 
 /** A restore cuts a history off, and no disk of that history may be merged with the one that follows. */

@@ -39,7 +39,8 @@ class SupersededCopyTest {
             group.put("job", "new");
             group.awaitAllCaughtUp();
             group.start(List.of("b", "c"));
-            TestGroup.awaitTrue(() -> !group.member("b").isMember() && !group.member("c").isMember());
+            TestGroup.awaitTrue(
+                    () -> !group.member("b").isMember() && !group.member("c").isMember());
             group.stop(theyLead ? List.of("a", "b", "c") : group.runningNames());
             for (String name : List.of("b", "c", "d", "e")) {
                 if (group.member(name) == null) {
@@ -49,13 +50,16 @@ class SupersededCopyTest {
             if (theyLead) {
                 group.leader();
             }
-            TestGroup.awaitTrue(() -> Census.take(group.network.join("observer"), group.peers())
-                    .answers(members.getLast()));
+            TestGroup.awaitTrue(() ->
+                    Census.take(group.network.join("observer"), group.peers()).answers(members.getLast()));
 
             Recovery recovery = group.admin().recover(List.of(), false);
 
             assertThat(recovery.earlier()).isEqualTo(theyLead);
-            assertThat(recovery.members()).extracting(Peer::name).contains("d", "e").doesNotContain("b", "c");
+            assertThat(recovery.members())
+                    .extracting(Peer::name)
+                    .contains("d", "e")
+                    .doesNotContain("b", "c");
             assertThat(group.get("job")).isEqualTo("new");
         }
     }

@@ -1,6 +1,5 @@
 package org.reachline.catalog;
 
-import org.reachline.transport.Transport;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -41,6 +40,7 @@ import org.reachline.catalog.raft.Tuning;
 import org.reachline.store.Folders;
 import org.reachline.testing.MemoryNetwork;
 import org.reachline.transport.Peer;
+import org.reachline.transport.Transport;
 
 /** Catalog members in one process, whose network and disks a test can tamper with. Thread-safe. */
 final class TestGroup implements AutoCloseable {

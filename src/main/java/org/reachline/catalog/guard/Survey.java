@@ -108,8 +108,8 @@ public record Survey(Standing own, List<Standing> others, Set<String> withoutCop
                 .filter(best -> own.admitted()
                         && own.holdsLog()
                         && best.group().generation() == own.group().generation()
-                        && all().noneMatch(other ->
-                                other.leads() || (other.admitted() && other.last().compareTo(best.last()) >= 0)));
+                        && all().noneMatch(other -> other.leads()
+                                || (other.admitted() && other.last().compareTo(best.last()) >= 0)));
     }
 
     /** Returns the floor, if these standings are enough to know one. */

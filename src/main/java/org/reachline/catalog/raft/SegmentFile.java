@@ -1,10 +1,9 @@
 package org.reachline.catalog.raft;
 
-import org.apache.ratis.thirdparty.com.google.protobuf.CodedOutputStream;
-import com.google.common.primitives.Ints;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import com.google.common.io.ByteStreams;
+import com.google.common.primitives.Ints;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -19,6 +18,7 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.thirdparty.com.google.protobuf.CodedInputStream;
+import org.apache.ratis.thirdparty.com.google.protobuf.CodedOutputStream;
 import org.reachline.catalog.disk.ReadFailure;
 import org.reachline.catalog.protocol.Position;
 import org.reachline.store.Checksum;

@@ -1,12 +1,12 @@
 package org.reachline.catalog.raft;
 
-import org.reachline.catalog.disk.DamageException;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Collection;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import org.reachline.catalog.disk.Copy;
+import org.reachline.catalog.disk.DamageException;
 import org.reachline.catalog.disk.SpareSnapshot;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;

@@ -62,8 +62,8 @@ final class Launch {
                     keepRunning(node);
                     answers.put(node, Readiness.of(node, asMembers, transport));
                 }
-                if (unready.removeIf(
-                        node -> answers.containsKey(node) && answers.get(node).join() && (!asMembers || servesHttp(node)))) {
+                if (unready.removeIf(node ->
+                        answers.containsKey(node) && answers.get(node).join() && (!asMembers || servesHttp(node)))) {
                     sinceProgress.reset().start();
                 } else if (sinceProgress.elapsed().compareTo(PATIENCE) > 0) {
                     throw failure(unready.getFirst(), "did not become ready");

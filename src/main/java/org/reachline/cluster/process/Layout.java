@@ -1,6 +1,5 @@
 package org.reachline.cluster.process;
 
-import org.reachline.cluster.ClusterFile;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
@@ -15,6 +14,7 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
+import org.reachline.cluster.ClusterFile;
 import org.reachline.cluster.jobs.LedgerLimits;
 import org.reachline.cluster.node.Node;
 import org.reachline.transport.Peer;

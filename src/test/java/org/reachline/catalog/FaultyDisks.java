@@ -196,14 +196,16 @@ final class FaultyDisks implements AutoCloseable {
             RandomAccessFile file = new RandomAccessFile(path.toFile(), "rw");
             unsynced.put(key, new Unsynced(disk, file, TreeRangeSet.create(), TreeRangeSet.create()));
         }
-        if (unsynced.get(key) instanceof Unsynced bytes) {
+        Unsynced bytes = unsynced.get(key);
+        if (bytes != null) {
             bytes.waiting().add(range);
             bytes.dropped().remove(range);
         }
     }
 
     private void noteSync(Object key, boolean fails) throws IOException {
-        if (unsynced.get(key) instanceof Unsynced bytes) {
+        Unsynced bytes = unsynced.get(key);
+        if (bytes != null) {
             if (fails) {
                 bytes.dropped().addAll(bytes.waiting());
             }

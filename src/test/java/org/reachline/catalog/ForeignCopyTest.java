@@ -1,5 +1,7 @@
 package org.reachline.catalog;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.AssertionFailedError;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.reachline.catalog.TestGroup.await;
 import static org.reachline.catalog.TestGroup.awaitTrue;
@@ -88,6 +90,25 @@ class ForeignCopyTest {
                         .map(name -> await(() -> group.standing(name)).roster())
                         .allMatch(roster -> roster.certificates().contains(renewed.certificate())));
             }
+        }
+    }
+
+    @Test
+    @ExpectedToFail(value = "earlier releases did not store whose a copy is", withExceptions = AssertionFailedError.class)
+    void oneThatAnEarlierReleaseWroteForTheSameAddressesSupersedesNothing() throws IOException {
+        try (TestGroup group = new TestGroup(root, 3)) {
+            group.put("job", "kept");
+            group.stop(group.names);
+            group.wipe("c");
+            CatalogFolder folder = new CatalogFolder(group.folder("c"));
+            folder.seed(
+                    Roster.first(new Group(1_000_000, group.peers()), new Listing("another certificate", group.peers())),
+                    folder.emptyTable());
+            CopyFiles.keepOnlyTheMembers(group, "c");
+
+            group.start(group.names);
+
+            assertThat(group.get("job")).isEqualTo("kept");
         }
     }
 

@@ -1,7 +1,5 @@
 package org.reachline.catalog;
 
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.AssertionFailedError;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.reachline.catalog.TestGroup.await;
 import static org.reachline.catalog.TestGroup.awaitTrue;
@@ -12,6 +10,8 @@ import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.AssertionFailedError;
 import org.reachline.catalog.disk.CatalogFolder;
 import org.reachline.catalog.protocol.Group;
 import org.reachline.catalog.protocol.Listing;
@@ -94,7 +94,9 @@ class ForeignCopyTest {
     }
 
     @Test
-    @ExpectedToFail(value = "earlier releases did not store whose a copy is", withExceptions = AssertionFailedError.class)
+    @ExpectedToFail(
+            value = "earlier releases did not store whose a copy is",
+            withExceptions = AssertionFailedError.class)
     void oneThatAnEarlierReleaseWroteForTheSameAddressesSupersedesNothing() throws IOException {
         try (TestGroup group = new TestGroup(root, 3)) {
             group.put("job", "kept");
@@ -102,7 +104,8 @@ class ForeignCopyTest {
             group.wipe("c");
             CatalogFolder folder = new CatalogFolder(group.folder("c"));
             folder.seed(
-                    Roster.first(new Group(1_000_000, group.peers()), new Listing("another certificate", group.peers())),
+                    Roster.first(
+                            new Group(1_000_000, group.peers()), new Listing("another certificate", group.peers())),
                     folder.emptyTable());
             CopyFiles.keepOnlyTheMembers(group, "c");
 

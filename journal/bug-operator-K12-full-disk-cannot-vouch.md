@@ -8,4 +8,4 @@
 - **Test:** `IoErrorTest.aMemberThatCannotWriteStillVouchesForTheOthers`.
 - **Cost:** None.
 
-Left open: if the full member alone holds the log's last entry, the others cannot tell that it was never acknowledged, and wait until it has room.
+If the full member alone holds the log's last entry, the others [fetch it](bug-last-entry-on-member-that-cannot-lead.md).

@@ -14,5 +14,5 @@
 
 A mark of an index alone was dropped: a deposed leader's uncommitted tail could pass it.
 
-Left open: a damaged index or file of values in the only copy still needs a backup. A damaged entry that the snapshot covers also costs the entries
+A damaged snapshot is [mended from a spare](bug-sole-snapshot-damaged.md). Left open: a damaged entry that the snapshot covers also costs the entries
 behind it in the same file.

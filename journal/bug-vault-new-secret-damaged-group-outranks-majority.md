@@ -10,4 +10,9 @@
 - **Test:** `UnknownPastTest`, the two tests with new credentials.
 - **Cost:** one more field in version 2 of `group`, and one in `Request.Restart`. While a roster is presumed, another cluster's copy of the same generation, with a member at
   the same name and address, counts as its fellow.
-- **Left, by reading:** a member's disk from before both the upgrade and a recovery, or a folder that is formed again, still counts as foreign at a change of secret, until it is emptied.
+- **Two more forms,** found by reading and then reproduced: a member's disk from before both the upgrade and a recovery, and a folder that is formed again, counted as foreign
+  at a change of secret, and stalled the restart. Such a copy now answers (`Standing.mayBePastOf`), and counts as an empty disk if most members of both the roster and the
+  connection file hold logs. Those then catch up and take on the new certificate, by which it knows them. Without that majority, one foreign folder could supersede the members.
+  `UnknownPastTest` has a test for each of the three.
+- **Left:** another cluster's copy that an earlier release wrote, with a member at one of this cluster's names and addresses, passes for this one's, and supersedes it if it
+  was recovered later. Nothing in its files tells it from a member's own. `ForeignCopyTest` shows it, as expected to fail.

@@ -9,3 +9,5 @@
 - **Cost:** an old, recovered disk that an earlier release wrote does not wait for the members of a newer file. It did not in that release, and it now gives way when they return.
 - **Left:** `convert` also counts a newer file of equal size as seen. Such a disk cannot tell "n3 replaced n4" from "n4 replaced n3" once its log is compacted, and waiting would stall
   ordinary upgrades. A member that is already empty at the upgrade, with a file that names a member of which no copy has a trace, stalls the start until it gets the present file.
+  `UnknownPastTest` reproduces that, as expected to fail. The same files and disks arise if the name is a newer member's and the two others were replaced while down,
+  and then [not waiting would start a second catalog](bug-lead-two-replaced-members.md).

@@ -47,5 +47,12 @@ changed opened whole on separate processes, with old connection files and three 
 ## Tests
 
 The tests of each fixed case fail on 22f48e5, with a shim for the changed signatures, and `ChangingMembersTortureTest` does for two of its four sizes. It has since passed with nine seeds, four of them on two cores.
-Eight rounds of real power cuts on three members lost none of 1,920 results, and set no copy aside. `ChangingMembersTortureTest` injects no I/O errors; `IoErrorTest` has those.
+Eight rounds of real power cuts on three members lost none of 1,920 results, and set no copy aside.
+
+`FaultyDisks` later added failed reads, writes and syncs to the seeded test, in Ratis's files too, and made every stop a power cut that zeroes what was not synced. It does not lose names
+of files. Back-ported to 22f48e5, the test loses an acknowledged write on five members. Its first form also failed disks while one of three members was down, and expected a leader.
+That is the known stall of [one dead and one restart](bug-operator-K12-one-dead-one-restart.md), which an I/O error can set off too, so the test now starts that member again after the errors.
+`ReleasedCatalogsTest` cuts the power at each sync of the first start on each release's catalog.
+`DiskFaultTest.aLeaderThatReadsARottedValueGivesWayAndGetsASoundCopy` failed once on a busy machine. It could damage a file that no snapshot named yet, which a restart simply writes anew. It now waits for the snapshot.
+
 `DiskFaultTest.theOnlyMemberWaitsForTheOperatorAfterLosingTheEndOfItsLog` waited for the damaged member to elect itself, which it no longer does. It now waits for its run to start.

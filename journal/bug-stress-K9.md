@@ -24,8 +24,18 @@ of `memory`. Layouts are now written in full.
 **Cost.** Only where the guided and the backward search have failed: the verdict now waits for the trace, on one thread, for up to tens of times as long as that search took to fill
 the memory. The timed search writes a file for each layer.
 
-**`steps` was not fixed; only designs were weighed.** A higher limit only moves the case. A trace of any length would have to be streamed through the task's answer, the store,
-the catalog's record (12 MiB), the JSON result and `replay`, each of which holds it whole. Writing repeated steps once helps only periodic traces, and changes the documented format of
-`trace`. `LongTracesTest.aFindingHasItsTraceHoweverLong` shows it, and is expected to fail.
+**`steps`: one attempt was coded, and failed.** Long traces repeat few steps. So equal moves and entries were made one object, at four bytes a repeat, the limit on steps was dropped, and only
+distinct entries paid for their names. The JSON stayed as documented. On the case's counter, with one thread, `--memory 512m` and a heap of 768 MB, on a busy machine:
+
+| Steps | With the limit | With the attempt |
+|---|---|---|
+| 250,001 | 3 s, no trace | 6 s, a result of 6.5 MB, which replays |
+| 2,000,000 | 5 s, no trace | 29 s, 52 MB, which replays in 11 s |
+| 8,000,000 | 13 s, no trace | No verdict after 100 s, still tracing |
+
+It passes the case, but only moves the limit, to where it costs the verdict's time instead of a trace. To hold a trace is the smaller part: the searches keep a log entry for each step and walk it back on one thread,
+the trace is replayed whole, and the documented `trace` has 26 bytes or more a step. Each task with a deep planned end would pay that too, though it has no finding. It was not landed, and not tried on a cluster.
+A real fix needs a trace that is found, checked and written as a stream, apart from the result, which is a new format. Writing repeated steps once breaks the programs that read `trace`.
+`LongTracesTest.aFindingHasItsTraceHoweverLong` shows the bug, and is expected to fail.
 
 **Also left.** A goal behind more states than the bound on passes allows, and a kept graph in a memory in which the task cannot be counted again.

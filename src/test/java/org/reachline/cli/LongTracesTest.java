@@ -79,7 +79,20 @@ final class LongTracesTest {
                 .containsExactly(250_001);
     }
 
-    private List<Integer> traceLengths(String declarations) throws IOException {
+    @Test
+@ExpectedToFail(value = "the trace of a planned end competes like that of a finding", withExceptions = AssertionError.class)
+void aPlannedEndLeavesRoomForAFinding() throws IOException {
+assertThat(traceLengths("""
+                module Shift { place idle = 1, short, long, todo = 130000
+                  transition brief : idle -> short  transition full : idle -> long
+                  transition make : todo[1, inf] -> when long
+                  transition skimp : todo[1, inf] -> when short and todo >= 5000 }
+                configuration A { instance s : Shift  invariant some : s.todo }
+                allow deadlock in A
+                """, "--method=explore")).contains(130_001);
+}
+
+private List<Integer> traceLengths(String declarations) throws IOException {
         return traceLengths(declarations, "--method=auto");
     }
 

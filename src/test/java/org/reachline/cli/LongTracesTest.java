@@ -80,9 +80,11 @@ final class LongTracesTest {
     }
 
     @Test
-@ExpectedToFail(value = "the trace of a planned end competes like that of a finding", withExceptions = AssertionError.class)
-void aPlannedEndLeavesRoomForAFinding() throws IOException {
-assertThat(traceLengths("""
+    @ExpectedToFail(
+            value = "the trace of a planned end competes like that of a finding",
+            withExceptions = AssertionError.class)
+    void aPlannedEndLeavesRoomForAFinding() throws IOException {
+        assertThat(traceLengths("""
                 module Shift { place idle = 1, short, long, todo = 130000
                   transition brief : idle -> short  transition full : idle -> long
                   transition make : todo[1, inf] -> when long
@@ -90,9 +92,9 @@ assertThat(traceLengths("""
                 configuration A { instance s : Shift  invariant some : s.todo }
                 allow deadlock in A
                 """, "--method=explore")).contains(130_001);
-}
+    }
 
-private List<Integer> traceLengths(String declarations) throws IOException {
+    private List<Integer> traceLengths(String declarations) throws IOException {
         return traceLengths(declarations, "--method=auto");
     }
 

@@ -161,6 +161,7 @@ public final class Coordinator extends Actor {
     protected void receive(Message message) {
         switch (message) {
             case Message.Report report -> waves.accept(report);
+            case Message.Busy _ -> waves.excuseDelay();
             case Message.Failure failure -> {
                 if (roster.isFormer(failure.sender())) {
                     failure.sightings().forEach(ledger::add);

@@ -17,6 +17,10 @@ import org.reachline.explore.message.Status;
  */
 final class Poller {
     private static final long STALL_NANOS = TimeUnit.SECONDS.toNanos(15);
+
+    /** Of a longer wait for a poll's answer only this much counts as a stall, since a busy worker takes in nothing. */
+    private static final long LONGEST_GAP_NANOS = TimeUnit.SECONDS.toNanos(1);
+
     private static final long SHORTEST_PAUSE_NANOS = TimeUnit.MICROSECONDS.toNanos(300);
     private static final long LONGEST_PAUSE_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
     private static final int PAUSES_PER_PHASE = 20;
@@ -33,7 +37,8 @@ final class Poller {
     private final Consumer<Status> listener;
     private Order.Phase phase = Order.Phase.HOLD;
     private long phaseNanos;
-    private long movedNanos;
+    private long answeredNanos;
+    private long stalledNanos;
 
     Poller(Session session, Waves waves, Roster roster, Ledger ledger, Consumer<Status> listener) {
         this.session = session;
@@ -41,8 +46,8 @@ final class Poller {
         this.roster = roster;
         this.ledger = ledger;
         this.listener = listener;
-        movedNanos = session.nanoTime();
-        phaseNanos = movedNanos;
+        answeredNanos = session.nanoTime();
+        phaseNanos = answeredNanos;
     }
 
     void poll(Order.Phase wanted, Consumer<Status> then) {
@@ -98,9 +103,10 @@ final class Poller {
         boolean stuck = ledger.sentBytes() != ledger.receivedBytes()
                 && status.receivedBytes() == 0
                 && !roster.ready().stream().allMatch(session::isLocal);
-        if (!stuck) {
-            movedNanos = session.nanoTime();
-        } else if (session.nanoTime() - movedNanos > STALL_NANOS) {
+        long nowNanos = session.nanoTime();
+        stalledNanos = stuck ? stalledNanos + Math.min(LONGEST_GAP_NANOS, nowNanos - answeredNanos) : 0;
+        answeredNanos = nowNanos;
+        if (stalledNanos > STALL_NANOS) {
             throw new InterruptedAttemptException("a message was lost");
         }
     }

@@ -17,20 +17,35 @@ import org.reachline.explore.message.Status;
 
 /**
  * Sends the coordinator's waves, keeps its one timer, and notices when another node stops answering. A single node loses
- * no message, so it is waited for however long it takes. Used by the coordinator's thread.
+ * no message, so it is waited for however long it takes. So is a worker whose node says that it is busy. Used by the coordinator's thread.
  */
 final class Waves {
     private static final long ANSWER_NANOS = TimeUnit.SECONDS.toNanos(30);
+    private static final long FIRST_PROBE_NANOS = TimeUnit.SECONDS.toNanos(15);
+    private static final long PROBE_PAUSE_NANOS = TimeUnit.SECONDS.toNanos(4);
     private static final long LONGEST_REST_NANOS = TimeUnit.SECONDS.toNanos(1);
     private static final int FEW_WORKERS = 6;
 
     private final Session session;
     private final Relay relay;
     private final Consumer<Status> listener;
-    private final Map<Integer, Long> deadlines = new HashMap<>();
+    private final Map<Integer, Awaited> awaited = new HashMap<>();
     private int lastNumber;
     private @Nullable Runnable later;
     private long dueNanos;
+
+    /** A wave to other nodes that is not yet answered. */
+    private static final class Awaited {
+        final List<Seat> workers;
+        long deadlineNanos;
+        long probeAtNanos;
+
+        Awaited(List<Seat> workers, long nowNanos) {
+            this.workers = List.copyOf(workers);
+            deadlineNanos = nowNanos + ANSWER_NANOS;
+            probeAtNanos = nowNanos + FIRST_PROBE_NANOS;
+        }
+    }
 
     /** The listener hears of every wave's answer before whoever sent the wave. */
     Waves(Session session, Actor coordinator, Consumer<Status> listener) {
@@ -43,10 +58,10 @@ final class Waves {
     void send(List<Seat> workers, Order order, Consumer<Status> then) {
         int number = ++lastNumber;
         if (!workers.stream().allMatch(session::isLocal)) {
-            deadlines.put(number, session.nanoTime() + ANSWER_NANOS);
+            awaited.put(number, new Awaited(workers, session.nanoTime()));
         }
         relay.pass(number, List.copyOf(workers), branchesFor(workers), order, status -> {
-            deadlines.remove(number);
+            awaited.remove(number);
             listener.accept(status);
             then.accept(status);
         });
@@ -68,6 +83,12 @@ final class Waves {
         relay.add(report.wave(), report.status());
     }
 
+    /** Notes that a worker is still at one long piece of work, which may hold up any wave. */
+    void excuseDelay() {
+        long deadlineNanos = session.nanoTime() + ANSWER_NANOS;
+        awaited.values().forEach(wave -> wave.deadlineNanos = deadlineNanos);
+    }
+
     /** Sets the timer. */
     void after(long nanos, Runnable action) {
         later = action;
@@ -77,15 +98,21 @@ final class Waves {
     /** Forgets the timer and the waves under way. */
     void cancelAll() {
         relay.forgetAll();
-        deadlines.clear();
+        awaited.clear();
         later = null;
     }
 
     /** Does what is due, and returns the nanoseconds until more may be. */
     long advance() {
         long now = session.nanoTime();
-        if (deadlines.values().stream().anyMatch(deadline -> now - deadline > 0)) {
-            throw new InterruptedAttemptException("a node does not answer");
+        for (Awaited wave : awaited.values()) {
+            if (now - wave.deadlineNanos > 0) {
+                throw new InterruptedAttemptException("a node does not answer");
+            }
+            if (now - wave.probeAtNanos > 0) {
+                wave.probeAtNanos = now + PROBE_PAUSE_NANOS;
+                wave.workers.forEach(worker -> session.sendIfReachable(worker, new Message.Probe()));
+            }
         }
         if (later == null || dueNanos - now > 0) {
             return later == null ? LONGEST_REST_NANOS : dueNanos - now;

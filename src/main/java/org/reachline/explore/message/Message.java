@@ -76,6 +76,12 @@ public sealed interface Message {
         }
     }
 
+    /** Tells a worker that the coordinator is still there, and waits for a wave. */
+    record Probe() implements Message {}
+
+    /** A node's answer to a probe, if its worker has been at one piece of work since the probe before. */
+    record Busy() implements Message {}
+
     /** Tells a party on this node to end at once. */
     record Stop() implements Message {}
 }

@@ -66,7 +66,9 @@ public final class Host {
         Attempt attempt = running.get(envelope.run());
         if (attempt != null && attempt.session.attempt() == envelope.attempt()) {
             Actor actor = attempt.actors.get(envelope.to());
-            if (actor != null) {
+            if (actor instanceof Worker worker && envelope.message() instanceof Message.Probe probe) {
+                worker.probe(probe);
+            } else if (actor != null) {
                 actor.post(envelope.message());
             }
         }

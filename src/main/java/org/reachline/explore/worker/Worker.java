@@ -1,5 +1,6 @@
 package org.reachline.explore.worker;
 
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -27,6 +28,7 @@ public final class Worker extends Actor {
     private final Session session;
     private final Seat seat;
     private final Relay relay;
+    private final AtomicBoolean probeUnread = new AtomicBoolean();
     private @Nullable Owner owner;
     private boolean retired;
     private long networkBytes;
@@ -37,6 +39,15 @@ public final class Worker extends Actor {
         seat = new Seat(number, session.environment().self());
         relay = new Relay(seat, this::send);
         heardNanos = session.nanoTime();
+    }
+
+    /** Posts a probe, or answers it in the worker's place if the last is still unread. Any thread may call it. */
+    public void probe(Message.Probe probe) {
+        if (probeUnread.getAndSet(true)) {
+            session.sendIfReachable(session.coordinator(), new Message.Busy());
+        } else {
+            post(probe);
+        }
     }
 
     @Override
@@ -50,6 +61,11 @@ public final class Worker extends Actor {
                 }
             }
             case Message.Failure failure -> fail(failure);
+            case Message.Probe _ -> {
+                probeUnread.set(false);
+                heardNanos = session.nanoTime();
+            }
+            case Message.Busy _ -> throw new IllegalStateException("only the coordinator probes");
             case Message.Stop _ -> leave();
         }
     }

@@ -41,6 +41,7 @@ final class SimulatedNode implements Environment {
 
     private long aheadNanos;
     private long pausedUntilNanos;
+    private long occupiedUntilNanos;
     private boolean crashed;
 
     SimulatedNode(Simulation world, Peer self, SimulatedDisk disk, long readingNanos) {
@@ -53,6 +54,11 @@ final class SimulatedNode implements Environment {
 
     void pause(long nanos) {
         pausedUntilNanos = timeline.nowNanos() + nanos;
+    }
+
+    /** Keeps its workers at one piece of work, while the rest of the node runs on. */
+    void occupyWorkers(long nanos) {
+        occupiedUntilNanos = timeline.nowNanos() + nanos;
     }
 
     /** Cuts the node off from its disk and the network for good. Its actors run on only to free their tables. */
@@ -163,6 +169,10 @@ final class SimulatedNode implements Environment {
 
         private void step(long wantedNanos) {
             if (ended || wantedNanos != dueNanos) {
+                return;
+            }
+            if (actor instanceof Worker && timeline.nowNanos() < occupiedUntilNanos) {
+                later(occupiedUntilNanos - timeline.nowNanos(), () -> step(wantedNanos));
                 return;
             }
             dueNanos = Long.MAX_VALUE;

@@ -34,7 +34,7 @@ class BusyWorkerTest {
             }
             world.timeline.runUntil(exploration.outcome()::isDone, Duration.ofHours(1));
 
-            Outcomes.assertRight(task, exploration.outcome().getNow(null));
+            Outcomes.assertRight(world.space.task(), exploration.outcome().getNow(null));
         }
     }
 

@@ -28,9 +28,10 @@ class BusyWorkerTest {
             Simulation world = new Simulation(seed, task, 0, 3);
             Exploration exploration = world.startCalmly(world.peers, List.of());
             for (int spells = 0; spells < 20 && !exploration.outcome().isDone(); spells++) {
-                world.timeline.runUntil(exploration.outcome()::isDone, Duration.ofSeconds(seconds + 3));
+                world.timeline.runUntil(exploration.outcome()::isDone, Duration.ofSeconds(2));
                 world.node(world.peers.get(node))
                         .occupyWorkers(Duration.ofSeconds(seconds).toNanos());
+                world.timeline.runUntil(exploration.outcome()::isDone, Duration.ofSeconds(seconds));
             }
             world.timeline.runUntil(exploration.outcome()::isDone, Duration.ofHours(1));
 

@@ -1,8 +1,8 @@
 package org.reachline.explore.worker;
 
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 import org.reachline.explore.group.Actor;
 import org.reachline.explore.group.Relay;

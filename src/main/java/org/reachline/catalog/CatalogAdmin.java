@@ -31,6 +31,8 @@ public final class CatalogAdmin {
     private static final Duration ADMISSION_TIMEOUT = Duration.ofSeconds(5);
     private static final Duration PAUSE = Duration.ofMillis(200);
 
+    private static final int LOOKS_BEFORE_RECOVERY = 4;
+
     /** Is more terms than the lost members can have gone through without the survivors. */
     private static final long TERM_LEAP = 1000;
 
@@ -137,13 +139,23 @@ public final class CatalogAdmin {
 
     /** Gives a majority that has only just started the time to count again by itself. */
     private Census settledCensus(List<Peer> nodes) throws InterruptedException {
+        Census census = fullestCensus(nodes);
         Stopwatch time = Stopwatch.createStarted();
-        Census census = Census.take(transport, nodes);
         while (census.majorityAnswers()
                 && !census.majorityCounts()
                 && time.elapsed().compareTo(ADMISSION_TIMEOUT) < 0) {
             Thread.sleep(PAUSE);
-            census = Census.take(transport, nodes);
+            census = Census.take(transport, nodes).orFuller(census);
+        }
+        return census;
+    }
+
+    /** A busy member may miss one look, and its copy would be given up for good. */
+    private Census fullestCensus(List<Peer> nodes) throws InterruptedException {
+        Census census = Census.take(transport, nodes);
+        for (int look = 1; look < LOOKS_BEFORE_RECOVERY && census.leader().isEmpty(); look++) {
+            Thread.sleep(PAUSE);
+            census = Census.take(transport, nodes).orFuller(census);
         }
         return census;
     }

@@ -60,6 +60,11 @@ record Census(Map<Peer, Request.Look.Reply> replies, Set<Peer> ofOtherRelease) {
         return replies.containsKey(node);
     }
 
+    /** Returns this, unless more nodes have answered an earlier one. */
+    Census orFuller(Census earlier) {
+        return earlier.replies.size() > replies.size() ? earlier : this;
+    }
+
     void requireAnswers(List<Peer> nodes) throws IOException {
         for (Peer node : nodes) {
             if (!answers(node)) {

@@ -1,5 +1,6 @@
 package org.reachline.catalog;
 
+import java.util.concurrent.atomic.AtomicBoolean;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -161,7 +162,7 @@ class RepeatedChangeTest {
             startRefusing(
                     group,
                     "small",
-                    call -> call.kind() == Request.Raft.Kind.SNAPSHOT && parts.incrementAndGet() % 2 == 0);
+                    call -> isPartOfSnapshot(call) && parts.incrementAndGet() % 2 == 0);
 
             assertThatThrownBy(new Request.Regroup(new Group(1, List.of(peer("a"), peer("small"))))
                             .send(group.network.join("first"), peer(group.leader()), Duration.ofMinutes(2))::join)
@@ -177,7 +178,7 @@ class RepeatedChangeTest {
             group.put("job", "kept");
             group.stop(group.names);
             for (String name : group.names) {
-                startRefusing(group, name, call -> call.caller().standsOutside());
+                startRefusing(group, name, call -> call instanceof Request.Raft raft && raft.caller().standsOutside());
             }
             awaitTrue(() -> {
                 group.leads().keySet().forEach(leader -> {
@@ -199,7 +200,34 @@ class RepeatedChangeTest {
         }
     }
 
-    private static void startRefusing(TestGroup group, String name, Predicate<Request.Raft> refused)
+    @Test
+    void aRecoveryDoesNotPassOverAMemberThatMissesOneLook() throws Exception {
+        try (TestGroup group = new TestGroup(root, 5)) {
+            group.put("job", "early");
+            group.awaitAllCaughtUp();
+            group.stop("a");
+            group.put("job", "kept");
+            group.awaitAllCaughtUp();
+            group.stop(group.names);
+            group.start("a");
+            AtomicBoolean busy = new AtomicBoolean();
+            startRefusing(group, "b", call -> call instanceof Request.Look && busy.getAndSet(false));
+            for (String name : List.of("a", "b")) {
+                awaitTrue(() -> !group.member(name).members().isEmpty());
+            }
+            busy.set(true);
+
+            group.admin().recover(List.of(), false);
+
+            assertThat(group.get("job")).isEqualTo("kept");
+        }
+    }
+
+    private static boolean isPartOfSnapshot(Request<?> call) {
+        return call instanceof Request.Raft raft && raft.kind() == Request.Raft.Kind.SNAPSHOT;
+    }
+
+    private static void startRefusing(TestGroup group, String name, Predicate<Request<?>> refused)
             throws IOException {
         Transport transport = holdingUp(
                 group.network.join(name),
@@ -216,12 +244,12 @@ class RepeatedChangeTest {
                 call -> new CompletableFuture<Void>()
                         .completeOnTimeout(
                                 null,
-                                call.kind() == Request.Raft.Kind.SNAPSHOT ? eachPart.toMillis() : 0,
+                                isPartOfSnapshot(call) ? eachPart.toMillis() : 0,
                                 TimeUnit.MILLISECONDS));
     }
 
-    /** Returns a transport that serves each of Ratis's calls only once a future has completed. */
-    private static Transport holdingUp(Transport transport, Function<Request.Raft, CompletableFuture<Void>> gate) {
+    /** Returns a transport that serves each call only once a future has completed. */
+    private static Transport holdingUp(Transport transport, Function<Request<?>, CompletableFuture<Void>> gate) {
         return Reflection.newProxy(Transport.class, (_, method, arguments) -> {
             if (!method.getName().equals("serve")) {
                 return method.invoke(transport, arguments);
@@ -230,9 +258,7 @@ class RepeatedChangeTest {
             var service = (Function<byte[], CompletableFuture<byte[]>>) arguments[1];
             transport.serve(
                     (Topic) arguments[0],
-                    request -> Cbor.read(request, Request.class) instanceof Request.Raft call
-                            ? gate.apply(call).thenCompose(_ -> service.apply(request))
-                            : service.apply(request));
+                    request -> gate.apply(Cbor.read(request, Request.class)).thenCompose(_ -> service.apply(request)));
             return null;
         });
     }

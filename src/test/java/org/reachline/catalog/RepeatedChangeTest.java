@@ -1,6 +1,5 @@
 package org.reachline.catalog;
 
-import java.util.concurrent.atomic.AtomicBoolean;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -19,6 +18,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -159,10 +159,7 @@ class RepeatedChangeTest {
             group.put("job", "x".repeat(3_000_000));
             awaitTrue(() -> Files.notExists(group.folder("a").resolve("1/snapshots/0000000000000000001")));
             AtomicInteger parts = new AtomicInteger();
-            startRefusing(
-                    group,
-                    "small",
-                    call -> isPartOfSnapshot(call) && parts.incrementAndGet() % 2 == 0);
+            startRefusing(group, "small", call -> isPartOfSnapshot(call) && parts.incrementAndGet() % 2 == 0);
 
             assertThatThrownBy(new Request.Regroup(new Group(1, List.of(peer("a"), peer("small"))))
                             .send(group.network.join("first"), peer(group.leader()), Duration.ofMinutes(2))::join)
@@ -178,7 +175,11 @@ class RepeatedChangeTest {
             group.put("job", "kept");
             group.stop(group.names);
             for (String name : group.names) {
-                startRefusing(group, name, call -> call instanceof Request.Raft raft && raft.caller().standsOutside());
+                startRefusing(
+                        group,
+                        name,
+                        call -> call instanceof Request.Raft raft
+                                && raft.caller().standsOutside());
             }
             awaitTrue(() -> {
                 group.leads().keySet().forEach(leader -> {
@@ -227,8 +228,7 @@ class RepeatedChangeTest {
         return call instanceof Request.Raft raft && raft.kind() == Request.Raft.Kind.SNAPSHOT;
     }
 
-    private static void startRefusing(TestGroup group, String name, Predicate<Request<?>> refused)
-            throws IOException {
+    private static void startRefusing(TestGroup group, String name, Predicate<Request<?>> refused) throws IOException {
         Transport transport = holdingUp(
                 group.network.join(name),
                 call -> refused.test(call)
@@ -243,9 +243,7 @@ class RepeatedChangeTest {
                 transport,
                 call -> new CompletableFuture<Void>()
                         .completeOnTimeout(
-                                null,
-                                isPartOfSnapshot(call) ? eachPart.toMillis() : 0,
-                                TimeUnit.MILLISECONDS));
+                                null, isPartOfSnapshot(call) ? eachPart.toMillis() : 0, TimeUnit.MILLISECONDS));
     }
 
     /** Returns a transport that serves each call only once a future has completed. */

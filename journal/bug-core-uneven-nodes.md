@@ -9,6 +9,9 @@ Left open by `core-spread-runs-out-on-one-node`, and seen by its fixer (a model)
 - **Tests:** `SpreadingTest`, whose seed 8 failed, and `ShardDealerTest`.
 - **Cost:** None for a search that fits. One that did not does up to 2.3 times the work from then on, and one that is too large anyway may take one more start before it asks for more nodes.
 
+On six real nodes of 55 MiB the first version did nothing: the search had thin sets, which show no pending work, and so was taken for a chain. The frontier now counts too
+(`SpreadingTest.aWideSearchThatShowsNoWorkIsNotTakenForAChain`).
+
 Dealing by the present sizes was not tried: the groups that fill later may be empty at the time of the deal.
 
-Not covered: nodes with different `--memory` get equal parts, stretches keep their own deal, and so do the backward searches after the count.
+Not covered: nodes with different `--memory` get equal parts (`SpreadingTest.aNodeWithLittleMemoryGetsFewStates`, expected to fail), stretches keep their own deal, and so do the backward searches after the count.

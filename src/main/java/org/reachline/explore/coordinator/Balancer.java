@@ -105,7 +105,7 @@ final class Balancer {
      * for its memory. A chain does not spread for that, and goes to disk.
      */
     boolean needsAllMembers() {
-        return isLarge() && canSpread();
+        return crowding != Crowding.NONE || (isLarge() && canSpread());
     }
 
     boolean canSpread() {

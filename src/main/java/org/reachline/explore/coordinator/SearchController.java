@@ -187,16 +187,17 @@ final class SearchController {
     /** A worker has run out of memory. Returns how the group could make room by itself, if it could. */
     Optional<Crowding> roomOnOtherNodes() {
         long nodes = memberNodes();
+        Progress progress = parts.handle().progress();
+        // Thin sets show no pending work, however wide their frontier is.
+        if (nodes == 1 || !(balancer.canSpread() || progress.frontier() >= SpillPolicy.CHAIN_FRONTIER)) {
+            return Optional.empty();
+        }
         if (crowding == Crowding.NONE
-                && balancer.canSpread()
                 && Seat.nodesOf(balancer.current().owners()).size() < nodes) {
             return Optional.of(Crowding.NEEDS_ALL_NODES);
         }
         double roomBytes = (double) nodes * session.environment().memory().surelyGrantedBytes();
-        double fill = (double) parts.handle().progress().memoryBytes() / roomBytes;
-        if (nodes == 1 || !balancer.canSpread()) {
-            return Optional.empty();
-        }
+        double fill = (double) progress.memoryBytes() / roomBytes;
         if (balancer.mayDealEqually() && fill < MOST_UNEVEN_FILL) {
             return Optional.of(Crowding.NEEDS_EQUAL_PARTS);
         }

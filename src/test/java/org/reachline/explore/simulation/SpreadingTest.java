@@ -2,11 +2,18 @@ package org.reachline.explore.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.reflect.Reflection;
+import java.lang.reflect.InvocationTargetException;
 import java.time.Duration;
 import java.util.List;
+import java.util.function.UnaryOperator;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.reachline.explore.Exploration;
+import org.reachline.shard.MemoryShards;
+import org.reachline.shard.StateSpace;
 import org.reachline.task.Task;
 import org.reachline.testing.Models;
 import org.reachline.testing.Outcomes;
@@ -28,11 +35,7 @@ class SpreadingTest {
     @ParameterizedTest
     @ValueSource(longs = {0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11})
     void aSearchThatOutgrowsOneNodeTakesTheRestOfItsGroup(long seed) {
-        long states = PlainExplorer.explore(task).work().exploredStates();
-        Simulation world = new Simulation(seed, task, 3 * SimulatedNode.MEMORY_BYTES / states, 6);
-        SmallSpace drawn = world.space;
-        // The frontier alone never calls for a second owner.
-        world.space = new SmallSpace(drawn.real(), 1 << 30, drawn.bytesPerState(), drawn.inRounds(), drawn.scouts());
+        Simulation world = newWorld(seed, UnaryOperator.identity());
 
         Exploration exploration = world.startCalmly(world.peers, List.of());
         world.timeline.runUntil(exploration.outcome()::isDone, Duration.ofHours(1));
@@ -40,5 +43,58 @@ class SpreadingTest {
         assertThat(world.coverage.reached).contains(Coverage.Feature.SHRANK);
         assertThat(exploration.outcome()).isCompleted();
         Outcomes.assertRight(task, exploration.outcome().join());
+    }
+
+    /** Thin sets are searched a state at a time, which shows no work for a round. */
+    @ParameterizedTest
+    @ValueSource(longs = {0, 1, 2})
+    void aWideSearchThatShowsNoWorkIsNotTakenForAChain(long seed) {
+        Simulation world = newWorld(
+                seed,
+                real -> changing(
+                        StateSpace.class,
+                        real,
+                        "newShards",
+                        shards -> changing(MemoryShards.class, (MemoryShards) shards, "pendingWork", _ -> 0L)));
+
+        Exploration exploration = world.startCalmly(world.peers, List.of());
+        world.timeline.runUntil(exploration.outcome()::isDone, Duration.ofHours(1));
+
+        assertThat(exploration.outcome()).isCompleted();
+        Outcomes.assertRight(task, exploration.outcome().join());
+    }
+
+    @Test
+    @ExpectedToFail(value = "all nodes get equal parts, whatever their memory", withExceptions = AssertionError.class)
+    void aNodeWithLittleMemoryGetsFewStates() {
+        Simulation world = newWorld(0, UnaryOperator.identity());
+        world.node(world.peers.getLast()).memory().reserve(SimulatedNode.MEMORY_BYTES * 9 / 10);
+
+        Exploration exploration = world.startCalmly(world.peers, List.of());
+        world.timeline.runUntil(exploration.outcome()::isDone, Duration.ofHours(1));
+
+        assertThat(exploration.outcome()).isCompleted();
+    }
+
+    private Simulation newWorld(long seed, UnaryOperator<StateSpace> change) {
+        long states = PlainExplorer.explore(task).work().exploredStates();
+        Simulation world = new Simulation(seed, task, 3 * SimulatedNode.MEMORY_BYTES / states, 6);
+        SmallSpace drawn = world.space;
+        // The frontier alone never calls for a second owner.
+        world.space = new SmallSpace(
+                change.apply(drawn.real()), 1 << 30, drawn.bytesPerState(), drawn.inRounds(), drawn.scouts());
+        return world;
+    }
+
+    /** Changes what one method returns. */
+    private static <T> T changing(Class<T> type, T real, String name, UnaryOperator<Object> change) {
+        return Reflection.newProxy(type, (_, method, arguments) -> {
+            try {
+                Object result = method.invoke(real, arguments);
+                return method.getName().equals(name) ? change.apply(result) : result;
+            } catch (InvocationTargetException e) {
+                throw e.getCause();
+            }
+        });
     }
 }

@@ -2,7 +2,6 @@ package org.reachline.property;
 
 import static java.util.Objects.requireNonNull;
 
-import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -141,9 +140,7 @@ public final class TraceCheck {
         return switch (formula) {
             case StateFormula.Not not -> shown(not.operand(), !value);
             case StateFormula.And and ->
-                union(and.operands().stream()
-                        .filter(operand -> !value || CtlCheck.hasPath(operand, true))
-                        .map(operand -> value ? shownAmong(and.operands(), operand) : shown(operand, false)));
+                value ? shownAmong(and.operands()) : union(and.operands().stream().map(operand -> shown(operand, false)));
             case StateFormula.ExistsNext next -> shown(next.operand(), true).get(1, last + 1);
             case StateFormula.ExistsUntil until -> until(possible(until.through(), true), shown(until.goal(), true));
             case StateFormula.AllUntil until -> {
@@ -157,11 +154,27 @@ public final class TraceCheck {
     }
 
     /** Returns the positions from which the trace shows one formula of several to be true, and the others may be true. */
-    private BitSet shownAmong(List<StateFormula> operands, StateFormula followed) {
-        List<StateFormula> others = new ArrayList<>(operands);
-        others.remove(followed);
-        BitSet shown = shown(followed, true);
-        shown.and(possible(new StateFormula.And(others), true));
+    private BitSet shownAmong(List<StateFormula> operands) {
+        BitSet oneLacks = new BitSet();
+        BitSet severalLack = new BitSet();
+        BitSet shown = new BitSet();
+        BitSet shownThoughLacking = new BitSet();
+        for (StateFormula operand : operands) {
+            BitSet lacking = complement(possible(operand, true));
+            if (CtlCheck.hasPath(operand, true)) {
+                BitSet followed = shown(operand, true);
+                shown.or(followed);
+                followed.and(lacking);
+                shownThoughLacking.or(followed);
+            }
+            BitSet again = (BitSet) lacking.clone();
+            again.and(oneLacks);
+            severalLack.or(again);
+            oneLacks.or(lacking);
+        }
+        shown.andNot(oneLacks);
+        shown.or(shownThoughLacking);
+        shown.andNot(severalLack);
         return shown;
     }
 

@@ -47,11 +47,11 @@ public sealed interface SetOrder {
 
     /**
      * Searches back from a goal, for a {@link Walk} that follows at once. The start's owner answers with that state once it
-     * has a path. An owner that is short of memory answers with none.
+     * has a path.
      */
     record Seek(State start, int through, int goal) implements SetOrder {}
 
-    /** Asks the owner of a state for the next few on its path. It answers with none at the goal. */
+    /** Asks the owner of a state for the next few on its path. It answers with none at the goal, and where it has forgotten the way. */
     record Walk(State from) implements SetOrder {}
 
     /** Asks for the number of a set's states. */

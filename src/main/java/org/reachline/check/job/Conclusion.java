@@ -1,9 +1,13 @@
 package org.reachline.check.job;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.collect.Lists;
 import com.google.common.collect.Streams;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
+import org.reachline.model.Claim;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -51,9 +55,11 @@ final class Conclusion {
 
         faults = new OpenFaults(parsed, agenda.traces());
         crowded = new CrowdedPaths(agenda, answers);
-        dropped = agenda.whyClaimsAreDropped()
-                .map(_ -> new DroppedClaims(parsed.model(), Lists.transform(parsed.properties(), Property::claim)))
-                .orElse(null);
+        List<Claim> claims = Lists.transform(parsed.properties(), Property::claim);
+        List<Verdict> known = agenda.whyClaimsAreDropped().isPresent()
+                ? Collections.nCopies(claims.size(), Verdict.UNDECIDED)
+                : agenda.isQuery() ? List.of() : agenda.verdicts(answers);
+        dropped = known.stream().anyMatch(DroppedClaims::isOpen) ? new DroppedClaims(parsed.model(), claims, known) : null;
 
         PlannedEnds.Standstills standstills = properties.reported(
                 answers.stream().flatMap(PartAnswer::findings).toList(), agenda.withUnknownStandstills(answers));
@@ -109,16 +115,17 @@ final class Conclusion {
         List<Undecided> undecided = new ArrayList<>();
         faults.remaining()
                 .forEach((doubt, cause) -> doubt.unlessRuled(parsed, cause).ifPresent(undecided::add));
-        Streams.forEachPair(parsed.properties().stream(), own.stream(), (property, verdict) -> {
-            if (verdict.equals(Verdict.UNDECIDED)) {
-                String cause = agenda.whyClaimsAreDropped().orElseThrow();
+        for (int index = 0; index < parsed.properties().size(); index++) {
+            if (own.get(index).equals(Verdict.UNDECIDED)) {
+                Property property = parsed.properties().get(index);
+                String cause = requireNonNull(dropped).whyUnanswered(index).or(agenda::whyClaimsAreDropped).orElseThrow();
                 undecided.add(new Undecided(
                         property.name(),
                         null,
                         property.location(),
                         cause + "; remove the property to pass without it"));
             }
-        });
+        }
         CycleSample cycles = index -> faults.cycleIn(index).or(() -> Optional.ofNullable(sampledCycles.get(index)));
         TraceRoom room = new TraceRoom();
         OwnProperties ownProperties = new OwnProperties(parsed, own, room);

@@ -1,12 +1,12 @@
 package org.reachline.check.job;
 
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 import org.reachline.model.Claim;
 import org.reachline.model.Formula;
 import org.reachline.model.Invariant;
@@ -20,13 +20,16 @@ import org.reachline.task.Witness;
 /**
  * The model's own properties after their task has run out of memory, and the model was counted without them. Those that
  * only ask whether some marking or a deadlock is reachable are still decided, as the invariants and deadlocks of a task
- * that may go to disk. The others stay undecided. Not thread-safe.
+ * that may go to disk. The others stay undecided. The same task gives a trace to one that was judged, but lacked the
+ * memory for that. Not thread-safe.
  */
 final class DroppedClaims {
     private final Model model;
     private final List<Verdict> verdicts;
     /** By the index of their claims, in order. */
     private final Map<Integer, Reach> reaches = new LinkedHashMap<>();
+
+    private @Nullable String whyUnanswered;
 
     /**
      * {@code EF goal}, or its negation.
@@ -41,11 +44,12 @@ final class DroppedClaims {
         }
     }
 
-    DroppedClaims(Model model, List<Claim> claims) {
-        verdicts = new ArrayList<>(Collections.nCopies(claims.size(), Verdict.UNDECIDED));
+    /** Takes a verdict for each claim, which may be undecided. */
+    DroppedClaims(Model model, List<Claim> claims, List<Verdict> known) {
+        verdicts = new ArrayList<>(known);
         List<StateFormula.Marking> watched = new ArrayList<>();
         for (int index = 0; index < claims.size(); index++) {
-            if (claims.get(index) instanceof Claim.Holds(StateFormula formula)) {
+            if (isOpen(known.get(index)) && claims.get(index) instanceof Claim.Holds(StateFormula formula)) {
                 boolean wanted = !(formula instanceof StateFormula.Not);
                 if ((wanted ? formula : StateFormula.not(formula))
                                 instanceof StateFormula.ExistsUntil(StateFormula through, StateFormula goal)
@@ -66,13 +70,26 @@ final class DroppedClaims {
                         .toList());
     }
 
+    static boolean isOpen(Verdict verdict) {
+        return verdict.equals(Verdict.UNDECIDED)
+                || (verdict.trace() != null && verdict.trace().path() == Witness.Path.NOT_FOUND);
+    }
+
     Optional<FollowUps.Question> question() {
         return reaches.isEmpty()
                 ? Optional.empty()
                 : Optional.of(new FollowUps.Question(
                         () -> ModelPart.asking(model, new KeepGroups(model, true), model.initial(), List.of()),
                         answer -> reaches.forEach((index, reach) -> verdicts.set(index, judge(reach, answer))),
-                        _ -> {}));
+                        cause -> whyUnanswered = cause,
+                        answer -> reaches.values().stream()
+                                .map(reach -> judge(reach, answer).trace())
+                                .allMatch(trace -> trace == null || trace.path() == Witness.Path.WHOLE)));
+    }
+
+    /** Returns why the further task has not decided a claim, if it was asked to. */
+    Optional<String> whyUnanswered(int claim) {
+        return Optional.ofNullable(reaches.containsKey(claim) ? whyUnanswered : null);
     }
 
     /** Returns one for each claim. */

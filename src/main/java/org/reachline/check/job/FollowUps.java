@@ -10,6 +10,10 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.reachline.check.Answer;
@@ -26,6 +30,8 @@ final class FollowUps {
     /** Limits the tasks and the replies that one job has others hold for it. */
     private static final int MOST_UNDER_WAY = 64;
 
+    private static final Executor IN_A_SECOND = CompletableFuture.delayedExecutor(1, TimeUnit.SECONDS);
+
     private final TaskRunner runner;
     private final CheckOptions options;
     private final Executor steps;
@@ -33,8 +39,17 @@ final class FollowUps {
     private final Map<TaskRun, Question> underWay = new ConcurrentHashMap<>();
     private volatile Work work = Work.NONE;
 
-    /** A task, and who hears of its answer or of why there is none. One of the two is called, once. */
-    record Question(Supplier<ModelPart> cut, Consumer<PartAnswer> answered, Consumer<String> unanswered) {
+    /**
+     * A task, and who hears of its answer or of why there is none. One of the two is called, once.
+     *
+     * @param settledBy tells whether an answer so far has all that is asked, so that the task's other paths are not waited for
+     */
+    record Question(Supplier<ModelPart> cut, Consumer<PartAnswer> answered, Consumer<String> unanswered,
+            @Nullable Predicate<PartAnswer> settledBy) {
+        Question(Supplier<ModelPart> cut, Consumer<PartAnswer> answered, Consumer<String> unanswered) {
+            this(cut, answered, unanswered, null);
+        }
+
         Question {
             cut = Suppliers.memoize(cut::get);
         }
@@ -61,8 +76,27 @@ final class FollowUps {
             underWay.put(run, waiting.remove());
             run.confirm();
             var _ = run.answer().whenComplete((answer, failure) -> steps.execute(() -> end(run, answer, failure)));
+            if (question.settledBy() != null) {
+                watch(run, question.part(), question.settledBy());
+            }
         }
         return underWay.isEmpty();
+    }
+
+    /** Looks at a task's answer so far every second, until the task has ended. */
+    private void watch(TaskRun run, ModelPart part, Predicate<PartAnswer> settledBy) {
+        IN_A_SECOND.execute(() -> {
+            if (underWay.containsKey(run)) {
+                steps.execute(() -> run.interim()
+                        .filter(answer -> settledBy.test(part.lift(answer, UnaryOperator.identity())))
+                        .ifPresentOrElse(answer -> endEarly(run, answer), () -> watch(run, part, settledBy)));
+            }
+        });
+    }
+
+    private void endEarly(TaskRun run, Answer interim) {
+        end(run, interim, null);
+        run.cancel();
     }
 
     Stream<Progress> progress() {
@@ -76,16 +110,12 @@ final class FollowUps {
     /** Takes the answers so far of the tasks that have their verdicts, and ends those. */
     void takeInterims() {
         for (TaskRun run : List.copyOf(underWay.keySet())) {
-            run.interim().ifPresent(answer -> {
-                end(run, answer, null);
-                run.cancel();
-            });
+            run.interim().ifPresent(answer -> endEarly(run, answer));
         }
     }
 
     /** Ends all that remain. */
     void abandon(String cause) {
-
         Iterables.concat(underWay.values(), waiting)
                 .forEach(question -> question.unanswered().accept(cause));
         List<TaskRun> runs = List.copyOf(underWay.keySet());

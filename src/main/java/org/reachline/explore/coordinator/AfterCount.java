@@ -76,11 +76,16 @@ final class AfterCount implements AutoCloseable {
         if (task.claims().isEmpty()) {
             seekTimeLocks();
         } else {
-            run(() -> ClaimJudge.judge(task, sets, known -> interim.accept(new Findings(known, null))), judged -> {
+            run(() -> ClaimJudge.judge(task, sets, this::takeVerdicts), judged -> {
                 verdicts = judged;
                 seekTimeLocks();
             });
         }
+    }
+
+    private void takeVerdicts(List<Verdict> known) {
+        verdicts = known;
+        showInterim(null);
     }
 
     private void seekTimeLocks() {
@@ -99,12 +104,13 @@ final class AfterCount implements AutoCloseable {
     }
 
     private void showInterim(@Nullable List<Witness> locks) {
+        timeLocks = locks;
         interim.accept(new Findings(verdicts, locks));
     }
 
     private void seekPaths(List<Witness> locks) {
-        timeLocks = locks;
         showInterim(locks);
+        sets.searchOnlyOnce();
         stage = Stage.FORWARD_PATHS;
         paths.retry();
         backwardFromNanos = session.nanoTime() + session.environment().limits().forwardPathNanos();
@@ -161,13 +167,14 @@ final class AfterCount implements AutoCloseable {
     }
 
     /**
-     * Ends with what it has if that is the best answer to a failure, and tells whether it has. A lack of memory leaves the time
-     * locks unknown, and the paths to the coordinator. Another attempt gets over a lost node or link, and is needed for the paths
+     * Ends with what it has if that is the best answer to a failure, and tells whether it has. A lack of memory leaves the
+     * verdicts that are known, the time locks perhaps unknown, and the paths to the coordinator. The claims' traces first get all the
+     * memory that can be had. Another attempt gets over a lost node or link, and is needed for the paths
      * too, unless the coordinator could hold all states.
      */
     boolean endsAt(Message.Failure failure) {
         boolean ends = switch (stage) {
-            case CLAIMS -> false;
+            case CLAIMS -> !verdicts.isEmpty() && failure.reason() == NoVerdictException.Reason.OUT_OF_MEMORY && owners.haveAllMemory();
             case TIME_LOCKS -> failure.reason() == NoVerdictException.Reason.OUT_OF_MEMORY;
             case FORWARD_PATHS, BOTH_PATHS ->
                 failure.reason() == null

@@ -50,6 +50,10 @@ final class CountedOwners {
                 && (parts.handle().suspending() || !members.containsAll(Seat.nodesOf(assignment.owners())));
     }
 
+    boolean haveAllMemory() {
+        return parts.spill().hasAllMemory();
+    }
+
     /** Whether this much memory could hold all their states. */
     boolean fitInto(long bytes) {
         return countedBytes <= bytes;

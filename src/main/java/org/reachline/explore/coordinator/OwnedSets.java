@@ -25,11 +25,15 @@ import org.reachline.task.Witness;
  * answer wait for the next one that does, and share its wave.
  */
 final class OwnedSets implements ProgressSets {
+    /** Owners that are short of memory find a path piece by piece, each with a search of its own. The verdict waits for them all. */
+    private static final int MOST_SEARCHES = 1_000;
+
     private final Function<List<SetOrder>, List<SetOrder.Answer>> owners;
     private final Interpreter interpreter;
     private final FormulaBytes formulaBytes;
     private final List<SetOrder> waiting = new ArrayList<>();
     private boolean linked;
+    private int mostSearches = MOST_SEARCHES;
 
     /** Stays are sets too. They count downward, and so keep clear of the caller's numbers. */
     private int lastStays;
@@ -74,24 +78,35 @@ final class OwnedSets implements ProgressSets {
 
     @Override
     public Optional<List<Move>> path(State start, int through, int goal) {
-        if (ask(new SetOrder.Seek(start, through, goal)).stream()
-                .allMatch(answer -> answer.states().isEmpty())) {
-            return Optional.empty();
-        }
         List<Move> moves = new ArrayList<>();
         long firings = 0;
-        for (State end = start; moves.size() <= Witness.MAX_MOVES && firings <= Witness.MAX_FIRINGS; ) {
-            List<State> further = ask(new SetOrder.Walk(end)).getFirst().states();
-            if (further.isEmpty()) {
-                break;
+        State end = start;
+        for (int search = 0; search < mostSearches; search++) {
+            ask(new SetOrder.Seek(end, through, goal));
+            for (List<State> further = statesAfter(end); !further.isEmpty(); further = statesAfter(end)) {
+                for (State next : further) {
+                    moves.add(interpreter.moveBetween(end, next).orElseThrow());
+                    firings += moves.getLast().firings();
+                    end = next;
+                }
+                if (moves.size() > Witness.MAX_MOVES || firings > Witness.MAX_FIRINGS) {
+                    return Optional.of(moves);
+                }
             }
-            for (State next : further) {
-                moves.add(interpreter.moveBetween(end, next).orElseThrow());
-                firings += moves.getLast().firings();
-                end = next;
+            if (members(goal, List.of(end)).get(0)) {
+                return Optional.of(moves);
             }
         }
-        return Optional.of(moves);
+        return Optional.empty();
+    }
+
+    private List<State> statesAfter(State state) {
+        return ask(new SetOrder.Walk(state)).getFirst().states();
+    }
+
+    /** From now on, gives up a path of which the owners forget a part. It suits goals that have another search. */
+    void searchOnlyOnce() {
+        mostSearches = 1;
     }
 
     @Override

@@ -47,11 +47,16 @@ final class SpillPolicy {
         return spilling;
     }
 
+    /** Whether no further attempt would get more memory. */
+    boolean hasAllMemory() {
+        return allowed.getAsBoolean();
+    }
+
     /** Takes note that memory ran out this far into the search, and returns whether to start again. */
     boolean ranOutOfMemory(Progress progress) {
         boolean chain =
                 progress.states() > CHAIN_STATES && progress.frontier() < CHAIN_FRONTIER && progress.usefulCores() == 1;
-        if (spilling || !(chain || allowed.getAsBoolean())) {
+        if (spilling || !(chain || hasAllMemory())) {
             return false;
         }
         spilling = true;

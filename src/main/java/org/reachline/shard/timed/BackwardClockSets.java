@@ -48,9 +48,6 @@ final class BackwardClockSets implements BackwardShards {
 
     private static final int MOST_STATES_OF_AN_ANSWER = 1_000;
 
-    /** The search for a path gives up once the room that is left is less than this part of what it holds. */
-    private static final int HELD_PER_ROOM = 3;
-
     private final Shards counted;
     private final BackwardPass.Ground ground;
     private final SetGraph graph;
@@ -308,7 +305,7 @@ final class BackwardClockSets implements BackwardShards {
         int moves = running.advance(mail);
         if (running instanceof PathPass path) {
             List<State> reached = path.reached();
-            if (!reached.isEmpty() || memory.roomBytes() < memory.heldBytes() / HELD_PER_ROOM) {
+            if (!reached.isEmpty()) {
                 answers.add(SetOrder.Answer.of(reached));
                 passing = false;
             }

@@ -10,12 +10,16 @@ import org.reachline.model.State;
 import org.reachline.symbolic.Moves;
 import org.reachline.symbolic.SetGraph;
 import org.reachline.symbolic.StateSets;
+import org.reachline.task.MemoryAccount;
 
 /**
  * Searches back from a goal until it meets the start, and then follows its own steps forwards.
  *
  * <p>It logs why states became pending: they have an edge into some news of a target. Those were pending earlier, also if
  * another owner has them, so a walk from any logged state ends at the goal, and reads each owner's log once, from its end.
+ *
+ * <p>When memory is short, it forgets the older half of the log. A walk then ends early, but after at least one step, at a state that the
+ * search met sooner than the start. Another pass goes on from there.
  */
 final class PathPass extends SomePathPass {
     private static final int SOURCE = 0;
@@ -24,7 +28,14 @@ final class PathPass extends SomePathPass {
     private static final int NEWS = 3;
     private static final int ENTRY_INTS = 4;
 
+    /** Memory is short once the room that is left is less than this part of what the owner holds. */
+    private static final int HELD_PER_ROOM = 3;
+
+    /** To forget part of a shorter log frees too little to be worth another pass. */
+    private static final int LEAST_INTS_TO_FORGET = 1_024 * ENTRY_INTS;
+
     private final SetGraph graph;
+    private final MemoryAccount memory;
     private final IntUnaryOperator goal;
     private final IntColumn log;
     private final State start;
@@ -33,11 +44,15 @@ final class PathPass extends SomePathPass {
     private final Moves moves;
     private boolean reached;
 
+    /** The most that the owner has held at a time when it forgot. */
+    private long mostHeldBytes;
+
     PathPass(Ground ground, State start, IntUnaryOperator through, IntUnaryOperator goal) {
         super(ground, through, goal);
         this.goal = goal;
         graph = ground.graph();
-        log = new IntColumn(ground.memory());
+        memory = ground.memory();
+        log = new IntColumn(memory);
         source = graph.newSources(1);
         moves = ground.moves();
         this.start = start;
@@ -60,6 +75,9 @@ final class PathPass extends SomePathPass {
     void follow(int from, int effect, int target, int news) {
         int states = diagrams.intern(sources(from, left[from], effect, news));
         if (states != EMPTY) {
+            if (needsRoom()) {
+                forgetOlderHalf();
+            }
             log.add(from);
             log.add(states);
             log.add(target);
@@ -68,15 +86,41 @@ final class PathPass extends SomePathPass {
         }
     }
 
-    /** Returns the state that follows one of an own marking on its path, unless it is in the goal. */
+    /** Whether memory is short, and the log is full or the sets that it keeps alive may have taken more. */
+    private boolean needsRoom() {
+        return log.size >= LEAST_INTS_TO_FORGET
+                && (log.size + ENTRY_INTS > log.cells.length || memory.heldBytes() > mostHeldBytes)
+                && memory.roomBytes() < Math.max(memory.heldBytes() / HELD_PER_ROOM, 2L * log.size * Integer.BYTES);
+    }
+
+    private void forgetOlderHalf() {
+        mostHeldBytes = Math.max(mostHeldBytes, memory.heldBytes());
+        int kept = 0;
+        for (int entry = 0; entry < log.size; entry += ENTRY_INTS) {
+            if (entry >= log.size / 2 || (kept == 0 && explains(entry, startMarking, start))) {
+                System.arraycopy(log.cells, entry, log.cells, kept, ENTRY_INTS);
+                kept += ENTRY_INTS;
+            }
+        }
+        log.size = kept;
+    }
+
+    private boolean explains(int entry, int marking, State state) {
+        return log.cells[entry + SOURCE] == marking && graph.contains(log.cells[entry + STATES], state);
+    }
+
+    /** Returns the state that follows one of an own marking on its path, unless it is in the goal or its step is forgotten. */
     @Nullable
     State next(int marking, State state) {
         if (goal.applyAsInt(marking) != EMPTY && graph.contains(goal.applyAsInt(marking), state)) {
             return null;
         }
         do {
+            if (log.size == 0) {
+                return null;
+            }
             log.size -= ENTRY_INTS;
-        } while (log.cells[log.size + SOURCE] != marking || !graph.contains(log.cells[log.size + STATES], state));
+        } while (!explains(log.size, marking, state));
         int at = log.cells[log.size + TARGET] * markings.words;
         source.size = 0;
         source.add(markings.markings(), marking * markings.words, graph.only(markings.visited.cells[marking], state));

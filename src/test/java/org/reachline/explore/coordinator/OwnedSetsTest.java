@@ -6,6 +6,13 @@ import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import java.util.ArrayList;
 import java.util.List;
+import com.google.common.collect.Lists;
+import org.reachline.interpreter.Interpreter;
+import org.reachline.language.ModelReader;
+import org.reachline.language.ParsedModel;
+import org.reachline.model.Property;
+import org.reachline.property.TraceCheck;
+import org.reachline.task.MemoryAccount;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -85,6 +92,29 @@ class OwnedSetsTest {
         }
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {1, 3})
+    void ownersWithNoRoomForTheLogOfASearchFindItsPathPieceByPiece(int count) {
+        ParsedModel parsed = ModelReader.parse(Models.sources("""
+                module Order { place todo = 24, done  anytime transition make : todo -> done }
+                configuration A { instance a : Order  instance b : Order  instance c : Order }
+                property safe : AG a.done + b.done + c.done < 72
+                property again : AG EF a.done + b.done + c.done < 70
+                property until : not E[a.done >= b.done U b.done + c.done == 48]
+                property answer : a.done + b.done + c.done == 71 leads to a.todo == 24"""));
+        Task task = new Task(parsed.model(), List.of(0), false, Lists.transform(parsed.properties(), Property::claim));
+        try (Owners owners = new Owners(task, count)) {
+            owners.roomToSeekBytes = 40_000;
+            List<Verdict> verdicts = ClaimJudge.judge(task, owners.sets);
+
+            assertThat(verdicts).hasSize(4).allMatch(verdict -> verdict.trace().path() == Witness.Path.WHOLE);
+            for (int index = 0; index < verdicts.size(); index++) {
+                Verdict.Trace trace = verdicts.get(index).trace();
+                assertThat(new TraceCheck(new Interpreter(task.model()), task.claims().get(index), trace.moves(), trace.loop()).fault(0)).isNull();
+            }
+        }
+    }
+
     /**
      * An owner works only while those before it cannot. So a path may be found before the last has begun its part of that
      * search, or ended the one before.
@@ -92,13 +122,18 @@ class OwnedSetsTest {
     private static final class Owners implements AutoCloseable {
         final OwnedSets sets;
         private final List<BackwardShards> owners = new ArrayList<>();
+        private final List<MemoryPool> pools = new ArrayList<>();
+
+        /** The most memory that is left to each owner once a search for a path has its columns. */
+        long roomToSeekBytes = Long.MAX_VALUE;
 
         Owners(Task task, int count) {
             ClockSetSpace space = new ClockSetSpace(task, new Portions(16, 1 << 10));
             ShardMap map = ShardMap.even(new byte[0], count);
             List<Shards> forward = new ArrayList<>();
             for (int self = 0; self < count; self++) {
-                forward.add(space.newShards(new byte[MarkingCodec.WIDEST], new MemoryPool(1 << 28), self + 1));
+                pools.add(new MemoryPool(1 << 28));
+                forward.add(space.newShards(new byte[MarkingCodec.WIDEST], pools.getLast(), self + 1));
                 forward.getLast().assign(map, self);
             }
             forward.getFirst().addEntries();
@@ -109,6 +144,10 @@ class OwnedSetsTest {
 
         private List<SetOrder.Answer> run(List<SetOrder> orders) {
             owners.forEach(owner -> owner.obey(orders));
+            List<MemoryAccount> ballast = pools.stream().map(MemoryAccount::new).toList();
+            if (orders.getLast() instanceof SetOrder.Seek) {
+                ballast.forEach(account -> account.take(Math.max(0, account.roomBytes() - roomToSeekBytes)));
+            }
             List<SetOrder.Answer> answers = new ArrayList<>();
             boolean more;
             do {
@@ -118,6 +157,7 @@ class OwnedSetsTest {
                 }
                 owners.forEach(owner -> answers.addAll(owner.takeAnswers()));
             } while (more && (answers.isEmpty() || !(orders.getLast() instanceof SetOrder.Seek)));
+            ballast.forEach(MemoryAccount::close);
             return answers;
         }
 

@@ -1,0 +1,153 @@
+package org.reachline.check.job;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.reachline.canonical.CanonicalTask;
+import org.reachline.check.Answer;
+import org.reachline.check.Findings;
+import org.reachline.check.Finding;
+import org.reachline.check.PropertyResult;
+import org.reachline.check.Result;
+import org.reachline.check.Source;
+import org.reachline.check.TaskRun;
+import org.reachline.check.local.LocalChecker;
+import org.reachline.language.ModelReader;
+import org.reachline.task.CheckOptions;
+import org.reachline.task.NoVerdictException;
+import org.reachline.task.Outcome;
+import org.reachline.task.Progress;
+import org.reachline.task.Task;
+import org.reachline.task.Witness;
+import org.reachline.testing.Models;
+import org.reachline.testing.PlainExplorer;
+
+/** Properties that lack the memory for their verdicts or their traces. */
+final class DroppedClaimsTest {
+    private static final String ORDER = """
+            module M { place a = 3, b  transition move : a[1, inf] -> b }
+            configuration A { instance m : M }
+            """;
+
+    @TempDir
+    Path data;
+
+    private record Run(CompletableFuture<Answer> answer, Supplier<Optional<Answer>> soFar) implements TaskRun {
+        @Override
+        public Optional<Answer> interim() {
+            return soFar.get();
+        }
+
+        @Override
+        public Progress progress() {
+            return Progress.NONE;
+        }
+
+        @Override
+        public void cancel() {
+            answer.cancel(false);
+        }
+    }
+
+    @Test
+    void aVerdictDoesNotWaitForAPathThatItDoesNotNeed() throws Exception {
+        Result.Complete result = check(
+                "property few : AG m.b < 4",
+                task -> new Run(new CompletableFuture<>(), () -> Optional.of(withoutPaths(task))));
+
+        assertThat(result.undecided()).isEmpty();
+        assertThat(result.properties().getLast().holds()).isTrue();
+    }
+
+    @Test
+    void aFailingPropertyWaitsForItsOwnPath() throws Exception {
+        AtomicInteger looks = new AtomicInteger();
+        Result.Complete result = check(
+                "property few : AG m.b < 3",
+                task -> new Run(
+                        new CompletableFuture<>(),
+                        () -> Optional.of(looks.getAndIncrement() == 0 ? withoutPaths(task) : answerOf(task))));
+
+        assertThat(result.properties().getLast().counterexample().trace()).hasSize(3);
+    }
+
+    @Test
+    void anUndecidedPropertyNamesWhatEndedItsLastTask() throws Exception {
+        Result.Complete result = check(
+                "property few : AG m.b < 4  property moves : live m.move",
+                _ -> failing(NoVerdictException.Reason.DISK_FULL, "the disk is full"));
+
+        assertThat(result.undecidedNames()).containsExactly("few", "moves");
+        assertThat(result.undecided().getFirst().message()).contains("the disk is full");
+        assertThat(result.undecided().getLast().message()).contains("out of memory");
+    }
+
+    @Test
+    void aTraceThatDoesNotFitCostsNoVerdictAndIsSoughtForwardsIfItCanBe() {
+        String text = """
+                module Order { place todo = 40, done  anytime transition make : todo -> done }
+                configuration A { instance a : Order  instance b : Order  instance c : Order }
+                allow no_standstill
+                property safe : AG a.done + b.done + c.done < 120
+                property both : (AG a.done < 40) and (AG b.done < 40)
+                """;
+        CheckOptions exploring = new CheckOptions(false, CheckOptions.Method.EXPLORE, 0, Long.MAX_VALUE, false, 5_000);
+        try (LocalChecker checker = new LocalChecker(data, 1, 7 << 20)) {
+            Result.Complete result = (Result.Complete)
+                    checker.check("model", () -> ModelReader.parse(Models.sources(text)), exploring).result().join();
+
+            assertThat(result.undecided()).isEmpty();
+            assertThat(Findings.of(result)).extracting(Finding::name).contains("safe", "both");
+            assertThat(result.properties())
+                    .filteredOn(property -> property.name().equals("safe"))
+                    .extracting(PropertyResult::counterexample)
+                    .singleElement()
+                    .satisfies(path -> assertThat(path.trace()).hasSize(120));
+        }
+    }
+
+    /** The task with the claims runs out of memory, the count succeeds, and {@code further} runs the task that follows. */
+    private static Result.Complete check(String properties, Function<Task, TaskRun> further) throws Exception {
+        AtomicInteger started = new AtomicInteger();
+        return (Result.Complete) JobDriver.start(
+                        JobLabel.of("model", "job", Duration.ZERO),
+                        ModelReader.parse(Models.sources(ORDER + properties)),
+                        CheckOptions.DEFAULT,
+                        (bytes, _) -> switch (started.getAndIncrement()) {
+                            case 0 -> failing(NoVerdictException.Reason.OUT_OF_MEMORY, "out of memory");
+                            case 1 -> ended(CompletableFuture.completedFuture(answerOf(CanonicalTask.decode(bytes))));
+                            default -> further.apply(CanonicalTask.decode(bytes));
+                        },
+                        Runnable::run)
+                .result()
+                .get(1, TimeUnit.MINUTES);
+    }
+
+    private static TaskRun failing(NoVerdictException.Reason reason, String message) {
+        return ended(CompletableFuture.failedFuture(new NoVerdictException(reason, message)));
+    }
+
+    private static TaskRun ended(CompletableFuture<Answer> answer) {
+        return new Run(answer, Optional::empty);
+    }
+
+    private static Answer answerOf(Task task) {
+        return new Answer(PlainExplorer.explore(task), Source.EXPLORED, List.of());
+    }
+
+    private static Answer withoutPaths(Task task) {
+        Outcome whole = PlainExplorer.explore(task);
+        List<Witness> met = Witness.notYetTraced(whole.witnesses().stream().map(Witness::goal).toList());
+        return new Answer(new Outcome(true, whole.shares(), met, whole.work(), List.of(), false), Source.EXPLORED, List.of());
+    }
+}

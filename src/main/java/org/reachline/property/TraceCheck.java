@@ -140,7 +140,9 @@ public final class TraceCheck {
         return switch (formula) {
             case StateFormula.Not not -> shown(not.operand(), !value);
             case StateFormula.And and ->
-                value ? shownAmong(and.operands()) : union(and.operands().stream().map(operand -> shown(operand, false)));
+                value
+                        ? shownAmong(and.operands())
+                        : union(and.operands().stream().map(operand -> shown(operand, false)));
             case StateFormula.ExistsNext next -> shown(next.operand(), true).get(1, last + 1);
             case StateFormula.ExistsUntil until -> until(possible(until.through(), true), shown(until.goal(), true));
             case StateFormula.AllUntil until -> {

@@ -3,15 +3,15 @@ package org.reachline.property;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
-import org.reachline.model.Move;
 import java.util.concurrent.atomic.AtomicInteger;
-import org.reachline.concurrent.Interruption;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.reachline.concurrent.Interruption;
 import org.reachline.interpreter.Interpreter;
 import org.reachline.language.ModelReader;
 import org.reachline.language.ParsedModel;
+import org.reachline.model.Move;
 import org.reachline.task.Verdict;
 import org.reachline.testing.Models;
 
@@ -57,14 +57,19 @@ final class TraceCheckTest {
 
     @Test
     void theOperandsOfAConjunctionAreNotCheckedInPairs() {
-        String all = IntStream.range(0, 3_000).mapToObj("(EF m.x < %d)"::formatted).skip(2).collect(Collectors.joining(" and "));
+        String all = IntStream.range(0, 3_000)
+                .mapToObj("(EF m.x < %d)"::formatted)
+                .skip(2)
+                .collect(Collectors.joining(" and "));
         ParsedModel parsed = ModelReader.parse(Models.sources("""
                 module M { place x = 1, y  transition f : x -> y }
                 configuration A { instance m : M }
                 property p : not (%s)""".formatted(all)));
         Interpreter interpreter = new Interpreter(parsed.model());
-        List<Move> moves = List.of(interpreter.edges(interpreter.initial()).getFirst().move());
-        TraceCheck check = new TraceCheck(interpreter, parsed.properties().getFirst().claim(), moves, Verdict.Trace.NO_LOOP);
+        List<Move> moves =
+                List.of(interpreter.edges(interpreter.initial()).getFirst().move());
+        TraceCheck check =
+                new TraceCheck(interpreter, parsed.properties().getFirst().claim(), moves, Verdict.Trace.NO_LOOP);
         // Each replay of the trace polls once.
         AtomicInteger polls = new AtomicInteger();
 

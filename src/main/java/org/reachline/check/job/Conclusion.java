@@ -7,7 +7,6 @@ import com.google.common.collect.Streams;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
-import org.reachline.model.Claim;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -20,6 +19,7 @@ import org.reachline.concurrent.Interruption;
 import org.reachline.language.ParsedModel;
 import org.reachline.language.text.Allowance;
 import org.reachline.language.text.FindingRules;
+import org.reachline.model.Claim;
 import org.reachline.model.Property;
 import org.reachline.task.Verdict;
 import org.reachline.task.Witness;
@@ -59,7 +59,9 @@ final class Conclusion {
         List<Verdict> known = agenda.whyClaimsAreDropped().isPresent()
                 ? Collections.nCopies(claims.size(), Verdict.UNDECIDED)
                 : agenda.isQuery() ? List.of() : agenda.verdicts(answers);
-        dropped = known.stream().anyMatch(DroppedClaims::isOpen) ? new DroppedClaims(parsed.model(), claims, known) : null;
+        dropped = known.stream().anyMatch(DroppedClaims::isOpen)
+                ? new DroppedClaims(parsed.model(), claims, known)
+                : null;
 
         PlannedEnds.Standstills standstills = properties.reported(
                 answers.stream().flatMap(PartAnswer::findings).toList(), agenda.withUnknownStandstills(answers));
@@ -118,7 +120,10 @@ final class Conclusion {
         for (int index = 0; index < parsed.properties().size(); index++) {
             if (own.get(index).equals(Verdict.UNDECIDED)) {
                 Property property = parsed.properties().get(index);
-                String cause = requireNonNull(dropped).whyUnanswered(index).or(agenda::whyClaimsAreDropped).orElseThrow();
+                String cause = requireNonNull(dropped)
+                        .whyUnanswered(index)
+                        .or(agenda::whyClaimsAreDropped)
+                        .orElseThrow();
                 undecided.add(new Undecided(
                         property.name(),
                         null,

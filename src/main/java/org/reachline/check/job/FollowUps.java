@@ -6,14 +6,14 @@ import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
-import java.util.function.Consumer;
-import java.util.function.Supplier;
-import java.util.function.Predicate;
-import java.util.function.UnaryOperator;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.reachline.check.Answer;
@@ -44,7 +44,10 @@ final class FollowUps {
      *
      * @param settledBy tells whether an answer so far has all that is asked, so that the task's other paths are not waited for
      */
-    record Question(Supplier<ModelPart> cut, Consumer<PartAnswer> answered, Consumer<String> unanswered,
+    record Question(
+            Supplier<ModelPart> cut,
+            Consumer<PartAnswer> answered,
+            Consumer<String> unanswered,
             @Nullable Predicate<PartAnswer> settledBy) {
         Question(Supplier<ModelPart> cut, Consumer<PartAnswer> answered, Consumer<String> unanswered) {
             this(cut, answered, unanswered, null);

@@ -174,7 +174,10 @@ final class AfterCount implements AutoCloseable {
      */
     boolean endsAt(Message.Failure failure) {
         boolean ends = switch (stage) {
-            case CLAIMS -> !verdicts.isEmpty() && failure.reason() == NoVerdictException.Reason.OUT_OF_MEMORY && owners.haveAllMemory();
+            case CLAIMS ->
+                !verdicts.isEmpty()
+                        && failure.reason() == NoVerdictException.Reason.OUT_OF_MEMORY
+                        && owners.haveAllMemory();
             case TIME_LOCKS -> failure.reason() == NoVerdictException.Reason.OUT_OF_MEMORY;
             case FORWARD_PATHS, BOTH_PATHS ->
                 failure.reason() == null

@@ -15,8 +15,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.reachline.canonical.CanonicalTask;
 import org.reachline.check.Answer;
-import org.reachline.check.Findings;
 import org.reachline.check.Finding;
+import org.reachline.check.Findings;
 import org.reachline.check.PropertyResult;
 import org.reachline.check.Result;
 import org.reachline.check.Source;
@@ -103,8 +103,10 @@ final class DroppedClaimsTest {
                 """;
         CheckOptions exploring = new CheckOptions(false, CheckOptions.Method.EXPLORE, 0, Long.MAX_VALUE, false, 5_000);
         try (LocalChecker checker = new LocalChecker(data, 1, 7 << 20)) {
-            Result.Complete result = (Result.Complete)
-                    checker.check("model", () -> ModelReader.parse(Models.sources(text)), exploring).result().join();
+            Result.Complete result =
+                    (Result.Complete) checker.check("model", () -> ModelReader.parse(Models.sources(text)), exploring)
+                            .result()
+                            .join();
 
             assertThat(result.undecided()).isEmpty();
             assertThat(Findings.of(result)).extracting(Finding::name).contains("safe", "both");
@@ -147,7 +149,9 @@ final class DroppedClaimsTest {
 
     private static Answer withoutPaths(Task task) {
         Outcome whole = PlainExplorer.explore(task);
-        List<Witness> met = Witness.notYetTraced(whole.witnesses().stream().map(Witness::goal).toList());
-        return new Answer(new Outcome(true, whole.shares(), met, whole.work(), List.of(), false), Source.EXPLORED, List.of());
+        List<Witness> met = Witness.notYetTraced(
+                whole.witnesses().stream().map(Witness::goal).toList());
+        return new Answer(
+                new Outcome(true, whole.shares(), met, whole.work(), List.of(), false), Source.EXPLORED, List.of());
     }
 }

@@ -3,26 +3,25 @@ package org.reachline.explore.coordinator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Lists;
 import com.google.common.collect.Multiset;
 import java.util.ArrayList;
 import java.util.List;
-import com.google.common.collect.Lists;
-import org.reachline.interpreter.Interpreter;
-import org.reachline.language.ModelReader;
-import org.reachline.language.ParsedModel;
-import org.reachline.model.Property;
-import org.reachline.property.TraceCheck;
-import org.reachline.task.MemoryAccount;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.reachline.interpreter.Interpreter;
+import org.reachline.language.ModelReader;
+import org.reachline.language.ParsedModel;
 import org.reachline.model.Claim;
 import org.reachline.model.Model;
 import org.reachline.model.Move;
+import org.reachline.model.Property;
 import org.reachline.model.StateFormula;
 import org.reachline.property.ClaimJudge;
 import org.reachline.property.GoalSearch;
+import org.reachline.property.TraceCheck;
 import org.reachline.shard.BackwardShards;
 import org.reachline.shard.Portions;
 import org.reachline.shard.SetOrder;
@@ -31,6 +30,7 @@ import org.reachline.shard.Shards;
 import org.reachline.shard.timed.ClockSetSpace;
 import org.reachline.symbolic.marking.MarkingCodec;
 import org.reachline.task.Goal;
+import org.reachline.task.MemoryAccount;
 import org.reachline.task.MemoryPool;
 import org.reachline.task.Outcome;
 import org.reachline.task.Task;
@@ -110,7 +110,13 @@ class OwnedSetsTest {
             assertThat(verdicts).hasSize(4).allMatch(verdict -> verdict.trace().path() == Witness.Path.WHOLE);
             for (int index = 0; index < verdicts.size(); index++) {
                 Verdict.Trace trace = verdicts.get(index).trace();
-                assertThat(new TraceCheck(new Interpreter(task.model()), task.claims().get(index), trace.moves(), trace.loop()).fault(0)).isNull();
+                assertThat(new TraceCheck(
+                                        new Interpreter(task.model()),
+                                        task.claims().get(index),
+                                        trace.moves(),
+                                        trace.loop())
+                                .fault(0))
+                        .isNull();
             }
         }
     }

@@ -1,5 +1,7 @@
 package org.reachline.catalog;
 
+import java.util.Comparator;
+import com.google.common.primitives.Longs;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -215,11 +217,15 @@ class DiskFaultTest {
         try (TestGroup group = new TestGroup(root, 3)) {
             String value = "x".repeat(20 << 20);
             group.put("result", value);
+            long written = await(() -> group.standing(group.leader())).last().index();
+            group.put("filler", "x".repeat((int) TestGroup.QUICK.snapshotAfterBytes()));
             group.awaitAllCaughtUp();
             String leader = group.leader();
             Catalog.Lead lead = await(() -> group.member(leader).lead());
             // Until the snapshot names the file, a restart would only write it anew from the log.
-            awaitTrue(() -> Files.notExists(group.folder(leader).resolve("1/snapshots/0000000000000000001")));
+            awaitTrue(() -> snapshotFiles(group, leader)
+                    .map(file -> Longs.tryParse(file.getName()))
+                    .anyMatch(index -> index != null && index >= written));
             TestGroup.flipByte(await(() -> valueFile(group, leader)), 100);
             assertThatThrownBy(() -> lead.get("result")).isInstanceOf(UnreadableException.class);
             awaitTrue(() -> Files.exists(new CatalogFolder(group.folder(leader)).asideFolder()));
@@ -243,9 +249,13 @@ class DiskFaultTest {
     }
 
     private static Optional<Path> valueFile(TestGroup group, String member) {
-        return Stream.of(group.folder(member).resolve("1/snapshots").toFile().listFiles())
+        return snapshotFiles(group, member)
                 .filter(file -> file.getName().endsWith(".values"))
-                .map(File::toPath)
-                .findFirst();
+                .max(Comparator.comparingLong(File::length))
+                .map(File::toPath);
+    }
+
+    private static Stream<File> snapshotFiles(TestGroup group, String member) {
+        return Stream.of(group.folder(member).resolve("1/snapshots").toFile().listFiles());
     }
 }

@@ -50,9 +50,12 @@ public final class Sets {
         return at;
     }
 
-    /** Appends some entries of a node, and returns the index of the last. */
+    /**
+     * Appends some entries of a node, and returns the index of the last. A merge with an entry that ends at
+     * {@link #INFINITY} also uses up {@link #REST}, so {@code from} may lie past the limit.
+     */
     static int appendAll(long[] entries, int last, long[] words, int from, int limit) {
-        if (from == limit) {
+        if (from >= limit) {
             return last;
         }
         int at = append(entries, last, end(words[from]), child(words[from]));

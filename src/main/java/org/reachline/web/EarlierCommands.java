@@ -1,5 +1,6 @@
 package org.reachline.web;
 
+import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import com.fasterxml.jackson.core.JsonParser;
@@ -41,7 +42,7 @@ final class EarlierCommands {
     /** The few fields of a result that matter here. All others are skipped without being kept. */
     @JsonIgnoreProperties(ignoreUnknown = true)
     private record Gist(
-            String model, boolean deadlock, List<Row> configurations, List<Row> properties, List<Row> undecided) {
+            String model, boolean deadlock, List<Row> configurations, List<Row> properties, List<Row> undecided, @Nullable Comparison against) {
         @JsonCreator
         Gist {
             configurations = Objects.requireNonNullElse(configurations, List.of());
@@ -53,6 +54,16 @@ final class EarlierCommands {
             return undecided.stream().map(Row::name).anyMatch(Undecided.OF_QUERY::equals);
         }
 
+        /** Whether every release's command exits 1 for it, also with {@code --new-only}. */
+        boolean showsAFinding() {
+            return configurations.stream().anyMatch(Row::hasFinding)
+                    && (against == null || !against.fresh().isEmpty());
+        }
+
+        boolean hidesUndecided() {
+            return !undecided.isEmpty() && (isQuery() || !showsAFinding());
+        }
+
         boolean failsOnlyByProperties() {
             return !deadlock
                     && configurations.stream().allMatch(row -> row.violated().isEmpty())
@@ -61,7 +72,14 @@ final class EarlierCommands {
     }
 
     @JsonIgnoreProperties(ignoreUnknown = true)
-    private record Row(@Nullable String name, boolean holds, List<String> violated) {}
+    private record Row(@Nullable String name, boolean holds, List<String> violated, boolean deadlock, boolean deadlockAllowed) {
+        boolean hasFinding() {
+            return (deadlock && !deadlockAllowed) || !violated.isEmpty();
+        }
+    }
+
+    @JsonIgnoreProperties(ignoreUnknown = true)
+    private record Comparison(@JsonProperty("new") List<String> fresh) {}
 
     /** They name no release. But they are the JDK's client as it comes, which sends no {@code Accept}. */
     static boolean mayHaveSent(Context context) {
@@ -71,7 +89,7 @@ final class EarlierCommands {
 
     static void requireUnderstood(EncodedResult result) {
         Gist gist = gist(result);
-        if (!gist.undecided().isEmpty() || gist.failsOnlyByProperties()) {
+        if (gist.hidesUndecided() || gist.failsOnlyByProperties()) {
             throw new NotAcceptableResponse(UPGRADE + ". Any other program is served if it sends an Accept header");
         }
     }
@@ -86,9 +104,9 @@ final class EarlierCommands {
                     return Packed.ofValue(failedAsCheck((Result.Complete) new PackedResult(result).decode()));
                 }
             }
-            return gist.undecided().isEmpty()
-                    ? result
-                    : Packed.ofValue(new Result.Unanswered(gist.model(), job, Status.REFUSED, UPGRADE));
+            return gist.hidesUndecided()
+                    ? Packed.ofValue(new Result.Unanswered(gist.model(), job, Status.REFUSED, UPGRADE))
+                    : result;
         });
         return new JobUpdates(ended, updates.unknown(), updates.progress());
     }

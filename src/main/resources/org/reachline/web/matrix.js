@@ -79,7 +79,7 @@ function status(job) {
     case "unsure":
       return badge("violated", job.status === "stopped" ? "stopped, unsure" : "unsure");
     case "warned":
-      return badge("violated", job.against.weakened?.length ? "checks less" : "new warnings");
+      return badge("violated", "new warnings");
     case "uncompared":
       return badge("deadlock", job.status === "stopped" ? "stopped" : "findings");
     case "fine":

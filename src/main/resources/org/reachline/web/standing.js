@@ -41,5 +41,6 @@ export function doubt({ status, against }) {
   if (status !== "complete") return "the check did not finish";
   if (against.undecided?.length) return `undecided: ${against.undecided.join(", ")}`;
   const unchecked = against.unchecked?.length;
-  return unchecked ? `no longer checks ${count(unchecked, "finding")} of the old model` : "";
+  if (unchecked) return `no longer checks ${count(unchecked, "finding")} of the old model`;
+  return against.weakened?.length ? `checks less: ${remark(against)}` : "";
 }

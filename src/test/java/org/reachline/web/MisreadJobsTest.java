@@ -1,5 +1,6 @@
 package org.reachline.web;
 
+import org.reachline.check.Against;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.ObjectArrays;
@@ -104,6 +105,21 @@ class MisreadJobsTest {
                 .map(JobSummary::job)
                 .containsExactly("clean");
         assertThat(run("result", "--json", "broken")).isEqualTo(1);
+    }
+
+    @Test
+    void anEarlierCommandGetsAFindingBesideWhatIsUndecidedUnlessItMayBePlannedOrKnown() throws Exception {
+        Sources violated = Models.sources(LAMP.replace(": Lamp }", ": Lamp  invariant dark : not lamp.lit }"));
+        add("violated", violated);
+        add("planned", Models.sources(LAMP.replace("-> lit", "->") + "allow deadlock in Cell"));
+        jobs.results.replaceAll((_, result) -> UndecidedResults.withOpenTimeLock(result, "Cell"));
+        Result found = jobs.results.get("violated");
+        jobs.results.put("known", Against.add(found, found, violated.withAgainst(violated)));
+
+        assertThat(watchAsEarlierCommand("violated", 0).status()).isEqualTo(Status.COMPLETE);
+        assertThat(send(request("/api/v1/jobs/violated?wait=0")).statusCode()).isEqualTo(200);
+        assertThat(watchAsEarlierCommand("planned", 0).status()).isEqualTo(Status.REFUSED);
+        assertThat(watchAsEarlierCommand("known", 0).status()).isEqualTo(Status.REFUSED);
     }
 
     @Test

@@ -239,6 +239,19 @@ class WebPageTest {
     }
 
     @Test
+    void aRevisionThatChecksLessIsUnsure() {
+        Sources old = Models.sources(STANDSTILL + "\nproperty gone : AG 1 < 2");
+        addStandstill(Against.add(standstill, standstill, Models.sources(STANDSTILL).withAgainst(old)));
+
+        open("/");
+        assertThat(find(".tiles").getText()).contains("1\nunsure");
+        assertThat(find(".doubts").getText()).contains("checks less", "gone");
+
+        open("/#/jobs/night");
+        assertThat(find("#against").getText()).contains("Unsure").doesNotContain("no finding");
+    }
+
+    @Test
     void aConfigurationInWhichAPropertyFailsIsNotMarkedOk() {
         addStandstill(standstill);
 

@@ -21,8 +21,8 @@ import org.reachline.task.Outcome;
  * on in the background.
  */
 final class StoredResults implements AutoCloseable {
-    private static final byte[] OUTCOME = "outcome 3 ".getBytes(StandardCharsets.US_ASCII);
-    private static final byte[] GRAPH = "graph 3 ".getBytes(StandardCharsets.US_ASCII);
+    private static final byte[] OUTCOME = "outcome 4 ".getBytes(StandardCharsets.US_ASCII);
+    private static final byte[] GRAPH = "graph 4 ".getBytes(StandardCharsets.US_ASCII);
     private static final byte[] UNKEPT = "unkept 1 ".getBytes(StandardCharsets.US_ASCII);
     private static final byte[] STAGE = "stage 3 ".getBytes(StandardCharsets.US_ASCII);
     private static final byte[] MODULE = "module 1 ".getBytes(StandardCharsets.US_ASCII);

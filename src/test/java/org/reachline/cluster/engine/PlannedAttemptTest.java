@@ -1,5 +1,11 @@
 package org.reachline.cluster.engine;
 
+import org.reachline.task.Task;
+import org.reachline.testing.Models;
+import org.reachline.testing.PlainExplorer;
+import org.reachline.check.Answer;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
@@ -51,6 +57,24 @@ class PlannedAttemptTest {
 
         attempt.suspend();
         assertThat(attempt.ending()).isDone();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void anAnswerSaysWhetherItsAttemptWasAskedForTheGraph(boolean keepGraph) {
+        CheckOptions options = new CheckOptions(true, CheckOptions.Method.AUTO, 0, 1_000, false, 5_000, 0, keepGraph);
+        TaskSpec asked = TaskSpec.of(new byte[1], options, "", Estimate.UNKNOWN);
+        PlannedAttempt keeping = new PlannedAttempt(
+                new AttemptSpec("job", asked, 1, List.of(MEMBER), List.of(), 2, false, false),
+                (_, _, _, _) -> run,
+                _ -> exploration);
+
+        run.answer().complete(Answer.reusing(PlainExplorer.explore(Task.of(Models.parse(Models.PUSHER)))));
+
+        assertThat(keeping.ending().getNow(null))
+                .isInstanceOfSatisfying(
+                        TaskEnding.Answered.class,
+                        answered -> assertThat(answered.askedForGraph()).isEqualTo(keepGraph));
     }
 
     @Test

@@ -1,8 +1,8 @@
 package org.reachline.web;
 
-import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
+import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.core.JsonParser;
 import com.google.common.collect.ImmutableList;
 import io.javalin.http.Context;
@@ -42,7 +42,12 @@ final class EarlierCommands {
     /** The few fields of a result that matter here. All others are skipped without being kept. */
     @JsonIgnoreProperties(ignoreUnknown = true)
     private record Gist(
-            String model, boolean deadlock, List<Row> configurations, List<Row> properties, List<Row> undecided, @Nullable Comparison against) {
+            String model,
+            boolean deadlock,
+            List<Row> configurations,
+            List<Row> properties,
+            List<Row> undecided,
+            @Nullable Comparison against) {
         @JsonCreator
         Gist {
             configurations = Objects.requireNonNullElse(configurations, List.of());
@@ -72,7 +77,8 @@ final class EarlierCommands {
     }
 
     @JsonIgnoreProperties(ignoreUnknown = true)
-    private record Row(@Nullable String name, boolean holds, List<String> violated, boolean deadlock, boolean deadlockAllowed) {
+    private record Row(
+            @Nullable String name, boolean holds, List<String> violated, boolean deadlock, boolean deadlockAllowed) {
         boolean hasFinding() {
             return (deadlock && !deadlockAllowed) || !violated.isEmpty();
         }

@@ -241,7 +241,8 @@ class WebPageTest {
     @Test
     void aRevisionThatChecksLessIsUnsure() {
         Sources old = Models.sources(STANDSTILL + "\nproperty gone : AG 1 < 2");
-        addStandstill(Against.add(standstill, standstill, Models.sources(STANDSTILL).withAgainst(old)));
+        addStandstill(
+                Against.add(standstill, standstill, Models.sources(STANDSTILL).withAgainst(old)));
 
         open("/");
         assertThat(find(".tiles").getText()).contains("1\nunsure");

@@ -32,7 +32,8 @@ class LongestTimeTest {
     private static void check(long seed, LocalChecker checker) {
         SplittableRandom random = new SplittableRandom(seed);
         int end = random.nextInt(3, 7);
-        StringBuilder text = new StringBuilder("module K { place p0 = 1  transition back : p%d[1, inf] -> p0".formatted(end));
+        StringBuilder text =
+                new StringBuilder("module K { place p0 = 1  transition back : p%d[1, inf] -> p0".formatted(end));
         long longest = 0;
         for (int step = end - 1; step >= 0; step--) {
             int time = random.nextInt(1 << 30, Integer.MAX_VALUE);

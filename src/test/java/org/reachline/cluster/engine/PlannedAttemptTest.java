@@ -1,15 +1,12 @@
 package org.reachline.cluster.engine;
 
-import org.reachline.task.Task;
-import org.reachline.testing.Models;
-import org.reachline.testing.PlainExplorer;
-import org.reachline.check.Answer;
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.reachline.check.Answer;
 import org.reachline.check.FakeExploration;
 import org.reachline.check.FakeRun;
 import org.reachline.cluster.protocol.AttemptSpec;
@@ -19,6 +16,9 @@ import org.reachline.explore.Assignment;
 import org.reachline.schedule.Estimate;
 import org.reachline.task.CheckOptions;
 import org.reachline.task.NoVerdictException;
+import org.reachline.task.Task;
+import org.reachline.testing.Models;
+import org.reachline.testing.PlainExplorer;
 import org.reachline.transport.Peer;
 
 /** The planner's run here never ends by itself, like a composition that goes on after the exploration has failed. */

@@ -7,6 +7,9 @@ import org.reachline.task.Progress;
 
 /** A run under way on a group of nodes. Its first node is fixed, and all else of the group may change. */
 final class Attempt {
+    /** Another attempt that holds no more than this part of a node's memory is not what fills it. */
+    private static final int SLIGHT_DIVISOR = 16;
+
     final Run run;
     final long number;
     final Job payer;
@@ -17,6 +20,9 @@ final class Attempt {
 
     /** Whether suspicion has left a spread run fewer nodes than it could otherwise have. */
     boolean narrowed;
+
+    /** Whether it {@link #lacksMemoryToOthers} at any time in which it could go to disk. */
+    boolean crowded;
 
     private final Host coordinator;
     private List<Seat> seats = List.of();
@@ -57,6 +63,13 @@ final class Attempt {
 
     boolean sharesNodes() {
         return seats.stream().anyMatch(seat -> seat.host().attempts.size() > 1);
+    }
+
+    /** Whether another attempt holds a good part of the memory of one of its nodes. */
+    boolean lacksMemoryToOthers() {
+        return hosts().stream().anyMatch(host -> host.attempts.keySet().stream()
+                .anyMatch(other -> !other.equals(this)
+                        && other.progress.memoryBytes() / other.seats.size() > host.memoryBytes() / SLIGHT_DIVISOR));
     }
 
     /** Returns the members that hold memory: the first, and others unless they have said that they are empty. */

@@ -75,7 +75,9 @@ final class Attempts {
                 && seats.size() < run.spread()
                 && seats.size() < run.roomyAmong(fleet.offCatalog(usable)).size()
                 && !run.retries.keepsBreaking();
-        int mostNodes = run.mayTakeMoreNodes() || attempt.narrowed ? usable.size() : seats.size();
+        int mostNodes = run.mayTakeMoreNodes() || attempt.narrowed
+                ? usable.size()
+                : Math.max(seats.size(), run.retries.keepsBreaking() ? 1 : run.fullSpread(fleet));
         AttemptSpec spec = new AttemptSpec(
                 run.payer().id(),
                 run.spec,
@@ -109,6 +111,7 @@ final class Attempts {
         for (Attempt attempt : List.copyOf(all())) {
             Progress weighed = attempt.run.memory.weigh(attempt.progress, attempt.seats(), nowMillis);
             attempt.run.history.observe(weighed, nowMillis);
+            attempt.crowded |= attempt.run.retries.maySpill() && attempt.lacksMemoryToOthers();
             attempt.run.suspicion.survived(nowMillis - attempt.startedMillis);
             if (nowMillis - attempt.suspendedMillis().orElse(nowMillis) > SUSPENSION_MILLIS) {
                 stop(attempt, "stopped");
@@ -249,14 +252,14 @@ final class Attempts {
         fail(attempt, elsewhere ? RetryPolicy.Kind.DISK_TOO_SMALL : RetryPolicy.Kind.DISK_FULL, cause, ending);
     }
 
-    /** A run that fits in none of the present nodes fails only once no others are expected back. */
+    /** A run fails only once it has had all the present nodes that it may have, and no others are expected back. */
     private void ranOutOfMemory(Attempt attempt, TaskEnding ending) {
         Run run = attempt.run;
         int nodes = attempt.seats().size();
         boolean nodesMissing = fleet.awaitsNodes(environment.nowMillis());
         boolean moreNodes = run.mayTakeMoreNodes()
                 ? nodesMissing || nodes < run.roomyAmong(fleet.largestGroup()).size()
-                : attempt.narrowed || (nodesMissing && nodes < run.spread());
+                : nodes < (nodesMissing ? run.spread() : run.fullSpread(fleet));
         boolean again = run.retries.runOutOfMemory(attempt, moreNodes);
         log.announce(attempt, environment.nowMillis());
         stop(attempt, "ran out of memory");

@@ -58,9 +58,21 @@ final class CoreSharing {
                 ? usable
                 : usable.stream().filter(host -> !kept.contains(host)).toList();
         if (!left.isEmpty()) {
-            sized.removeIf(run -> run.attempt != null && run.attempt.suspended());
+            sized.removeIf(run -> run.attempt == null ? waitsForSpreadRuns(run, usable, kept) : run.attempt.suspended());
             allocate(sized, left, nowMillis);
         }
+    }
+
+    /** The allocator would give a run whatever spread runs leave, even if it has already filled that much. */
+    private static boolean waitsForSpreadRuns(Run run, List<Host> usable, Set<Host> kept) {
+        if (run.retries.coresForMemory() == 0) {
+            return false;
+        }
+        List<Host> roomy = run.roomyAmong(usable);
+        int left = (int) roomy.stream()
+                .filter(host -> !host.hasSpreadRuns() && !kept.contains(host))
+                .count();
+        return left < roomy.size() && (left == 0 || run.retries.tooFew(left));
     }
 
     private void allocate(List<Run> sized, List<Host> usable, long nowMillis) {
@@ -87,7 +99,8 @@ final class CoreSharing {
         int cores = demands.stream().mapToInt(Demand::heldCores).sum();
         long bytesPerCore = Long.MAX_VALUE;
         for (Host host : usable) {
-            cores += host.cores() - host.heldCores;
+            // What spread runs overbook on one node takes nothing from another.
+            cores += Math.max(host.cores(), host.spreadCores()) - host.heldCores;
             bytesPerCore = Math.min(bytesPerCore, host.memoryBytes() / host.cores());
         }
         return new Capacity(Math.max(1, cores), Math.max(1, bytesPerCore), MOVE_MILLIS);

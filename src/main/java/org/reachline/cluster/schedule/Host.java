@@ -67,6 +67,19 @@ final class Host {
         return largest;
     }
 
+    boolean hasSpreadRuns() {
+        return attempts.keySet().stream().anyMatch(attempt -> attempt.run.spread() > 0);
+    }
+
+    /** Returns the cores that spread runs hold, which may be more than it has. */
+    int spreadCores() {
+        int cores = 0;
+        for (Map.Entry<Attempt, Integer> part : attempts.entrySet()) {
+            cores += part.getKey().run.spread() > 0 && !part.getKey().suspended() ? part.getValue() : 0;
+        }
+        return cores;
+    }
+
     long memoryBytes() {
         return hello.memoryBytes();
     }

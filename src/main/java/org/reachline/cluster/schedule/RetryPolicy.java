@@ -37,6 +37,9 @@ final class RetryPolicy {
     /** If more nodes took it no further, nothing tells what it needs, and few steps should lead to all of them. */
     private static final double BLIND_MEMORY_GROWTH = 4;
 
+    /** What it costs to run out of memory beside others with nothing else to try. A busy cluster must not retry for ever. */
+    private static final int CROWDED_COST = 10;
+
     private int spent;
     private int failures;
     private long mostSavedStates;
@@ -86,6 +89,11 @@ final class RetryPolicy {
     boolean runOutOfMemory(Attempt attempt, boolean moreNodesToBeHad) {
         List<Host> filled = coresForMemory == 0 ? attempt.holders() : attempt.hosts();
         int filledCores = Host.coresOf(filled);
+        if (attempt.run.spread() > 0 && keepsBreaking()) {
+            // It was left one node. It tries its links again, and goes to disk if they still break.
+            sinceCheckpoint = 0;
+            maySpill = true;
+        }
         if (coresForMemory < filledCores && attempt.sharesNodes()) {
             coresForMemory = filledCores;
             return true;
@@ -95,6 +103,11 @@ final class RetryPolicy {
         coresForMemory = (int) Math.ceil(growth * filledCores);
         nodesTooFew = moreNodesToBeHad ? filled.size() : 0;
         boolean again = moreNodesToBeHad || !maySpill;
+        if (!again && attempt.crowded) {
+            nodesTooFew = filled.size() - 1;
+            spent += CROWDED_COST;
+            return spent < ALLOWANCE;
+        }
         maySpill |= !moreNodesToBeHad;
         return again;
     }
@@ -136,7 +149,12 @@ final class RetryPolicy {
 
     /** It does not start on nodes that were too few for it, as long as others are expected. */
     boolean mayRetry(int nodes, boolean moreExpected, long nowMillis) {
-        return !pausing(nowMillis) && (nodes > nodesTooFew || !moreExpected);
+        return !pausing(nowMillis) && !(tooFew(nodes) && moreExpected);
+    }
+
+    /** Whether it is known to run out of memory on so many nodes. */
+    boolean tooFew(int nodes) {
+        return nodesTooFew > 0 && nodes <= nodesTooFew;
     }
 
     boolean pausing(long nowMillis) {

@@ -123,6 +123,11 @@ final class Run {
         return composeOnly() ? 0 : spec.options().spread();
     }
 
+    /** Returns as many of its {@link #spread} as are present and can hold its checkpoints. */
+    int fullSpread(Fleet fleet) {
+        return Math.min(spread(), roomyAmong(fleet.withDisk()).size());
+    }
+
     /** Whether more nodes would give it more memory. */
     boolean mayTakeMoreNodes() {
         return spread() == 0 && !composeOnly();

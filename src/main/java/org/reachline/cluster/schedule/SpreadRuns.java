@@ -134,7 +134,7 @@ final class SpreadRuns {
     }
 
     private static boolean starves(Run run, long nowMillis) {
-        return run.retries.coresForMemory() > 0 && run.history.stateMillis(nowMillis) > PATIENCE_MILLIS;
+        return needsMemory(run) && run.history.stateMillis(nowMillis) > PATIENCE_MILLIS;
     }
 
     /** Suspends the searches on some nodes, and tells whether none is left. No other work can be suspended, or holds much. */
@@ -148,34 +148,52 @@ final class SpreadRuns {
         return searches.isEmpty();
     }
 
-    /** A large group saturates a small node, which would cost a catalog member its heartbeats. So those come last. */
+    /**
+     * A large group saturates a small node, which would cost a catalog member its heartbeats. So those come last, and after
+     * a failure only if the run needs their memory.
+     */
     private Offer offerTo(Run run, List<Host> usable, long nowMillis) {
         List<Host> hanging = fleet.toRelieve();
         int plainNodes = run.roomyAmong(fleet.offCatalog(fleet.withDisk())).size();
         int nodes = Math.min(
                 run.retries.keepsBreaking() ? 1 : run.spread(),
                 run.retries.any() && plainNodes > 0 ? plainNodes : fleet.all().size() - hanging.size());
-        if (run.suspicion.narrowed(nowMillis)) {
-            List<Host> allowed = run.allowedAmong(usable, fleet, nowMillis);
-            return new Offer(allowed, Math.min(nodes, allowed.size()));
+        boolean needsAll = run.retries.any() && needsMemory(run) && !run.retries.keepsBreaking();
+        List<Host> responsive = new ArrayList<>(fleet.responsive(nowMillis));
+        if (needsAll) {
+            nodes = run.fullSpread(fleet);
+            responsive.retainAll(Set.copyOf(fleet.withDisk()));
         }
-        List<Host> hosts =
-                new ArrayList<>(nodes <= plainNodes ? fleet.offCatalog(usable) : fleet.responsive(nowMillis));
+        if (run.suspicion.narrowed(nowMillis)) {
+            List<Host> allowed = run.allowedAmong(needsAll ? responsive : usable, fleet, nowMillis);
+            return new Offer(allowed, Math.clamp(allowed.size(), 1, nodes));
+        }
+        List<Host> hosts = nodes <= plainNodes ? new ArrayList<>(fleet.offCatalog(usable)) : responsive;
         hosts.removeAll(hanging);
         return new Offer(run.roomyAmong(hosts), nodes);
+    }
+
+    private static boolean needsMemory(Run run) {
+        return run.retries.coresForMemory() > 0;
+    }
+
+    /** Whether a spread run has the node that needs its whole memory. Others wait for their turn. */
+    private static boolean reserved(Host host) {
+        return host.attempts.keySet().stream().anyMatch(attempt -> attempt.run.spread() > 0 && needsMemory(attempt.run));
     }
 
     private static List<Host> withRoom(Run run, List<Host> candidates, long nowMillis) {
         if (starves(run, nowMillis)) {
             // The nodes that are being cleared must stay the same, so their load has no say.
             return candidates.stream()
-                    .filter(host -> host.attempts.keySet().stream().allMatch(attempt -> attempt.run.spread() == 0))
+                    .filter(host -> !host.hasSpreadRuns())
                     .sorted(Comparator.<Host, Boolean>comparing(host -> !host.hasDisk())
                             .thenComparingLong(host -> -host.memoryBytes()))
                     .toList();
         }
-        boolean alone = run.retries.coresForMemory() > 0;
+        boolean alone = needsMemory(run);
         return Placement.preferredBy(run, candidates).stream()
+                .filter(host -> !reserved(host))
                 .filter(host -> alone ? host.heldCores == 0 : fixedCores(host) < host.cores() + OVERBOOKING)
                 .sorted(Comparator.<Host, Boolean>comparing(host -> !host.hasDisk())
                         .thenComparingInt(host -> fixedCores(host) - host.cores()))

@@ -1,0 +1,176 @@
+package org.reachline.cluster.node;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.reachline.check.Status;
+import org.reachline.cluster.protocol.TaskEnding;
+import org.reachline.task.CheckOptions;
+import org.reachline.task.NoVerdictException;
+
+/** A lack of memory is final only for a task that has had all its nodes to itself, and no retry is made in vain. */
+class LackOfMemoryTest {
+    private static final long HOUR_MILLIS = 3_600_000;
+    private static final double STATES = 2e7;
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aSpreadTaskTakesTheMembersAgainIfItNeedsTheirMemoryAfterAFault(boolean crash) {
+        Simulation cluster = Simulation.settled(13);
+        SimulatedClient client = cluster.submit("ann", spread(13), List.of(filling(cluster, 7.5)));
+        cluster.time.pass(700);
+        if (crash) {
+            cluster.nodes.getLast().restart();
+        } else {
+            breakALink(cluster);
+        }
+        cluster.finish(HOUR_MILLIS);
+
+        assertThat(client.result().status()).isEqualTo(Status.COMPLETE);
+        assertThat(cluster.attempts).noneMatch(attempt -> attempt.spec.maySpill());
+    }
+
+    @Test
+    void aSpreadTaskTakesTheNodeThatCameBackWhileItRanWithout() {
+        Simulation cluster = Simulation.settled(4);
+        SimulatedClient client = cluster.submit("ann", spread(4), List.of(filling(cluster, 2.5)));
+        for (int crashes = 0; crashes < 2; crashes++) {
+            awaitGroupOf(cluster, 4);
+            cluster.nodes.getLast().kill();
+            awaitGroupOf(cluster, 3);
+            cluster.nodes.getLast().restart();
+        }
+        cluster.finish(HOUR_MILLIS);
+
+        assertThat(client.result().status()).isEqualTo(Status.COMPLETE);
+        assertThat(cluster.attempts).noneMatch(attempt -> attempt.spec.maySpill());
+    }
+
+    @Test
+    void aSpreadTaskThatFitsNowhereEndsAfterAFaultToo() {
+        Simulation cluster = Simulation.settled(13);
+        SimulatedClient client = cluster.submit("ann", spread(13), List.of(filling(cluster, 20)));
+        cluster.time.pass(700);
+        cluster.nodes.getLast().restart();
+        cluster.finish(HOUR_MILLIS);
+
+        assertThat(client.result().status()).isEqualTo(Status.FAILED);
+        assertThat(cluster.attempts).hasSize(4);
+        assertThat(cluster.attempts.getLast().spec.members()).hasSize(13);
+    }
+
+    @Test
+    void aSpreadTaskWhoseLinksNeverWorkGoesToDiskOnOneNodeAndEnds() {
+        Simulation cluster = Simulation.settled(2);
+        SimulatedClient client = cluster.submit("ann", spread(2), List.of(filling(cluster, 20)));
+        for (int look = 0; look < 20_000 && !client.done(); look++) {
+            cluster.time.pass(50);
+            if (!cluster.attempts.isEmpty() && cluster.attempts.getLast().spec.members().size() > 1) {
+                breakALink(cluster);
+            }
+        }
+
+        assertThat(client.done()).isTrue();
+        assertThat(cluster.attempts)
+                .anyMatch(attempt ->
+                        attempt.spec.maySpill() && attempt.spec.members().size() == 1);
+    }
+
+    @Test
+    void aTaskWaitsForTheNodesOfASpreadOneIfTheOthersWereTooFew() {
+        Simulation cluster = Simulation.settled(4);
+        cluster.submit("bob", spread(2), List.of(small(1, 2e8)));
+        cluster.time.pass(2_000);
+        SimulatedClient client = cluster.submit("ann", spread(0), List.of(filling(cluster, 2.5)));
+        cluster.finish(HOUR_MILLIS);
+
+        assertThat(client.result().status()).isEqualTo(Status.COMPLETE);
+        assertThat(cluster.attempts).filteredOn(SimulatedAttempt::ranOutOfMemory).hasSizeBetween(1, 2);
+    }
+
+    @Test
+    void overbookedSpreadTasksTakeNoCoresOfOtherNodes() {
+        Simulation cluster = Simulation.settled(2);
+        cluster.submit(
+                "bob",
+                spread(2),
+                IntStream.range(1, 5).mapToObj(id -> small(id, 1e10)).toList());
+        cluster.time.pass(2_000);
+        IntStream.range(0, 2).forEach(_ -> cluster.addNode(1));
+        cluster.time.pass(2_000);
+        SimulatedClient client = cluster.submit("ann", spread(0), List.of(filling(cluster, 1.4)));
+
+        assertThat(cluster.time.runUntil(client::done, 60_000)).isTrue();
+        assertThat(client.result().status()).isEqualTo(Status.COMPLETE);
+    }
+
+    @Test
+    void noSpreadTaskStartsOnTheNodesOfOneThatNeedsTheirMemory() {
+        Simulation cluster = Simulation.settled(2);
+        cluster.submit("ann", spread(2), List.of(small(0, 1e10)));
+        awaitGroupOf(cluster, 2);
+        runOutOfMemory(cluster.attempts.getLast());
+        awaitGroupOf(cluster, 2);
+        SimulatedAttempt needy = cluster.attempts.getLast();
+        SimulatedClient other = cluster.submit("bob", spread(2), List.of(small(1, 1e6)));
+
+        assertThat(cluster.time.runUntil(() -> !cluster.attempts.getLast().equals(needy), 90_000))
+                .isTrue();
+        assertThat(needy.running()).isFalse();
+        assertThat(cluster.time.runUntil(other::done, 10_000)).isTrue();
+    }
+
+    @Test
+    void aLackOfMemoryBesideAnotherSearchIsNotFinal() {
+        Simulation cluster = Simulation.settled(2);
+        cluster.submit("ann", spread(2), List.of(small(0, 1e8)));
+        awaitGroupOf(cluster, 2);
+        runOutOfMemory(cluster.attempts.getLast());
+        awaitGroupOf(cluster, 2);
+        SimulatedAttempt last = cluster.attempts.getLast();
+        assertThat(last.spec.maySpill()).isTrue();
+        cluster.submit("bob", spread(0), List.of(SimulatedTask.of(1, 4e6).withBytesPerState(300)));
+        cluster.time.pass(4_000);
+        runOutOfMemory(last);
+        cluster.finish(HOUR_MILLIS);
+
+        assertThat(cluster.clients).allMatch(each -> each.result().status() == Status.COMPLETE);
+    }
+
+    /** Returns a task with as many bytes as so many nodes have. It needs more of them, since they fill unevenly. */
+    private static SimulatedTask filling(Simulation cluster, double nodes) {
+        return SimulatedTask.of(0, STATES)
+                .withBytesPerState((int) (nodes * (double) cluster.nodes.getFirst().memoryBytes() / STATES));
+    }
+
+    private static SimulatedTask small(int id, double states) {
+        return SimulatedTask.of(id, states).withBytesPerState(0);
+    }
+
+    private static void awaitGroupOf(Simulation cluster, int nodes) {
+        assertThat(cluster.time.runUntil(
+                        () -> cluster.attempts.stream()
+                                .anyMatch(attempt ->
+                                        attempt.running() && attempt.group.members().size() == nodes),
+                        120_000))
+                .isTrue();
+    }
+
+    private static void breakALink(Simulation cluster) {
+        cluster.attempts.getLast().ending().complete(new TaskEnding.Interrupted("a link broke"));
+    }
+
+    private static void runOutOfMemory(SimulatedAttempt attempt) {
+        attempt
+                .ending()
+                .complete(new TaskEnding.NoVerdict(NoVerdictException.Reason.OUT_OF_MEMORY, "out of memory"));
+    }
+
+    private static CheckOptions spread(int nodes) {
+        return new CheckOptions(false, CheckOptions.Method.AUTO, nodes, Long.MAX_VALUE, false, 5_000);
+    }
+}

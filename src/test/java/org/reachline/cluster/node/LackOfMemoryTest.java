@@ -7,6 +7,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.reachline.check.Status;
 import org.reachline.cluster.protocol.TaskEnding;
 import org.reachline.task.CheckOptions;
@@ -41,7 +42,7 @@ class LackOfMemoryTest {
         for (int crashes = 0; crashes < 2; crashes++) {
             awaitGroupOf(cluster, 4);
             cluster.nodes.getLast().kill();
-            awaitGroupOf(cluster, 3);
+            cluster.time.pass(1_000);
             cluster.nodes.getLast().restart();
         }
         cluster.finish(HOUR_MILLIS);
@@ -139,6 +140,33 @@ class LackOfMemoryTest {
         cluster.finish(HOUR_MILLIS);
 
         assertThat(cluster.clients).allMatch(each -> each.result().status() == Status.COMPLETE);
+    }
+
+    @Test
+    @ExpectedToFail("spread tasks give turns only to each other")
+    void aTaskThatNeedsTheNodesOfAnEndlessSpreadOneGetsATurn() {
+        Simulation cluster = Simulation.settled(4);
+        cluster.submit("bob", spread(2), List.of(small(1, 1e12)));
+        cluster.time.pass(2_000);
+        SimulatedClient client = cluster.submit("ann", spread(0), List.of(filling(cluster, 2.5)));
+
+        assertThat(cluster.time.runUntil(client::done, 900_000)).isTrue();
+    }
+
+    @Test
+    @ExpectedToFail("a spread task counts its nodes, whatever their size")
+    void aSpreadTaskWaitsForALostNodeThatIsLargerThanItsStandIn() {
+        Simulation cluster = Simulation.settled(3);
+        cluster.addNode(4);
+        cluster.time.pass(1_000);
+        SimulatedClient client = cluster.submit("ann", spread(1), List.of(filling(cluster, 3)));
+        cluster.time.pass(500);
+        cluster.nodes.getLast().kill();
+        cluster.time.pass(60_000);
+        cluster.nodes.getLast().restart();
+        cluster.finish(HOUR_MILLIS);
+
+        assertThat(client.result().status()).isEqualTo(Status.COMPLETE);
     }
 
     /** Returns a task with as many bytes as so many nodes have. It needs more of them, since they fill unevenly. */

@@ -143,7 +143,7 @@ class LackOfMemoryTest {
     }
 
     @Test
-    @ExpectedToFail("spread tasks give turns only to each other")
+    @ExpectedToFail(value = "spread tasks give turns only to each other", withExceptions = AssertionError.class)
     void aTaskThatNeedsTheNodesOfAnEndlessSpreadOneGetsATurn() {
         Simulation cluster = Simulation.settled(4);
         cluster.submit("bob", spread(2), List.of(small(1, 1e12)));
@@ -154,7 +154,7 @@ class LackOfMemoryTest {
     }
 
     @Test
-    @ExpectedToFail("a spread task counts its nodes, whatever their size")
+    @ExpectedToFail(value = "a spread task counts its nodes, whatever their size", withExceptions = AssertionError.class)
     void aSpreadTaskWaitsForALostNodeThatIsLargerThanItsStandIn() {
         Simulation cluster = Simulation.settled(3);
         cluster.addNode(4);

@@ -1,0 +1,19 @@
+# After a fault, a spread job was retried on too few nodes and lost its verdict
+
+Case `deep-spread-retried-on-too-few`, and its script `two-crashes`. Found by the tester `deep`, which is a model. 22f48e5 has it too.
+
+After one crash a `--spread 13` job ran on 7 and then 8 nodes, and its property was undecided with all 13 up. On two nodes, two crashes did the same. A broken link does it too.
+
+**Cause.** After any failure `SpreadRuns` kept a run from the catalog's members for good, from 12 nodes on. And `Attempts` counted only missing nodes as memory still to be had, not those that had come back.
+
+**Fix.** A lack of memory is not final while the group is smaller than `Run.fullSpread`, and the next attempt gets that many nodes, members included.
+A run that was left one node because its links keep breaking tries them again, and may go to disk from then on. Its allowance of broken attempts ends that.
+
+**Tests.** The `aSpreadTask…` tests of `LackOfMemoryTest`. Both scripts pass.
+
+**Cost.** A spread task that fits nowhere takes one more attempt after a fault.
+
+**Open.**
+- Nodes are counted whatever their size. If a smaller node stands in for a lost one, the lack of memory is final. `aSpreadTaskWaitsForALostNodeThatIsLargerThanItsStandIn` shows it.
+- A node whose disk is full or hangs is not waited for.
+- By reading only: `AfterCount.endsAt` settles a lack of memory in the search for time locks or traces within the attempt, so the leader never hears of it. On a group that a fault has made smaller, those can stay undecided or left out.

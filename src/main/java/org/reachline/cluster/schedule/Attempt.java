@@ -67,9 +67,11 @@ final class Attempt {
 
     /** Whether another attempt holds a good part of the memory of one of its nodes. */
     boolean lacksMemoryToOthers() {
-        return hosts().stream().anyMatch(host -> host.attempts.keySet().stream()
-                .anyMatch(other -> !other.equals(this)
-                        && other.progress.memoryBytes() / other.seats.size() > host.memoryBytes() / SLIGHT_DIVISOR));
+        return hosts().stream()
+                .anyMatch(host -> host.attempts.keySet().stream()
+                        .anyMatch(other -> !other.equals(this)
+                                && other.progress.memoryBytes() / other.seats.size()
+                                        > host.memoryBytes() / SLIGHT_DIVISOR));
     }
 
     /** Returns the members that hold memory: the first, and others unless they have said that they are empty. */

@@ -58,7 +58,8 @@ final class CoreSharing {
                 ? usable
                 : usable.stream().filter(host -> !kept.contains(host)).toList();
         if (!left.isEmpty()) {
-            sized.removeIf(run -> run.attempt == null ? waitsForSpreadRuns(run, usable, kept) : run.attempt.suspended());
+            sized.removeIf(
+                    run -> run.attempt == null ? waitsForSpreadRuns(run, usable, kept) : run.attempt.suspended());
             allocate(sized, left, nowMillis);
         }
     }

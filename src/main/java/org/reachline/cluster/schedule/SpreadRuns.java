@@ -179,7 +179,8 @@ final class SpreadRuns {
 
     /** Whether a spread run has the node that needs its whole memory. Others wait for their turn. */
     private static boolean reserved(Host host) {
-        return host.attempts.keySet().stream().anyMatch(attempt -> attempt.run.spread() > 0 && needsMemory(attempt.run));
+        return host.attempts.keySet().stream()
+                .anyMatch(attempt -> attempt.run.spread() > 0 && needsMemory(attempt.run));
     }
 
     private static List<Host> withRoom(Run run, List<Host> candidates, long nowMillis) {

@@ -70,7 +70,8 @@ class LackOfMemoryTest {
         SimulatedClient client = cluster.submit("ann", spread(2), List.of(filling(cluster, 20)));
         for (int look = 0; look < 20_000 && !client.done(); look++) {
             cluster.time.pass(50);
-            if (!cluster.attempts.isEmpty() && cluster.attempts.getLast().spec.members().size() > 1) {
+            if (!cluster.attempts.isEmpty()
+                    && cluster.attempts.getLast().spec.members().size() > 1) {
                 breakALink(cluster);
             }
         }
@@ -90,7 +91,9 @@ class LackOfMemoryTest {
         cluster.finish(HOUR_MILLIS);
 
         assertThat(client.result().status()).isEqualTo(Status.COMPLETE);
-        assertThat(cluster.attempts).filteredOn(SimulatedAttempt::ranOutOfMemory).hasSizeBetween(1, 2);
+        assertThat(cluster.attempts)
+                .filteredOn(SimulatedAttempt::ranOutOfMemory)
+                .hasSizeBetween(1, 2);
     }
 
     @Test
@@ -154,7 +157,9 @@ class LackOfMemoryTest {
     }
 
     @Test
-    @ExpectedToFail(value = "a spread task counts its nodes, whatever their size", withExceptions = AssertionError.class)
+    @ExpectedToFail(
+            value = "a spread task counts its nodes, whatever their size",
+            withExceptions = AssertionError.class)
     void aSpreadTaskWaitsForALostNodeThatIsLargerThanItsStandIn() {
         Simulation cluster = Simulation.settled(3);
         cluster.addNode(4);
@@ -171,8 +176,8 @@ class LackOfMemoryTest {
 
     /** Returns a task with as many bytes as so many nodes have. It needs more of them, since they fill unevenly. */
     private static SimulatedTask filling(Simulation cluster, double nodes) {
-        return SimulatedTask.of(0, STATES)
-                .withBytesPerState((int) (nodes * (double) cluster.nodes.getFirst().memoryBytes() / STATES));
+        return SimulatedTask.of(0, STATES).withBytesPerState((int)
+                (nodes * (double) cluster.nodes.getFirst().memoryBytes() / STATES));
     }
 
     private static SimulatedTask small(int id, double states) {
@@ -182,8 +187,8 @@ class LackOfMemoryTest {
     private static void awaitGroupOf(Simulation cluster, int nodes) {
         assertThat(cluster.time.runUntil(
                         () -> cluster.attempts.stream()
-                                .anyMatch(attempt ->
-                                        attempt.running() && attempt.group.members().size() == nodes),
+                                .anyMatch(attempt -> attempt.running()
+                                        && attempt.group.members().size() == nodes),
                         120_000))
                 .isTrue();
     }
@@ -193,9 +198,7 @@ class LackOfMemoryTest {
     }
 
     private static void runOutOfMemory(SimulatedAttempt attempt) {
-        attempt
-                .ending()
-                .complete(new TaskEnding.NoVerdict(NoVerdictException.Reason.OUT_OF_MEMORY, "out of memory"));
+        attempt.ending().complete(new TaskEnding.NoVerdict(NoVerdictException.Reason.OUT_OF_MEMORY, "out of memory"));
     }
 
     private static CheckOptions spread(int nodes) {

@@ -15,4 +15,5 @@ The first fix wrote both nodes into the connection file itself. A file that was 
 **The case's `run` no longer applies as it is.** It times its kill by waiting until the name `n1` has left the file `group`. That file now also lists former members, so the
 script kills too late and exits 2. With that one condition changed to "`n1` occurs only once", both parts pass. In the project `LocalClusterTest` replaces it, and is stricter: it also kills the former member.
 The tester `vault`, a model, checked the replacement and found it weaker: it did not rerun `recover` as a command, nor use the file afterwards. Both were added (`aRecoveryThatBrokeOffIsFinishedByTheSameCommand`).
-A catalog of one is covered by `RepeatedChangeTest` only.
+A second tester, also a model, found that they still lacked the script's own two situations: a sole member, and a recovery onto a node outside the file.
+`aRecoveryOntoANewNodeAndThenItsReplacementAreEachFinishedByTheSameCommand` has both.

@@ -1,5 +1,6 @@
 package org.reachline.cli;
 
+import java.util.ArrayList;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
@@ -28,8 +29,13 @@ class LocalClusterTest {
     @TempDir
     Path folder;
 
+    private final List<Process> ownNodes = new ArrayList<>();
+
     @AfterEach
     void stop() throws Exception {
+        for (Process node : ownNodes) {
+            node.destroyForcibly().waitFor();
+        }
         reachline("cluster", "down", "--data", "cluster").expect(0);
     }
 
@@ -204,6 +210,49 @@ class LocalClusterTest {
 
         assertThat(members()).extracting(Peer::name).containsExactly("node-1", "node-4");
         assertThat(onCluster("result", job).expect(1).out()).contains("8 states");
+    }
+
+    @Test
+    void aRecoveryOntoANewNodeAndThenItsReplacementAreEachFinishedByTheSameCommand() throws Exception {
+        up(1).expect(0);
+        String job = onCluster("check", "--json", PUSHER).results().getFirst().job();
+        Peer lost = members().getFirst();
+        stop();
+        Files.move(folder.resolve("cluster/node-1/catalog"), Files.createDirectory(folder.resolve("heir")).resolve("catalog"));
+        String file = folder.resolve("cluster/cluster.json").toString();
+        Process heir = startNode("heir", lost.port() + 2);
+        String[] recover = {"catalog", "recover", "heir=" + lost.host() + ":" + (lost.port() + 2), "--cluster", file};
+        while (!breakOff(recover).contains("interrupted")) {
+            Thread.sleep(200);
+        }
+        assertThat(members()).containsExactly(lost);
+
+        reachline((Object[]) recover).expect(0);
+        assertThat(members()).extracting(Peer::name).containsExactly("heir");
+
+        startNode("next", lost.port() + 4);
+        while (!onCluster("status").out().contains("next")) {
+            Thread.sleep(200);
+        }
+        String[] replace = {"catalog", "replace", "heir", "next", "--cluster", file};
+        assertThat(breakOff(replace)).contains("interrupted");
+        heir.destroyForcibly().waitFor();
+        assertThat(members()).extracting(Peer::name).containsExactly("heir");
+
+        reachline((Object[]) replace).expect(0);
+        assertThat(members()).extracting(Peer::name).containsExactly("next");
+        assertThat(onCluster("result", job).expect(1).out()).contains("8 states");
+    }
+
+    private Process startNode(String name, int port) throws Exception {
+        String options = "node --cluster cluster/cluster.json --name %1$s --data %1$s --host %2$s --port %3$d --threads 1 --memory 200m"
+                .formatted(name, members().getFirst().host(), port);
+        ownNodes.add(new ProcessBuilder(Stream.concat(Stream.of(Main.launcher().toString()), Stream.of(options.split(" "))).toList())
+                .directory(folder.toFile())
+                .redirectErrorStream(true)
+                .redirectOutput(folder.resolve(name + ".log").toFile())
+                .start());
+        return ownNodes.getLast();
     }
 
     /** Runs a command up to its first line of output, and returns its errors. */

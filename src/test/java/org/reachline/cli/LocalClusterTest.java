@@ -1,6 +1,5 @@
 package org.reachline.cli;
 
-import java.util.ArrayList;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
@@ -11,6 +10,7 @@ import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
@@ -218,7 +218,9 @@ class LocalClusterTest {
         String job = onCluster("check", "--json", PUSHER).results().getFirst().job();
         Peer lost = members().getFirst();
         stop();
-        Files.move(folder.resolve("cluster/node-1/catalog"), Files.createDirectory(folder.resolve("heir")).resolve("catalog"));
+        Files.move(
+                folder.resolve("cluster/node-1/catalog"),
+                Files.createDirectory(folder.resolve("heir")).resolve("catalog"));
         String file = folder.resolve("cluster/cluster.json").toString();
         Process heir = startNode("heir", lost.port() + 2);
         String[] recover = {"catalog", "recover", "heir=" + lost.host() + ":" + (lost.port() + 2), "--cluster", file};
@@ -245,9 +247,12 @@ class LocalClusterTest {
     }
 
     private Process startNode(String name, int port) throws Exception {
-        String options = "node --cluster cluster/cluster.json --name %1$s --data %1$s --host %2$s --port %3$d --threads 1 --memory 200m"
-                .formatted(name, members().getFirst().host(), port);
-        ownNodes.add(new ProcessBuilder(Stream.concat(Stream.of(Main.launcher().toString()), Stream.of(options.split(" "))).toList())
+        String options =
+                "node --cluster cluster/cluster.json --name %1$s --data %1$s --host %2$s --port %3$d --threads 1 --memory 200m"
+                        .formatted(name, members().getFirst().host(), port);
+        ownNodes.add(new ProcessBuilder(
+                        Stream.concat(Stream.of(Main.launcher().toString()), Stream.of(options.split(" ")))
+                                .toList())
                 .directory(folder.toFile())
                 .redirectErrorStream(true)
                 .redirectOutput(folder.resolve(name + ".log").toFile())

@@ -15,4 +15,4 @@ has the real limit.
 
 **Cost.** Only where paths have given way: up to two more tasks for each group of configurations.
 
-**Left.** The path to an urgent exit still takes room, and so does that to a planned end, which the JSON result shows (`LongTracesTest.aPlannedEndLeavesRoomForAFinding`, expected to fail). A job that fails or stops, and a query, ask nothing again.
+**Left.** The path to an urgent exit still takes room (`LongTracesTest.anUrgentExitThatLeadsToNoFindingLeavesRoomForOneThatDoes`, expected to fail), and so does that to a planned end, which the JSON result shows (`LongTracesTest.aPlannedEndLeavesRoomForAFinding`, expected to fail). A job that fails or stops, and a query, ask nothing again.

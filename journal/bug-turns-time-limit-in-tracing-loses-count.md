@@ -17,5 +17,6 @@ composition end by itself. It now demands the counts and both verdicts within th
 
 **Cost.** A failing property that is not the last of its task is judged twice, since holding its sets beside the next one's could cost a verdict. `Sightings` has one more field.
 
-**Left.** Time locks that the structure does not rule out are judged after the traces of properties, and in a composition after all paths. They are undecided if the limit passes before.
+**Left.** Time locks that the structure does not rule out are judged after the traces of properties, and in a composition after all paths. They are undecided if the limit passes before
+(`TracingMemoryTest.aSlowTraceDoesNotCostTheVerdictOnTimeLocks`, expected to fail).
 A cluster's driver hears of a count up to about a second late.

@@ -5,7 +5,9 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.reachline.explore.Assignment;
 import org.reachline.shard.Sighting;
+import org.reachline.task.NoVerdictException;
 import org.reachline.task.Progress;
+import org.reachline.task.Witness;
 
 /** A task that is being answered. Thread-safe, and no method blocks. */
 public interface TaskRun {
@@ -25,6 +27,20 @@ public interface TaskRun {
      */
     default Optional<Answer> interim() {
         return Optional.empty();
+    }
+
+    /**
+     * Returns the {@link #interim} answer, with the paths that came with the failure, if the run has only met a limit. After a
+     * defect it cannot be trusted.
+     */
+    default Optional<Answer> answerDespite(Throwable failure) {
+        if (!(Failures.cause(failure) instanceof NoVerdictException limit) || Failures.isCancellation(limit)) {
+            return Optional.empty();
+        }
+        List<Witness> paths = limit.witnesses().stream()
+                .filter(witness -> !witness.traceLeftOut())
+                .toList();
+        return interim().map(known -> known.withOutcome(known.outcome().withWitnesses(paths)));
     }
 
     /** Completes once the answer is known not to be stored, unless it has come by then. */

@@ -126,7 +126,11 @@ final class Attempt {
             Supplier<ComposedSets> sets = Suppliers.memoize(() -> new ComposedSets(symbolic, reachability, tuning));
             List<Verdict> verdicts = task.claims().isEmpty()
                     ? List.of()
-                    : ClaimJudge.judge(task, sets.get(), known -> show(counted, known, provedLocks));
+                    : ClaimJudge.judge(task, sets.get(), known -> {
+                        show(counted, known, provedLocks);
+                        // The claims' traces come next, and may never end.
+                        goals.findNear(tuning);
+                    });
             show(counted, verdicts, provedLocks);
             var _ = goals.find(tuning);
             ComposedGraph graph = new ComposedGraph(symbolic, reachability, shares, restoration.restored());

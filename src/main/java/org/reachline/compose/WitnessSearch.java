@@ -60,6 +60,7 @@ final class WitnessSearch {
     private int freshMisses;
 
     private long looksBack;
+    private boolean searchedNear;
 
     // The path that was spelt out last. Thousands of goals may end in one state.
     private @Nullable Witness latest;
@@ -102,10 +103,18 @@ final class WitnessSearch {
         }
     }
 
-    List<Witness> find(Tuning tuning) {
-        try (PathSearch near = new PathSearch(task, visit -> new long[] {visit.moves}, this::noteAll)) {
-            near.run(tuning.nearWitnessWork(), open::isEmpty);
+    /** Does only the short search, unless it has been done. */
+    void findNear(Tuning tuning) {
+        if (!searchedNear) {
+            searchedNear = true;
+            try (PathSearch near = new PathSearch(task, visit -> new long[] {visit.moves}, this::noteAll)) {
+                near.run(tuning.nearWitnessWork(), open::isEmpty);
+            }
         }
+    }
+
+    List<Witness> find(Tuning tuning) {
+        findNear(tuning);
         if (task.modes.getFirst().layout() instanceof LevelLayout.OfPlaces) {
             new RandomWalks(task.modes.getFirst(), meter)
                     .run(WALKS_FACTOR * tuning.nearWitnessWork(), visit -> noteAll(visit, visit.state), open::isEmpty);

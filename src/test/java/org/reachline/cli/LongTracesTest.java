@@ -21,6 +21,13 @@ final class LongTracesTest {
               transition again : n * made[1, inf] -> n * todo }
             """;
 
+    private static final String SHIFT = """
+            module Shift { place idle = 1, short, long, todo = 130000
+              transition brief : idle -> short  transition full : idle -> long
+              transition make : todo[1, inf] -> when long
+              transition skimp : todo[1, inf] -> when short and todo >= 5000 }
+            """;
+
     @TempDir
     Path folder;
 
@@ -73,6 +80,48 @@ final class LongTracesTest {
     }
 
     @Test
+    void anExitThatIsTooFarDoesNotHideANearerOneToTheSameTarget() throws IOException {
+        assertThat(traceLengths("""
+                configuration A { instance o : Order(260000) }
+                configuration B { instance o : Order(1) }
+                configuration C { instance o : Order(2)  invariant some : o.todo }
+                initial A
+                switch toB : A -> B when o.made >= 125000
+                switch late : A -> C when not o.todo  switch early : A -> C when o.made >= 130000
+                """)).containsExactly(130_003);
+    }
+
+    @Test
+    void anExitIsSoughtFromAnEntryThatCanBeReachedWithoutIt() throws IOException {
+        assertThat(traceLengths("""
+                module Tool { place ok = 1 }
+                configuration Start { instance o : Order(130000)  instance t : Tool }
+                configuration A { instance o : Order(9)  instance t : Tool }
+                configuration B { instance o : Order(1) }
+                configuration C { instance o : Order(2)  invariant some : o.todo }
+                initial Start
+                switch begin : Start -> A when not o.todo keep t
+                switch toB : A -> B when o.made >= 1  switch toC : A -> C when o.made >= 5
+                switch back : C -> A when not o.todo
+                """)).containsExactly(130_009);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "an urgent exit bears on the states, so it cannot be closed",
+            withExceptions = AssertionError.class)
+    void anUrgentExitThatLeadsToNoFindingLeavesRoomForOneThatDoes() throws IOException {
+        assertThat(traceLengths(SHIFT + """
+                configuration A { instance s : Shift }
+                configuration B { instance o : Order(1) }
+                configuration C { instance o : Order(2)  invariant some : o.todo }
+                initial A
+                urgent switch toB : A -> B when s.short and s.todo < 5000
+                switch toC : A -> C when not s.todo
+                """, "--method=explore")).containsExactly(130_004);
+    }
+
+    @Test
     @ExpectedToFail("a result has no room for a trace of more than 250,000 steps")
     void aFindingHasItsTraceHoweverLong() throws IOException {
         assertThat(traceLengths("configuration A { instance o : Order(250001)  invariant some : o.todo }"))
@@ -84,11 +133,7 @@ final class LongTracesTest {
             value = "the trace of a planned end competes like that of a finding",
             withExceptions = AssertionError.class)
     void aPlannedEndLeavesRoomForAFinding() throws IOException {
-        assertThat(traceLengths("""
-                module Shift { place idle = 1, short, long, todo = 130000
-                  transition brief : idle -> short  transition full : idle -> long
-                  transition make : todo[1, inf] -> when long
-                  transition skimp : todo[1, inf] -> when short and todo >= 5000 }
+        assertThat(traceLengths(SHIFT + """
                 configuration A { instance s : Shift  invariant some : s.todo }
                 allow deadlock in A
                 """, "--method=explore")).contains(130_001);

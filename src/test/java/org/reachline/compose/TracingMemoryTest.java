@@ -2,6 +2,7 @@ package org.reachline.compose;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.google.common.collect.Lists;
 import java.math.BigInteger;
@@ -10,6 +11,7 @@ import java.util.List;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.reachline.language.ModelReader;
 import org.reachline.language.ParsedModel;
 import org.reachline.model.Property;
@@ -26,7 +28,7 @@ final class TracingMemoryTest {
     @Test
     void aTraceThatLacksMemoryCostsNeitherTheCountsNorAnyVerdict() {
         Outcome outcome = new Composer(Store.NONE, new MemoryPool(4 << 20))
-                .compose(counters(4, "not"), _ -> {})
+                .compose(counters(4, "", "not"), _ -> {})
                 .outcome();
 
         assertThat(outcome.shares().getFirst().states())
@@ -35,14 +37,47 @@ final class TracingMemoryTest {
         assertThat(outcome.verdicts().getFirst().trace().path()).isEqualTo(Witness.Path.NOT_FOUND);
     }
 
-    /** A poll stands for a fixed amount of work, so this is a time limit that reads no clock. */
     @Test
     void aTraceThatTakesFarLongerThanItsVerdictDoesNotCostIt() {
+        List<Outcome> shown = new ArrayList<>();
+
+        assertThatExceptionOfType(CancellationException.class)
+                .isThrownBy(() -> composeWithinThriceTheVerdicts("", shown));
+
+        assertThat(shown).isNotEmpty().allSatisfy(outcome -> {
+            assertThat(outcome.shares().getFirst().states())
+                    .isEqualTo(BigInteger.valueOf(161).pow(16));
+            assertThat(outcome.verdicts()).extracting(Verdict::holds).containsExactly(false, true);
+            assertThat(outcome.definitive()).isFalse();
+        });
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "the search for a trace has no limit of its own on time",
+            withExceptions = CancellationException.class)
+    void aCompositionDoesNotWaitLongForATrace() {
+        assertThat(composeWithinThriceTheVerdicts("", new ArrayList<>()).verdicts())
+                .extracting(Verdict::holds)
+                .containsExactly(false, true);
+    }
+
+    @Test
+    @ExpectedToFail(value = "time locks are judged after the traces", withExceptions = AssertionError.class)
+    void aSlowTraceDoesNotCostTheVerdictOnTimeLocks() {
+        List<Outcome> shown = new ArrayList<>();
+
+        var _ = catchThrowable(() -> composeWithinThriceTheVerdicts("instance loop : Loop", shown));
+
+        assertThat(shown.getLast().knowsTimeLocks()).isTrue();
+    }
+
+    /** A poll stands for a fixed amount of work, so this is a time limit that reads no clock. */
+    private static Outcome composeWithinThriceTheVerdicts(String more, List<Outcome> shown) {
         Composer composer = new Composer(Store.NONE, new MemoryPool(1 << 28));
         AtomicInteger withoutTrace = new AtomicInteger();
-        composer.compose(counters(16, ""), _ -> withoutTrace.incrementAndGet());
+        composer.compose(counters(16, more, ""), _ -> withoutTrace.incrementAndGet());
         AtomicInteger polls = new AtomicInteger();
-        List<Outcome> shown = new ArrayList<>();
         Budget limit = new Budget() {
             @Override
             public void poll(long statesKnown) {
@@ -56,27 +91,22 @@ final class TracingMemoryTest {
                 shown.add(outcome);
             }
         };
-
-        assertThatExceptionOfType(CancellationException.class)
-                .isThrownBy(() -> composer.compose(counters(16, "not"), limit));
-
-        assertThat(shown).isNotEmpty().allSatisfy(outcome -> {
-            assertThat(outcome.shares().getFirst().states())
-                    .isEqualTo(BigInteger.valueOf(161).pow(16));
-            assertThat(outcome.verdicts()).extracting(Verdict::holds).containsExactly(false, true);
-            assertThat(outcome.definitive()).isFalse();
-        });
+        return composer.compose(counters(16, more, "not"), limit).outcome();
     }
 
     /** The states at each distance from the goal take far more room than all states together. */
-    private static Task counters(int count, String negation) {
+    private static Task counters(int count, String more, String negation) {
         ParsedModel parsed = ModelReader.parse(Models.sources("""
                 module Counter { place left = 160, done  transition count : left -> done }
-                configuration Grid { instance first : Counter  %s }
+                module Loop { place a = 1, b, rest
+                  transition there : a -> b  transition back : b -> a
+                  transition leave : b -> rest  transition enter : rest[2, inf] -> a }
+                configuration Grid { instance first : Counter  %s %s }
                 property far : %s E[ first.left U (%s first.left) ]
                 property ends : EF first.done
                 """.formatted(
                         ExtremeModels.repeat(count - 1, "instance c# : Counter"),
+                        more,
                         negation,
                         ExtremeModels.repeat(count - 1, "not c#.left and"))));
         return new Task(parsed.model(), List.of(0), false, Lists.transform(parsed.properties(), Property::claim));

@@ -1,5 +1,7 @@
 package org.reachline.check.job;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collection;
@@ -12,6 +14,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.reachline.check.Answer;
 import org.reachline.check.Counterexample;
@@ -252,11 +255,15 @@ final class Agenda {
                 .toList();
     }
 
-    /** Returns further findings, from a brief search of the groups that have no complete answer. */
+    /** Returns further findings, from a brief search of the groups that have no complete answer, or one that lacks paths. */
     List<Witness> searchUnanswered() {
+        Set<Integer> traced = routesTo(confirmations.entries()).traced();
         List<Integer> entries = confirmations.byGroup().values().stream()
-                .filter(ofGroup -> !isAnswered(ofGroup))
-                .flatMap(Set::stream)
+                .flatMap(ofGroup -> !isAnswered(ofGroup)
+                        ? ofGroup.stream()
+                        : requireNonNull(answers.get(ofGroup)).lacksPaths()
+                                ? ofGroup.stream().filter(traced::contains)
+                                : Stream.empty())
                 .toList();
         return new FindingSearch(model, interpreter, traces).search(entries);
     }

@@ -10,7 +10,9 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.reachline.check.Result;
@@ -21,6 +23,7 @@ import org.reachline.language.text.Allowance;
 import org.reachline.language.text.FindingRules;
 import org.reachline.model.Claim;
 import org.reachline.model.Property;
+import org.reachline.task.Goal;
 import org.reachline.task.Verdict;
 import org.reachline.task.Witness;
 import org.reachline.task.Work;
@@ -106,6 +109,14 @@ final class Conclusion {
                         Stream.ofNullable(dropped).flatMap(claims -> claims.question().stream()),
                         crowded.questions(reported).stream())
                 .toList();
+    }
+
+    /** Takes further paths to what the result reports. The shortest to each goal counts. */
+    void addPaths(List<Witness> paths) {
+        Set<Goal> goals = reported.stream().map(Witness::goal).collect(Collectors.toSet());
+        paths.stream()
+                .filter(path -> !path.traceLeftOut() && goals.contains(path.goal()))
+                .forEach(reported::add);
     }
 
     /** Each of the {@link #questions} has been answered or given up. */

@@ -2,8 +2,12 @@ package org.reachline.check.job;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.ListMultimap;
+import com.google.common.collect.Sets;
+import com.google.common.collect.Streams;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -36,13 +40,28 @@ final class CrowdedPaths {
 
     /** Takes the findings that the result reports. The paths to exits go to the agenda. */
     List<FollowUps.Question> questions(List<Witness> reported) {
-        return Stream.concat(
+        List<Integer> entries = reported.stream().map(Witness::entry).toList();
+        Routes routes = agenda.routesTo(entries);
+        List<Goal> exits = exitsOnTheWayTo(entries, routes);
+        return Streams.concat(
                         ask(agenda.traces().withRoomAmong(reported), (part, _) -> part, findings::add),
-                        ask(
-                                exitsOnTheWayTo(reported),
-                                (part, exits) -> agenda.cutForExits(part.entries(), exits),
-                                agenda::addExit))
+                        ask(exits, (part, wanted) -> agenda.cutForExits(part.entries(), wanted), agenda::addExit),
+                        askFromTracedEntries(exits, routes.traced()))
                 .toList();
+    }
+
+    /** A path starts at the nearest entry, which is of no use if the only route there takes that very exit. */
+    private Stream<FollowUps.Question> askFromTracedEntries(List<Goal> exits, Set<Integer> traced) {
+        List<Goal> withOtherEntries = exits.stream()
+                .filter(exit -> {
+                    Set<Integer> entries = answerOf(exit).part().entries();
+                    return !traced.containsAll(entries) && !Collections.disjoint(entries, traced);
+                })
+                .toList();
+        return ask(
+                withOtherEntries,
+                (part, wanted) -> agenda.cutForExits(Set.copyOf(Sets.intersection(part.entries(), traced)), wanted),
+                agenda::addExit);
     }
 
     /** Returns the findings whose paths have come. */
@@ -50,20 +69,25 @@ final class CrowdedPaths {
         return findings;
     }
 
-    /** Returns the exits that were crowded out on the shortest routes to some findings. */
-    private List<Goal> exitsOnTheWayTo(List<Witness> reported) {
-        List<Integer> entries = reported.stream().map(Witness::entry).toList();
-        Map<Integer, Witness> lastExits = agenda.routesTo(entries).lastExits();
+    /** Returns the exits that were crowded out and may lie on the shortest routes to some entries. */
+    private List<Goal> exitsOnTheWayTo(List<Integer> entries, Routes routes) {
+        Map<Integer, Witness> lastExits = routes.lastExits();
+        ListMultimap<Integer, Witness> crowdedExits = routes.crowdedExits();
         List<Goal> crowded = new ArrayList<>();
         Queue<Integer> pending = new ArrayDeque<>(entries);
         Set<Integer> seen = new HashSet<>();
         while (!pending.isEmpty()) {
             int entry = pending.remove();
             Witness exit = seen.add(entry) ? lastExits.get(entry) : null;
-            if (exit != null && exit.path() == Witness.Path.CROWDED_OUT) {
-                crowded.add(exit.goal());
-                // Without its path it may not know its entry.
-                pending.addAll(answerOf(exit.goal()).part().entries());
+            if (exit != null && exit.traceLeftOut()) {
+                for (Witness rival : crowdedExits.get(entry)) {
+                    // An exit of a group that is never entered has no answer here.
+                    if (answers.containsKey(rival.goal().configuration())) {
+                        crowded.add(rival.goal());
+                        // Without its path it may not know its entry.
+                        pending.addAll(answerOf(rival.goal()).part().entries());
+                    }
+                }
             } else if (exit != null) {
                 pending.add(exit.entry());
             }

@@ -1,5 +1,7 @@
 package org.reachline.check.job;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.base.Suppliers;
 import com.google.common.collect.Iterables;
 import java.util.ArrayDeque;
@@ -133,11 +135,12 @@ final class FollowUps {
             return;
         }
         ModelPart part = question.part();
-        if (failure == null) {
-            question.answered().accept(part.lift(answer, new TraceBudget(Witness.MAX_MOVES)::admitFromAnswer));
-            work = work.plus(answer.outcome().work());
+        Answer best = failure == null ? answer : run.answerDespite(failure).orElse(null);
+        if (best != null) {
+            question.answered().accept(part.lift(best, new TraceBudget(Witness.MAX_MOVES)::admitFromAnswer));
+            work = work.plus(best.outcome().work());
         } else {
-            question.unanswered().accept(part.canonical().restoreNames(Failures.describe(failure)));
+            question.unanswered().accept(part.canonical().restoreNames(Failures.describe(requireNonNull(failure))));
         }
         underWay.remove(run);
     }

@@ -9,6 +9,8 @@ import com.google.common.collect.Sets;
 import com.google.common.util.concurrent.MoreExecutors;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -224,7 +226,7 @@ final class JobDriver implements Job {
         Optional<String> error = agenda.error(stuck);
         Optional<List<PartAnswer>> cover = stuck ? agenda.cover() : Optional.empty();
         if (!findings.isEmpty()) {
-            finish(stopped(findings.getFirst()));
+            finish(stopped(findings));
         } else if (error.isPresent()) {
             giveUp(error.orElseThrow(), 0);
         } else if (cover.isPresent()) {
@@ -288,7 +290,9 @@ final class JobDriver implements Job {
         }
     }
 
-    private Result stopped(Witness finding) {
+    /** Stops at the first finding that has its path, if any has. */
+    private Result stopped(List<Witness> findings) {
+        Witness finding = Collections.min(findings, Comparator.comparing(Witness::traceLeftOut));
         Counterexample found = requireNonNull(Iterables.getOnlyElement(
                 agenda.counterexamples(List.of(finding)).values()));
         return new Result.Stopped(label.model(), label.job(), found, label.timed(work));
@@ -297,11 +301,12 @@ final class JobDriver implements Job {
     private Result givenUp(String error) {
         List<Witness> findings = inGrace(this::lastFindings);
         if (failFast && !findings.isEmpty()) {
-            return inGrace(() -> stopped(findings.getFirst()));
+            return inGrace(() -> stopped(findings));
         }
         if (tookInterim
                 && inGrace(() -> Interruption.unlessInterrupted(this::concludesFromCover))
                         .orElse(false)) {
+            requireNonNull(conclusion).addPaths(findings);
             requireNonNull(followUps).abandon(error);
             return inGrace(this::complete);
         }
@@ -384,9 +389,10 @@ final class JobDriver implements Job {
                         return;
                     }
                     confirmed.remove(run);
-                    if (failure == null) {
-                        work = work.plus(answer.outcome().work());
-                        agenda.answered(part, answer);
+                    Answer best = failure == null ? answer : run.answerDespite(failure).orElse(null);
+                    if (best != null) {
+                        work = work.plus(best.outcome().work());
+                        agenda.answered(part, best);
                     } else if (!asksLess(part, failure)) {
                         agenda.failed(part, describe(part, failure), Failures.witnesses(failure));
                     }

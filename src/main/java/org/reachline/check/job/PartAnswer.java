@@ -27,6 +27,10 @@ record PartAnswer(
         return !shares.isEmpty();
     }
 
+    boolean lacksPaths() {
+        return witnesses.stream().anyMatch(witness -> witness.path() == Witness.Path.NOT_FOUND);
+    }
+
     boolean hasUnknownEntry() {
         return witnesses.stream().anyMatch(witness -> witness.entry() == Witness.UNKNOWN_ENTRY);
     }

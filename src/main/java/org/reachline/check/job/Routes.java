@@ -1,10 +1,13 @@
 package org.reachline.check.job;
 
 import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.Iterables;
 import com.google.common.collect.ListMultimap;
+import com.google.common.collect.Multimaps;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -67,6 +70,23 @@ final class Routes {
             }
         }
         return lastExits;
+    }
+
+    /** Returns the exits that were crowded out, by their targets. Their lengths are unknown, so any may be the shortest. */
+    ListMultimap<Integer, Witness> crowdedExits() {
+        return Multimaps.index(
+                Iterables.filter(exitsByEntry.values(), exit -> exit.path() == Witness.Path.CROWDED_OUT), this::target);
+    }
+
+    /** Returns the entries whose shortest routes have all their moves. */
+    Set<Integer> traced() {
+        Set<Integer> traced = new HashSet<>(Set.of(model.initial()));
+        lastExits().forEach((entry, exit) -> {
+            if (!exit.traceLeftOut() && traced.contains(exit.entry())) {
+                traced.add(entry);
+            }
+        });
+        return traced;
     }
 
     private void extend(int entry, long length, Queue<Route> pending) {

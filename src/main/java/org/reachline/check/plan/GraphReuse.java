@@ -5,7 +5,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Function;
 import org.reachline.canonical.CanonicalTask;
 import org.reachline.check.Answer;
 import org.reachline.check.Source;
@@ -96,33 +95,44 @@ final class GraphReuse {
             List<Verdict> verdicts;
             try (UnpackedDiagrams unpacked = new UnpackedDiagrams(memory)) {
                 query = new GraphQuery(task, dynamics.numbering(), kept, unpacked);
-                verdicts = query.verdicts(dynamics.claims(), tracing::trace);
+                verdicts = query.verdicts(dynamics.claims(), (_, sightings) -> untraced(sightings));
+                run.showSightings(query.sightings());
+                Answer untraced = answerOf(query, verdicts, untraced(query.sightings()), tracing);
+                run.showInterim(untraced);
+                if (untraced.outcome().missingPaths() > query.sightings().size()) {
+                    verdicts = query.verdicts(dynamics.claims(), tracing::trace);
+                    run.showInterim(answerOf(query, verdicts, untraced(query.sightings()), tracing));
+                }
             }
-            run.showSightings(query.sightings());
-            Function<List<Witness>, Answer> with = sighted -> {
-                List<Witness> witnesses = new ArrayList<>(query.witnesses());
-                witnesses.addAll(sighted);
-                Work work = Work.saving(Math.max(0, kept.cpuMillis() - tracing.millis()));
-                return Answer.reusing(
-                        new Outcome(true, query.shares(), witnesses, work, verdicts, query.knowsTimeLocks()));
-            };
-            run.showInterim(with.apply(Witness.notYetTraced(Lists.transform(query.sightings(), Sighting::goal))));
-            return Optional.of(with.apply(tracing.trace(task, query.sightings())));
+            return Optional.of(answerOf(query, verdicts, tracing.trace(task, query.sightings()), tracing));
         } catch (NoVerdictException unsettled) {
             run.throwIfCancelled();
             return Optional.empty();
         }
     }
 
+    private static List<Witness> untraced(List<Sighting> sightings) {
+        return Witness.notYetTraced(Lists.transform(sightings, Sighting::goal));
+    }
+
+    private static Answer answerOf(GraphQuery query, List<Verdict> verdicts, List<Witness> sighted, Tracing tracing) {
+        List<Witness> witnesses = new ArrayList<>(query.witnesses());
+        witnesses.addAll(sighted);
+        Work work = Work.saving(tracing.savedMillis());
+        return Answer.reusing(new Outcome(true, query.shares(), witnesses, work, verdicts, query.knowsTimeLocks()));
+    }
+
     /** The searches for paths of one query, which share its time. */
     private final class Tracing {
         private final PlannedRun run;
+        private final long keptMillis;
         private final long mostMillis;
         private final WorkClock clock = new WorkClock();
         private long nanos;
 
         Tracing(KeptGraph kept, PlannedRun run) {
             this.run = run;
+            keptMillis = kept.cpuMillis();
             mostMillis = kept.composed() && kept.cpuMillis() < leastComposedMillis
                     ? 0
                     : Math.max(LEAST_TRACING_MILLIS, kept.cpuMillis() / COMPUTING_PER_TRACING);
@@ -138,7 +148,11 @@ final class GraphReuse {
             }
         }
 
-        long millis() {
+        long savedMillis() {
+            return Math.max(0, keptMillis - millis());
+        }
+
+        private long millis() {
             nanos += clock.lap();
             return TimeUnit.NANOSECONDS.toMillis(nanos);
         }

@@ -97,6 +97,9 @@ final class MethodRace {
                 }
             } catch (RuntimeException | VirtualMachineError fault) {
                 LoggerFactory.getLogger(MethodRace.class).warn("Composition failed, so the task is explored", fault);
+                if (fault instanceof RuntimeException) {
+                    run.forgetInterim();
+                }
                 break;
             }
         }

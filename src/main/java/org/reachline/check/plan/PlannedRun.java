@@ -121,6 +121,11 @@ final class PlannedRun implements TaskRun {
                 held -> held == null || FULLEST_LAST.compare(shown.outcome(), held.outcome()) > 0 ? shown : held);
     }
 
+    /** Drops the answer so far, which may be that of a method with a defect. */
+    void forgetInterim() {
+        interim.set(null);
+    }
+
     /** Takes the goals that a kept graph meets. */
     void showSightings(List<Sighting> found) {
         queried = found;

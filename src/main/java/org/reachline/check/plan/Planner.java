@@ -107,7 +107,7 @@ public final class Planner implements AutoCloseable {
 
     /**
      * Starts on a task that was not {@link #stored}. The run fails with whatever its exploration fails with, unless
-     * composition answers. Its answer completes only once its composition has ended, also when it is cancelled.
+     * composition or a kept graph has given the counts and verdicts. Its answer completes only once its composition has ended, also when it is cancelled.
      *
      * @param members the group until the run is resized, this node first
      * @param explorer starts the exploration on the group of that moment; it is called at most once
@@ -167,7 +167,10 @@ public final class Planner implements AutoCloseable {
             });
         } catch (RuntimeException failure) {
             run.stopExploring();
-            return stored.join().orElseThrow(() -> failure);
+            // A search that fails after its count does so to be tried again with more room.
+            return stored.join()
+                    .or(() -> run.answerDespite(failure).filter(known -> known.source() != Source.EXPLORED))
+                    .orElseThrow(() -> failure);
         }
     }
 
@@ -245,6 +248,7 @@ public final class Planner implements AutoCloseable {
         Answer known = OptionalWork.attempt(KEPT_GRAPH, () -> verified(task, graphs.answer(task, run)))
                 .orElse(null);
         if (known == null) {
+            run.forgetInterim();
             return race.get();
         }
         if (known.outcome().definitive()) {

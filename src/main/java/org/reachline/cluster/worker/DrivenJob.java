@@ -16,6 +16,7 @@ import org.reachline.cluster.protocol.Environment;
 import org.reachline.cluster.protocol.Order;
 import org.reachline.cluster.protocol.Report;
 import org.reachline.cluster.protocol.Sightings;
+import org.reachline.cluster.protocol.TaskEnding;
 import org.reachline.cluster.protocol.TaskSpec;
 import org.reachline.shard.Sighting;
 
@@ -67,7 +68,11 @@ final class DrivenJob implements Engine.TaskRequests {
         driver = Optional.empty();
     }
 
+    /** What a task without an answer has shown is kept, since the driver may fall back on it. */
     void deliver(Order.Reply reply) {
+        if (reply.ending() instanceof TaskEnding.Answered) {
+            sighted.remove(reply.run());
+        }
         close(reply.run()).ifPresent(request -> request.reply().complete(reply));
     }
 
@@ -119,12 +124,14 @@ final class DrivenJob implements Engine.TaskRequests {
 
     @Override
     public void withdraw(String run) {
-        whileDriven(() -> close(run).ifPresent(_ -> reports.accept(new Report.Withdraw(id, run))));
+        whileDriven(() -> {
+            sighted.remove(run);
+            close(run).ifPresent(_ -> reports.accept(new Report.Withdraw(id, run)));
+        });
     }
 
     private Optional<Request> close(String run) {
         confirmed.remove(run);
-        sighted.remove(run);
         return Optional.ofNullable(open.remove(run));
     }
 

@@ -2,6 +2,7 @@ package org.reachline.check.job;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.MoreCollectors;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -13,11 +14,12 @@ import java.util.function.Function;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.reachline.canonical.CanonicalTask;
 import org.reachline.check.Answer;
+import org.reachline.check.Counterexample;
 import org.reachline.check.Finding;
 import org.reachline.check.Findings;
-import org.reachline.check.PropertyResult;
 import org.reachline.check.Result;
 import org.reachline.check.Source;
 import org.reachline.check.TaskRun;
@@ -94,6 +96,28 @@ final class DroppedClaimsTest {
 
     @Test
     void aTraceThatDoesNotFitCostsNoVerdictAndIsSoughtForwardsIfItCanBe() {
+        Result.Complete result = checkWithoutRoomForMoves();
+
+        assertThat(result.undecided()).isEmpty();
+        assertThat(Findings.of(result)).extracting(Finding::name).contains("safe", "both");
+        assertThat(traceOf("safe", result)).hasSize(120);
+    }
+
+    @Test
+    @ExpectedToFail(value = "only a plain AG is sought forwards", withExceptions = AssertionError.class)
+    void aConjunctionHasItsTraceThoughTheMovesDoNotFit() {
+        assertThat(traceOf("both", checkWithoutRoomForMoves())).isNotEmpty();
+    }
+
+    private static List<Counterexample.Entry> traceOf(String name, Result.Complete result) {
+        return result.properties().stream()
+                .filter(property -> property.name().equals(name))
+                .collect(MoreCollectors.onlyElement())
+                .counterexample()
+                .trace();
+    }
+
+    private Result.Complete checkWithoutRoomForMoves() {
         String text = """
                 module Order { place todo = 40, done  anytime transition make : todo -> done }
                 configuration A { instance a : Order  instance b : Order  instance c : Order }
@@ -103,18 +127,9 @@ final class DroppedClaimsTest {
                 """;
         CheckOptions exploring = new CheckOptions(false, CheckOptions.Method.EXPLORE, 0, Long.MAX_VALUE, false, 5_000);
         try (LocalChecker checker = new LocalChecker(data, 1, 7 << 20)) {
-            Result.Complete result =
-                    (Result.Complete) checker.check("model", () -> ModelReader.parse(Models.sources(text)), exploring)
-                            .result()
-                            .join();
-
-            assertThat(result.undecided()).isEmpty();
-            assertThat(Findings.of(result)).extracting(Finding::name).contains("safe", "both");
-            assertThat(result.properties())
-                    .filteredOn(property -> property.name().equals("safe"))
-                    .extracting(PropertyResult::counterexample)
-                    .singleElement()
-                    .satisfies(path -> assertThat(path.trace()).hasSize(120));
+            return (Result.Complete) checker.check("model", () -> ModelReader.parse(Models.sources(text)), exploring)
+                    .result()
+                    .join();
         }
     }
 

@@ -2,6 +2,7 @@ package org.reachline.check.job;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.math.BigInteger;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -9,12 +10,14 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.reachline.canonical.CanonicalTask;
 import org.reachline.check.Answer;
 import org.reachline.check.Counterexample;
+import org.reachline.check.FakeExploration;
 import org.reachline.check.PropertyResult;
 import org.reachline.check.Result;
 import org.reachline.check.Source;
@@ -24,17 +27,22 @@ import org.reachline.check.TaskSpaces;
 import org.reachline.check.plan.Planner;
 import org.reachline.explore.node.LocalExplorer;
 import org.reachline.language.ModelReader;
+import org.reachline.language.ParsedModel;
+import org.reachline.store.FolderStore;
 import org.reachline.store.Store;
 import org.reachline.task.CheckOptions;
 import org.reachline.task.MemoryPool;
+import org.reachline.task.NoVerdictException;
 import org.reachline.task.Outcome;
 import org.reachline.task.Progress;
 import org.reachline.task.Task;
+import org.reachline.task.Verdict;
 import org.reachline.task.Witness;
+import org.reachline.testing.ExtremeModels;
 import org.reachline.testing.Models;
 import org.reachline.testing.PlainExplorer;
 
-/** A time limit passes while tasks that have their counts seek paths. No task here ever ends. */
+/** A time limit passes, or a task meets another limit, while tasks that have their counts seek paths. */
 final class InterimAnswersTest {
     private static final String LINE = """
             module Order(n) { place todo = n, made  transition make : todo[1, inf] -> made }
@@ -44,9 +52,80 @@ final class InterimAnswersTest {
             switch next : A -> B when not o.todo
             """;
 
+    /** The trace of its property takes far longer than its verdicts, and its deadlock lies 2,560 steps deep. */
+    private static final String GRID = """
+            module Counter { place left = 160, done  transition count : left -> done }
+            configuration Grid { instance first : Counter  %s  invariant one : not first.done }
+            property far : not E[ first.left U (%s first.left) ]
+            """.formatted(
+            ExtremeModels.repeat(15, "instance c# : Counter"), ExtremeModels.repeat(15, "not c#.left and"));
+
     @Test
-    void theCountsAndFindingsStandWithoutTheirPaths() {
+    void aBriefSearchGivesNearFindingsTheirPathsAtTheLimit() {
         Result.Complete result = (Result.Complete) checkUntilLimit(LINE, InterimAnswersTest::untraced);
+
+        assertThat(result.states()).isEqualTo(10);
+        assertThat(result.counterexamples())
+                .extracting(found -> found.trace().size())
+                .containsExactly(3, 9);
+    }
+
+    @Test
+    void failFastStopsAtAFindingThatHasItsPath() {
+        CheckOptions failFast = new CheckOptions(true, CheckOptions.Method.AUTO, 0, Long.MAX_VALUE, true, 5_000, 1, false);
+
+        Result result = check(LINE, failFast, InterimAnswersTest::untraced, new CompletableFuture<>());
+
+        assertThat(((Result.Stopped) result).counterexample().trace()).hasSize(3);
+    }
+
+    @Test
+    void aDefectLeavesNoVerdict() {
+        Result result = check(
+                LINE,
+                CheckOptions.DEFAULT,
+                InterimAnswersTest::untraced,
+                CompletableFuture.failedFuture(new IllegalStateException("a defect")));
+
+        assertThat(result).isInstanceOf(Result.Unanswered.class);
+    }
+
+    @Test
+    @Timeout(120)
+    void aCompositionThatIsEndedInItsTracingAnswersWithItsNearPathsAndIsNotStored(@TempDir Path folder) throws InterruptedException {
+        ParsedModel parsed = ModelReader.parse(Models.sources(GRID));
+        byte[] task = CanonicalTask.of(new Task(
+                        parsed.model(), List.of(0), false, List.of(parsed.properties().getFirst().claim())))
+                .bytes();
+        CheckOptions few = new CheckOptions(true, CheckOptions.Method.AUTO, 0, 10, false, 5_000);
+        Store store = new FolderStore(folder, 1 << 30);
+        FakeExploration search = new FakeExploration(1);
+        try (Planner planner = new Planner(store, new MemoryPool(1 << 28))) {
+            TaskRun run = planner.start(task, few, LocalExplorer.group(2), _ -> search);
+            while (run.interim().stream()
+                    .flatMap(known -> known.outcome().witnesses().stream())
+                    .allMatch(Witness::traceLeftOut)) {
+                Thread.sleep(10);
+            }
+            search.outcome().completeExceptionally(new NoVerdictException(NoVerdictException.Reason.STATE_LIMIT, "many"));
+            Outcome outcome = run.answer().join().outcome();
+
+            assertThat(outcome.shares().getFirst().states()).isEqualTo(BigInteger.valueOf(161).pow(16));
+            assertThat(outcome.verdicts()).extracting(Verdict::holds).containsExactly(false);
+            assertThat(outcome.witnesses()).extracting(witness -> witness.moves().size()).contains(1);
+            assertThat(planner.stored(task, few)).isEmpty();
+            assertThat(planner.hasKeptGraph(task)).isFalse();
+        }
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"OUT_OF_MEMORY", "OVER_BUDGET", "DISK_FULL"})
+    void theCountsAndFindingsStandWithoutTheirPaths(NoVerdictException.Reason limit) {
+        Result.Complete result = (Result.Complete) check(
+                LINE,
+                CheckOptions.DEFAULT,
+                InterimAnswersTest::untraced,
+                CompletableFuture.failedFuture(new NoVerdictException(limit, "a limit")));
 
         assertThat(result.states()).isEqualTo(10);
         assertThat(result.counterexamples())
@@ -106,23 +185,28 @@ final class InterimAnswersTest {
     }
 
     private static Result checkUntilLimit(String model, Function<Task, Optional<Outcome>> soFar) {
-        TaskRunner runner = (task, _) -> new EndlessRun(
-                new CompletableFuture<>(),
-                soFar.apply(CanonicalTask.decode(task))
-                        .map(outcome -> new Answer(outcome, Source.EXPLORED, List.of())));
         CheckOptions limited =
                 new CheckOptions(true, CheckOptions.Method.AUTO, 0, Long.MAX_VALUE, false, 5_000, 1, false);
+        return check(model, limited, soFar, new CompletableFuture<>());
+    }
+
+    private static Result check(
+            String model, CheckOptions options, Function<Task, Optional<Outcome>> soFar, CompletableFuture<Answer> end) {
+        TaskRunner runner = (task, _) -> new CountedRun(
+                end,
+                soFar.apply(CanonicalTask.decode(task))
+                        .map(outcome -> new Answer(outcome, Source.EXPLORED, List.of())));
         return JobDriver.start(
                         JobLabel.of("model", "job", Duration.ZERO),
                         ModelReader.parse(Models.sources(model)),
-                        limited,
+                        options,
                         runner,
                         Runnable::run)
                 .result()
                 .join();
     }
 
-    private record EndlessRun(CompletableFuture<Answer> answer, Optional<Answer> interim) implements TaskRun {
+    private record CountedRun(CompletableFuture<Answer> answer, Optional<Answer> interim) implements TaskRun {
         @Override
         public Progress progress() {
             return Progress.NONE;

@@ -2,6 +2,7 @@ package org.reachline.check.plan;
 
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 
 import java.io.File;
 import java.io.IOException;
@@ -32,6 +33,8 @@ import org.reachline.check.Source;
 import org.reachline.check.TaskSpaces;
 import org.reachline.explore.Exploration;
 import org.reachline.explore.node.LocalExplorer;
+import org.reachline.language.ModelReader;
+import org.reachline.language.ParsedModel;
 import org.reachline.model.Claim;
 import org.reachline.model.Configuration;
 import org.reachline.model.Formula;
@@ -49,6 +52,7 @@ import org.reachline.task.NoVerdictException;
 import org.reachline.task.Outcome;
 import org.reachline.task.Share;
 import org.reachline.task.Task;
+import org.reachline.task.Verdict;
 import org.reachline.task.Witness;
 import org.reachline.testing.Draft;
 import org.reachline.testing.Models;
@@ -161,6 +165,29 @@ final class GraphReuseTest {
         }
 
         assertThat(queried.longValue()).isGreaterThan(SEEDS / 3);
+    }
+
+    @Test
+    void theVerdictsOfNewClaimsAreShownBeforeTheirPathsAreSought() {
+        ParsedModel parsed = ModelReader.parse(Models.sources("""
+                module M { place left = 100000  transition take : left -> }
+                configuration C { instance m : M }
+                property some : AG m.left
+                """));
+        keepGraphOf(Task.of(parsed.model()));
+        Task asking = new Task(
+                parsed.model(), List.of(parsed.model().initial()), false, List.of(parsed.properties().getFirst().claim()));
+        PlannedRun run = new PlannedRun(LocalExplorer.group(1), _ -> new FakeExploration(1));
+        // The search for a path is the first to notice.
+        run.cancel();
+        try (StoredResults results = new StoredResults(store)) {
+            assertThatExceptionOfType(NoVerdictException.class)
+                    .isThrownBy(() -> new GraphReuse(results, memory, 0)
+                            .answer(CanonicalTask.decode(CanonicalTask.of(asking).bytes()), run));
+        }
+
+        assertThat(run.interim()).hasValueSatisfying(known -> assertThat(known.outcome().verdicts())
+                .containsExactly(new Verdict(false, null, Verdict.Trace.leftOut(Witness.Path.NOT_FOUND))));
     }
 
     @Test

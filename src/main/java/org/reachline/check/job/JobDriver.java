@@ -389,7 +389,9 @@ final class JobDriver implements Job {
                         return;
                     }
                     confirmed.remove(run);
-                    Answer best = failure == null ? answer : run.answerDespite(failure).orElse(null);
+                    Answer best = failure == null
+                            ? answer
+                            : run.answerDespite(failure).orElse(null);
                     if (best != null) {
                         work = work.plus(best.outcome().work());
                         agenda.answered(part, best);

@@ -58,7 +58,7 @@ final class InterimAnswersTest {
             configuration Grid { instance first : Counter  %s  invariant one : not first.done }
             property far : not E[ first.left U (%s first.left) ]
             """.formatted(
-            ExtremeModels.repeat(15, "instance c# : Counter"), ExtremeModels.repeat(15, "not c#.left and"));
+                    ExtremeModels.repeat(15, "instance c# : Counter"), ExtremeModels.repeat(15, "not c#.left and"));
 
     @Test
     void aBriefSearchGivesNearFindingsTheirPathsAtTheLimit() {
@@ -72,7 +72,8 @@ final class InterimAnswersTest {
 
     @Test
     void failFastStopsAtAFindingThatHasItsPath() {
-        CheckOptions failFast = new CheckOptions(true, CheckOptions.Method.AUTO, 0, Long.MAX_VALUE, true, 5_000, 1, false);
+        CheckOptions failFast =
+                new CheckOptions(true, CheckOptions.Method.AUTO, 0, Long.MAX_VALUE, true, 5_000, 1, false);
 
         Result result = check(LINE, failFast, InterimAnswersTest::untraced, new CompletableFuture<>());
 
@@ -92,10 +93,14 @@ final class InterimAnswersTest {
 
     @Test
     @Timeout(120)
-    void aCompositionThatIsEndedInItsTracingAnswersWithItsNearPathsAndIsNotStored(@TempDir Path folder) throws InterruptedException {
+    void aCompositionThatIsEndedInItsTracingAnswersWithItsNearPathsAndIsNotStored(@TempDir Path folder)
+            throws InterruptedException {
         ParsedModel parsed = ModelReader.parse(Models.sources(GRID));
         byte[] task = CanonicalTask.of(new Task(
-                        parsed.model(), List.of(0), false, List.of(parsed.properties().getFirst().claim())))
+                        parsed.model(),
+                        List.of(0),
+                        false,
+                        List.of(parsed.properties().getFirst().claim())))
                 .bytes();
         CheckOptions few = new CheckOptions(true, CheckOptions.Method.AUTO, 0, 10, false, 5_000);
         Store store = new FolderStore(folder, 1 << 30);
@@ -107,12 +112,16 @@ final class InterimAnswersTest {
                     .allMatch(Witness::traceLeftOut)) {
                 Thread.sleep(10);
             }
-            search.outcome().completeExceptionally(new NoVerdictException(NoVerdictException.Reason.STATE_LIMIT, "many"));
+            search.outcome()
+                    .completeExceptionally(new NoVerdictException(NoVerdictException.Reason.STATE_LIMIT, "many"));
             Outcome outcome = run.answer().join().outcome();
 
-            assertThat(outcome.shares().getFirst().states()).isEqualTo(BigInteger.valueOf(161).pow(16));
+            assertThat(outcome.shares().getFirst().states())
+                    .isEqualTo(BigInteger.valueOf(161).pow(16));
             assertThat(outcome.verdicts()).extracting(Verdict::holds).containsExactly(false);
-            assertThat(outcome.witnesses()).extracting(witness -> witness.moves().size()).contains(1);
+            assertThat(outcome.witnesses())
+                    .extracting(witness -> witness.moves().size())
+                    .contains(1);
             assertThat(planner.stored(task, few)).isEmpty();
             assertThat(planner.hasKeptGraph(task)).isFalse();
         }
@@ -191,7 +200,10 @@ final class InterimAnswersTest {
     }
 
     private static Result check(
-            String model, CheckOptions options, Function<Task, Optional<Outcome>> soFar, CompletableFuture<Answer> end) {
+            String model,
+            CheckOptions options,
+            Function<Task, Optional<Outcome>> soFar,
+            CompletableFuture<Answer> end) {
         TaskRunner runner = (task, _) -> new CountedRun(
                 end,
                 soFar.apply(CanonicalTask.decode(task))

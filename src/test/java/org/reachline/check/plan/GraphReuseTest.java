@@ -176,18 +176,25 @@ final class GraphReuseTest {
                 """));
         keepGraphOf(Task.of(parsed.model()));
         Task asking = new Task(
-                parsed.model(), List.of(parsed.model().initial()), false, List.of(parsed.properties().getFirst().claim()));
+                parsed.model(),
+                List.of(parsed.model().initial()),
+                false,
+                List.of(parsed.properties().getFirst().claim()));
         PlannedRun run = new PlannedRun(LocalExplorer.group(1), _ -> new FakeExploration(1));
         // The search for a path is the first to notice.
         run.cancel();
         try (StoredResults results = new StoredResults(store)) {
             assertThatExceptionOfType(NoVerdictException.class)
                     .isThrownBy(() -> new GraphReuse(results, memory, 0)
-                            .answer(CanonicalTask.decode(CanonicalTask.of(asking).bytes()), run));
+                            .answer(
+                                    CanonicalTask.decode(
+                                            CanonicalTask.of(asking).bytes()),
+                                    run));
         }
 
-        assertThat(run.interim()).hasValueSatisfying(known -> assertThat(known.outcome().verdicts())
-                .containsExactly(new Verdict(false, null, Verdict.Trace.leftOut(Witness.Path.NOT_FOUND))));
+        assertThat(run.interim())
+                .hasValueSatisfying(known -> assertThat(known.outcome().verdicts())
+                        .containsExactly(new Verdict(false, null, Verdict.Trace.leftOut(Witness.Path.NOT_FOUND))));
     }
 
     @Test

@@ -43,8 +43,11 @@ def replay_faults(model, example):
         return
     if example["kind"] == "deadlock":
         reached = next(model.edges(end), None) is None
-    else:
+    elif example["kind"] == "invariant":
         reached = example["invariant"] in model.violated(end)
+    else:
+        # The explorer knows no properties, so it judges only the steps.
+        reached = True
     if not reached or end[0] != example["configuration"]:
         yield f"{example['configuration']}: the {example['kind']} trace does not end as claimed"
 

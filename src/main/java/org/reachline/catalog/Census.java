@@ -60,9 +60,13 @@ record Census(Map<Peer, Request.Look.Reply> replies, Set<Peer> ofOtherRelease) {
         return replies.containsKey(node);
     }
 
-    /** Returns this, unless more nodes have answered an earlier one. */
+    /** Returns this, unless it shows no leader and an earlier one has heard from more nodes. */
     Census orFuller(Census earlier) {
-        return earlier.replies.size() > replies.size() ? earlier : this;
+        return leader().isEmpty() && earlier.heard() > heard() ? earlier : this;
+    }
+
+    private int heard() {
+        return replies.size() + ofOtherRelease.size();
     }
 
     void requireAnswers(List<Peer> nodes) throws IOException {
@@ -153,16 +157,27 @@ record Census(Map<Peer, Request.Look.Reply> replies, Set<Peer> ofOtherRelease) {
                                 && !reply.standing().roster().sharesCatalogWith(own)));
     }
 
-    /** Returns the roster that best fits its holder's connection file, and then the nodes that were asked first. */
+    /**
+     * Returns the roster that best fits its holder's connection file, and then the nodes that were asked first. After a
+     * change of secret an old disk fits best, since it has stored no certificate, so such a one comes last.
+     */
     private Optional<Roster> bestFit(List<Peer> nodes, Predicate<Roster> wanted) {
         return standings()
                 .filter(standing -> wanted.test(standing.roster()))
-                .max(Comparator.comparingInt(
-                                (Standing standing) -> -standing.strangers().size())
+                .max(Comparator.comparing((Standing standing) -> !mayBeOldDisk(standing))
+                        .thenComparingInt(standing -> -standing.strangers().size())
                         .thenComparingLong(standing -> nodes.stream()
                                 .filter(standing.group().members()::contains)
                                 .count()))
                 .map(Standing::roster);
+    }
+
+    /** Several such copies that agree may as well be the catalog, and the other one a foreign folder. */
+    private boolean mayBeOldDisk(Standing copy) {
+        Predicate<Standing> isFellow = other -> other.roster().sharesCatalogWith(copy.roster());
+        return !copy.leads()
+                && holders().filter(isFellow).count() <= 1
+                && holders().filter(isFellow.negate()).anyMatch(other -> copy.mayBePastOf(other.roster()));
     }
 
     /** Such a copy is a backup on a node that became a member after it was taken. Nobody can be elected with it. */

@@ -139,6 +139,37 @@ class UnknownPastTest {
     }
 
     @Test
+    void aRecoveryWithNewCredentialsKeepsAWholeCopyRatherThanOneThatWasFormedAgain() throws Exception {
+        assertRecoversBesideFormedCopies(3, List.of("c"));
+    }
+
+    @Test
+    @ExpectedToFail(value = "two that agree may as well be the catalog", withExceptions = AssertionError.class)
+    void aRecoveryWithNewCredentialsKeepsAWholeCopyRatherThanTwoThatWereFormedAgain() throws Exception {
+        assertRecoversBesideFormedCopies(5, List.of("c", "d"));
+    }
+
+    private void assertRecoversBesideFormedCopies(int members, List<String> formed) throws Exception {
+        try (TestGroup group = new TestGroup(root, members)) {
+            group.put("job", "kept");
+            group.awaitAllCaughtUp();
+            group.stop(group.names);
+            for (String name : formed) {
+                group.wipe(name);
+                CatalogMember.form(group.folder(name), new Listing("renewed certificate", group.peers()));
+            }
+            startWithNewCredentials(group, List.of("b"));
+            startWithNewCredentials(group, formed);
+            await(() -> group.standing("b"));
+            formed.forEach(name -> await(() -> group.standing(name)));
+
+            group.admin().recover(List.of(), false);
+
+            assertThat(group.get("job")).isEqualTo("kept");
+        }
+    }
+
+    @Test
     void oneForeignFolderDoesNotSupersedeTheCopiesOfAnEarlierRelease() throws IOException {
         try (TestGroup group = new TestGroup(root, 3)) {
             stopWithOneBehind(group, "c");

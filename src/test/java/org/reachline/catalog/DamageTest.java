@@ -13,6 +13,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.reachline.catalog.guard.Survey;
+import org.reachline.transport.Peer;
 
 /** Damage costs only what lies behind it, and never in silence. */
 class DamageTest {
@@ -173,6 +174,25 @@ class DamageTest {
                 assertThat(group.get("early")).isEqualTo(LARGE);
                 assertThat(group.get("late")).isEqualTo("in the log");
             }
+        }
+    }
+
+    @Test
+    void theSuccessorOfTheOnlyMemberHasASpareBeforeItAcknowledgesAWrite() throws Exception {
+        try (TestGroup group = new TestGroup(root, 1)) {
+            putIntoSnapshot(group, "early");
+            List<Peer> members = group.replace("a", "b");
+            group.stop("a");
+            group.put("late", "in the log");
+            group.stop("b");
+            Path index = CopyFiles.named(group, "b", "/snapshots/");
+            assertThat(index.getParent().resolveSibling("spare-snapshot")).isNotEmptyDirectory();
+            TestGroup.flipByte(index, 10);
+
+            group.start("b", members);
+
+            assertThat(group.get("early")).isEqualTo(LARGE);
+            assertThat(group.get("late")).isEqualTo("in the log");
         }
     }
 

@@ -65,14 +65,17 @@ public record SpareSnapshot(Path folder, Snapshots original) {
         // The index comes last, so that it never names a file that is not there yet.
         for (Path file : files.reversed()) {
             if (suspects.contains(file) ? differs(file) : !Folders.exists(spareOf(file))) {
-                Snapshot.verify(file);
                 wanted.add(file);
-                wantedBytes += Files.size(file);
+                // A missing file counts as empty here, and as damage below.
+                wantedBytes += file.toFile().length();
             }
         }
         if (freeBytes - wantedBytes < LEAST_FREE_BYTES) {
             discard();
             return false;
+        }
+        for (Path file : wanted) {
+            Snapshot.verify(file);
         }
         for (Path file : wanted) {
             copy(file, spareOf(file));

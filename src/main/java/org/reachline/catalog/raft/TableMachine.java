@@ -161,6 +161,7 @@ final class TableMachine extends BaseStateMachine {
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
+        tryToUpdateSpare(List.of());
     }
 
     /**
@@ -267,6 +268,18 @@ final class TableMachine extends BaseStateMachine {
             watermark.raise(table().position());
         }
         installing = false;
+        tryToUpdateSpare(snapshots.files());
+    }
+
+    /** Leaves a failure to the regular check of the files, which tries again and deals with damage. */
+    private void tryToUpdateSpare(List<Path> suspects) {
+        try {
+            if (mayWrite()) {
+                spare.update(snapshots.files(), suspects);
+            }
+        } catch (IOException e) {
+            LOG.warn("Could not update the spare snapshot: {}", e.getMessage());
+        }
     }
 
     /** Returns a copy of the table, between two entries. */

@@ -1,0 +1,29 @@
+package org.reachline.catalog.disk;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class SpareSnapshotTest {
+    @TempDir
+    Path root;
+
+    @Test
+    void filesAreCheckedOnlyIfThereIsRoomForThem() throws IOException {
+        SpareSnapshot spare = new SpareSnapshot(root.resolve("spare"), new Snapshots(root));
+        Path damaged = Files.writeString(root.resolve("damaged"), "has no checksum");
+
+        for (Path file : List.of(damaged, root.resolve("missing"))) {
+            assertThat(spare.keep(List.of(file), List.of(), 0)).isFalse();
+            assertThatThrownBy(() -> spare.keep(List.of(file), List.of(), Long.MAX_VALUE))
+                    .isInstanceOf(DamageException.class);
+        }
+        assertThat(spare.folder()).doesNotExist();
+    }
+}

@@ -50,7 +50,7 @@ final class SpreadRuns {
 
     /**
      * Starts needed runs until one finds no room: one that starves first, and then those of the owner who runs the
-     * fewest, the longest waiting first.
+     * fewest, the longest waiting first. Owners who run fewer pass one that finds no room, until a search gives way to it.
      * Returns the nodes that are being cleared for the next, and must get no other work.
      */
     Set<Host> start(List<Run> waiting, List<Host> usable, long nowMillis) {
@@ -71,7 +71,12 @@ final class SpreadRuns {
                 if (offer.hosts().size() >= offer.nodes()) {
                     makeRoom(run, Sets.difference(Set.copyOf(offer.hosts()), Set.copyOf(roomy)), running, nowMillis);
                 }
-                break;
+                if (favoured.isPresent()) {
+                    break;
+                }
+                int ownRuns = running.count(run.payer().owner);
+                left.removeIf(one -> running.count(one.payer().owner) >= ownRuns);
+                continue;
             }
             List<Host> hosts = roomy.subList(0, offer.nodes());
             if (starves(run, nowMillis) && !clear(hosts)) {

@@ -60,7 +60,7 @@ final class Suspicion {
             losses.add(loss);
             lostAlone = alone;
             lostAtMillis = loss.atMillis();
-            if (losses.size() >= LOSSES_TO_SUSPECT && !confined()) {
+            if (losses.size() >= LOSSES_TO_SUSPECT && (!confined() || lastOriginAloneFlaps())) {
                 shun(loss);
             }
         }
@@ -171,6 +171,16 @@ final class Suspicion {
             missing -= allowed.getLast().cores();
         }
         return allowed;
+    }
+
+    /**
+     * Whether the last two losses have one origin, and none was a breakdown. No second origin is left out for this, or work
+     * that ends its nodes would be driven onto the members.
+     */
+    private boolean lastOriginAloneFlaps() {
+        return !endedANode()
+                && losses.getLast().origin().equals(losses.get(losses.size() - 2).origin())
+                && shunnedUntilMillis.keySet().stream().noneMatch(origin -> shuns(origin, lostAtMillis));
     }
 
     private void shun(NodeLoss loss) {

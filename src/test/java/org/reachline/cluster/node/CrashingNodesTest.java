@@ -125,6 +125,16 @@ class CrashingNodesTest {
 
     @Test
     void aJobThatEndsItsDriversTakesAtMostOneMemberAndOthersGoOn() {
+        assertOthersGoOnBesideAJobThatEndsItsDrivers(SimulatedNode::breakDown);
+    }
+
+    @Test
+    @ExpectedToFail(value = "it looks like crashes, which must hold up no job", withExceptions = AssertionError.class)
+    void aJobThatEndsItsDriversWithoutASignTakesAtMostOneMemberAndOthersGoOn() {
+        assertOthersGoOnBesideAJobThatEndsItsDrivers(SimulatedNode::kill);
+    }
+
+    private static void assertOthersGoOnBesideAJobThatEndsItsDrivers(Consumer<SimulatedNode> ending) {
         Simulation cluster = Simulation.settled(6);
         cluster.readingMillis = 2_000;
         cluster.submit("ann", CheckOptions.DEFAULT, List.of());
@@ -132,7 +142,7 @@ class CrashingNodesTest {
             cluster.time.pass(1_000);
             cluster.nodes.stream()
                     .filter(node -> node.drives > 0 && node.life().alive())
-                    .forEach(SimulatedNode::breakDown);
+                    .forEach(ending);
         }
         SimulatedClient other = cluster.submit("ann", CheckOptions.DEFAULT, List.of(SimulatedTask.of(0, 1e3)));
 

@@ -83,6 +83,25 @@ class OrdinaryFaultsTest {
         assertThat(client.result().status()).isEqualTo(Status.COMPLETE);
     }
 
+    @Test
+    void aTaskThatLostAMemberDoesWithoutTheOnlyWorkerIfThatKeepsCrashing() {
+        Simulation cluster = Simulation.settled(3);
+        SimulatedClient client = cluster.submit("ann", options(0, 0), List.of(SimulatedTask.composition(0, 100)));
+        cluster.time.pass(2_000);
+        SimulatedNode flapping = cluster.addNode(new Peer("worker", "host", 3, "own-machine"), 1);
+        cluster.time.pass(3_000);
+        coordinator(cluster).kill();
+        for (int crashes = 0; crashes < 40 && !client.done(); crashes++) {
+            cluster.time.pass(10_000);
+            flapping.restart();
+        }
+
+        assertThat(cluster.attempts)
+                .filteredOn(attempt -> attempt.spec.members().getFirst().peer().equals(flapping.peer))
+                .hasSizeBetween(1, 2);
+        assertThat(client.result().status()).isEqualTo(Status.COMPLETE);
+    }
+
     @ParameterizedTest
     @ValueSource(longs = {1_000, 10_000})
     void theTimeLimitEndsAJobThatGetsNoDriver(long readingMillis) {

@@ -102,6 +102,25 @@ class StarvationTest {
     }
 
     @Test
+    void aSpreadTaskThatWaitsForItsOwnersOtherOneHoldsUpNoOtherOwnerAndStillGetsItsTurn() {
+        Simulation cluster = Simulation.settled(2);
+        cluster.submit("ann", options(2), List.of(endless(0)));
+        SimulatedClient large = cluster.submit("ann", options(2), List.of(SimulatedTask.of(1, 1e7)));
+        cluster.time.pass(2_000);
+        attemptsAt(cluster, 1)
+                .getLast()
+                .ending()
+                .complete(new TaskEnding.NoVerdict(NoVerdictException.Reason.OUT_OF_MEMORY, "out of memory"));
+        cluster.time.pass(20_000);
+        SimulatedClient small = cluster.submit("bob", options(2), List.of(SimulatedTask.of(2, 1e3)));
+
+        assertThat(cluster.time.runUntil(small::done, 5_000)).isTrue();
+        cluster.submit("bob", options(2), List.of(endless(3), endless(4)));
+        assertThat(cluster.time.runUntil(large::done, 800_000)).isTrue();
+        assertThat(large.result().status()).isEqualTo(Status.COMPLETE);
+    }
+
+    @Test
     void spreadTasksOfOneOwnerTakeTurnsOnExactlyTheirNodesAndLoseNoWork() {
         Simulation cluster = Simulation.settled(2);
         cluster.submit(

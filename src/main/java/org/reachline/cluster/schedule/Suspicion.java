@@ -179,7 +179,9 @@ final class Suspicion {
      */
     private boolean lastOriginAloneFlaps() {
         return !endedANode()
-                && losses.getLast().origin().equals(losses.get(losses.size() - 2).origin())
+                && losses.getLast()
+                        .origin()
+                        .equals(losses.get(losses.size() - 2).origin())
                 && shunnedUntilMillis.keySet().stream().noneMatch(origin -> shuns(origin, lostAtMillis));
     }
 

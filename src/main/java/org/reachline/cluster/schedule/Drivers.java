@@ -44,7 +44,7 @@ final class Drivers {
     /** A node that tries a failed job again gets no other for this long, so that the job can read its model alone. */
     private static final long RETRY_ALONE_MILLIS = 3_000;
 
-    /** Past its time limit, a job waits for a driver for this long, or for a part of that limit. */
+    /** Past its time limit, a job that no node may drive waits for this long, or for a part of that limit. */
     private static final long LEAST_GRACE_MILLIS = 1_500;
 
     private static final int TIME_LIMIT_PER_GRACE = 12;
@@ -182,14 +182,22 @@ final class Drivers {
         }
     }
 
-    /** Ends the jobs that are past their time limits, and get no driver to end them with what their tasks have found. */
+    /**
+     * Ends the jobs that are past their time limits, and that no node may drive. One that only waits for a seat is left to
+     * its next driver, which ends it with what its tasks have found.
+     */
     void endOverdue() {
         long nowMillis = environment.nowMillis();
         List<Job> overdue = owners.values().stream()
                 .flatMap(owner -> owner.undriven.stream())
                 .filter(job -> millisToTimeLimit(job) <= 0)
                 .toList();
+        List<Host> usable = overdue.isEmpty() ? List.of() : fleet.offCatalog(fleet.usable(nowMillis));
         for (Job job : overdue) {
+            if (!usable.isEmpty() && !job.suspicion.mayStartOn(usable, 1, 0, fleet, nowMillis).isEmpty()) {
+                job.overdueSinceMillis = OptionalLong.empty();
+                continue;
+            }
             job.overdueSinceMillis = OptionalLong.of(job.overdueSinceMillis.orElse(nowMillis));
             CheckOptions options = job.entry.job().options();
             long graceMillis = Math.max(LEAST_GRACE_MILLIS, options.timeLimitMillis() / TIME_LIMIT_PER_GRACE);

@@ -29,7 +29,7 @@ final class Job {
 
     long drivenAtMillis;
 
-    /** Since when it has been seen to wait for a driver past its time limit. */
+    /** Since when it has been past its time limit with no node that may drive it. */
     OptionalLong overdueSinceMillis = OptionalLong.empty();
 
     /** When its driver last said or was told anything. */

@@ -6,7 +6,6 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.reachline.check.Result;
-import org.reachline.check.Status;
 import org.reachline.task.CheckOptions;
 
 /** To wait for a driver's seat costs a job time, but not its answer. */
@@ -16,16 +15,14 @@ class BusyDriversTest {
         Simulation cluster = Simulation.settled(1);
         CheckOptions limited =
                 new CheckOptions(false, CheckOptions.Method.AUTO, 0, Long.MAX_VALUE, false, 5_000, 20_000, false);
-        IntStream.range(0, 60).forEach(_ -> cluster.submit("bob", limited, List.of(SimulatedTask.search(0, 13, 1))));
-        cluster.time.pass(10_000);
-        cluster.readingMillis = 2_000;
-        cluster.finish(600_000);
+        SimulatedClient parked = cluster.submit("bob", limited, List.of(SimulatedTask.search(0, 100, 1)));
+        cluster.time.pass(7_000);
+        cluster.readingMillis = 30_000;
+        IntStream.range(0, 40).forEach(id -> cluster.submit("owner-" + id, CheckOptions.DEFAULT, List.of()));
 
-        assertThat(cluster.clients)
-                .extracting(SimulatedClient::result)
-                .filteredOn(result -> result.status() != Status.COMPLETE)
-                .extracting(result -> ((Result.Unanswered) result).error())
-                .as("how the late jobs were ended: by their drivers, not by the leader")
-                .containsOnly("its time limit has passed");
+        assertThat(cluster.time.runUntil(parked::done, 120_000)).isTrue();
+        assertThat(((Result.Unanswered) parked.result()).error())
+                .as("the error of its driver, not the leader's")
+                .isEqualTo("its time limit has passed");
     }
 }

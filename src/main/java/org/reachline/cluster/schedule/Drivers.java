@@ -194,7 +194,8 @@ final class Drivers {
                 .toList();
         List<Host> usable = overdue.isEmpty() ? List.of() : fleet.offCatalog(fleet.usable(nowMillis));
         for (Job job : overdue) {
-            if (!usable.isEmpty() && !job.suspicion.mayStartOn(usable, 1, 0, fleet, nowMillis).isEmpty()) {
+            if (!usable.isEmpty()
+                    && !job.suspicion.mayStartOn(usable, 1, 0, fleet, nowMillis).isEmpty()) {
                 job.overdueSinceMillis = OptionalLong.empty();
                 continue;
             }

@@ -48,6 +48,16 @@ public interface Exploration {
     /** Makes the workers rest, or search on. A paused attempt keeps its states, and can still be resized or suspended. */
     void pause(boolean paused);
 
+    /**
+     * Asks, once, for the memory of a search that is on disk or goes there later. It frees it, and goes on from its
+     * checkpoint when {@code returned} completes.
+     *
+     * @return completes once the memory is free, which may be never
+     */
+    default CompletableFuture<Void> borrowMemory(CompletableFuture<Void> returned) {
+        return new CompletableFuture<>();
+    }
+
     /** Says whether the first member has an idle core besides its workers', on which paths may be sought during the search. */
     default void offerSpareCore(boolean offered) {}
 

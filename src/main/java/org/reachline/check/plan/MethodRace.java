@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
@@ -27,7 +28,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Runs compositions and a search of one task as a {@link MethodPolicy} allows, and takes the first answer. The search is
- * never restarted, only paused. A composition that loses is ended, which frees its memory.
+ * only paused, unless it is on disk and a composition needs its memory. A composition that loses is ended, which frees its memory.
  *
  * <p>One thread uses it. That thread composes, and steers the search whenever the composition polls its budget.
  */
@@ -64,6 +65,8 @@ final class MethodRace {
     private final long maxStates;
     private final SearchCost searchCost = new SearchCost();
     private final Map<String, ComponentUse> components = new LinkedHashMap<>();
+    private final CompletableFuture<Void> memoryReturned = new CompletableFuture<>();
+    private boolean hasSearchMemory;
     private MethodPolicy policy;
     private long allComposedNanos;
     private Optional<Forecast> compositionForecast = Optional.empty();
@@ -81,7 +84,8 @@ final class MethodRace {
     }
 
     Answer decide(Function<Budget, Answer> compose) {
-        while (awaitTrial()) {
+        while (hasSearchMemory || awaitTrial()) {
+            boolean searchWasOver = searchEnded();
             Trial trial = new Trial();
             try {
                 Answer answer = compose.apply(trial);
@@ -91,7 +95,10 @@ final class MethodRace {
                 return explorable && !answer.outcome().definitive() ? searchedOr(answer) : answer;
             } catch (NoVerdictException lost) {
                 if (trial.ending == Ending.NONE) {
-                    return searchedAfter(lost);
+                    boolean starved = Failures.isOutOfMemory(lost) && run.exploring() && !searchWasOver;
+                    if (!starved || hasSearchMemory || !awaitSearchMemory()) {
+                        return searchedAfter(lost);
+                    }
                 } else if (trial.ending == Ending.OUTRUN) {
                     break;
                 }
@@ -148,6 +155,13 @@ final class MethodRace {
                 Standing standing = standing();
                 if (searchEnded) {
                     requireLastChance(standing);
+                    return;
+                }
+                if (hasSearchMemory) {
+                    showComposition(true);
+                    if (!hasLastChance(standing)) {
+                        throw end(Ending.OUTRUN);
+                    }
                     return;
                 }
                 if (policy.dropsComposition(standing)) {
@@ -227,17 +241,19 @@ final class MethodRace {
                 }
                 // More nodes would meet the same limit on states.
                 lack.filter(why -> why.reason() != Reason.STATE_LIMIT).ifPresent(run.outOfRoom()::complete);
-                long lastChanceMillis = Math.clamp(
-                        LAST_CHANCE_FACTOR * standing.searchedMillis(),
-                        LEAST_LAST_CHANCE_MILLIS,
-                        MOST_LAST_CHANCE_MILLIS);
-                if (policy.compositionLeads(standing) || standing.composedMillis() < lastChanceMillis) {
+                if (hasLastChance(standing)) {
                     return;
                 }
             } else if (allKnown && CHEAPER_FACTOR * millis() < standing.searchedMillis()) {
                 compositionForecast = Optional.of(new Forecast(true, millis(), 1));
             }
             throw end(Ending.OUTRUN);
+        }
+
+        private boolean hasLastChance(Standing standing) {
+            long lastChanceMillis = Math.clamp(
+                    LAST_CHANCE_FACTOR * standing.searchedMillis(), LEAST_LAST_CHANCE_MILLIS, MOST_LAST_CHANCE_MILLIS);
+            return policy.compositionLeads(standing) || standing.composedMillis() < lastChanceMillis;
         }
 
         private NoVerdictException end(Ending why) {
@@ -255,6 +271,16 @@ final class MethodRace {
             }
         }
         return true;
+    }
+
+    /** Lets the search work alone. Returns true once it is out of room or has lent its memory, and false at another end. */
+    private boolean awaitSearchMemory() {
+        Future<Void> lent = run.explore().borrowMemory(memoryReturned);
+        while (!lent.isDone() && !searchEnded()) {
+            searchAloneBriefly();
+        }
+        hasSearchMemory = !searchEnded() || lackOfRoom().isPresent();
+        return hasSearchMemory;
     }
 
     /** The search may find the paths that a composed answer lacks. */
@@ -287,6 +313,7 @@ final class MethodRace {
 
     /** The spaces that a losing composition got to were still built or reused, and tell which modules changed. */
     private Answer searched() {
+        memoryReturned.complete(null);
         do {
             searchAloneBriefly();
         } while (!searchEnded());

@@ -59,6 +59,7 @@ public final class Coordinator extends Actor {
     private long heardNanos;
     private boolean proofTried;
     private boolean searching = true;
+    private boolean restarting;
     private Crowding crowding = Crowding.NONE;
     private @Nullable SearchController controller;
     private @Nullable Runnable restart;
@@ -127,6 +128,7 @@ public final class Coordinator extends Actor {
                 session.space().stretches(manifest.encoding()).map(Stretches::usefulOwners);
         int useful = planned.orElseGet(() -> session.space().usefulOwners(manifest.pendingWork()));
         handle.show(ledger.progress(Progress.Phase.PREPARING, useful));
+        restarting = false;
         SearchController.Parts parts =
                 new SearchController.Parts(waves, roster, checkpoints, ledger, handle, spill, new AfterSearch());
         int workers = options.spread() > 0
@@ -202,6 +204,8 @@ public final class Coordinator extends Actor {
         } else if (searching && !proofTried && session.nanoTime() - startNanos > PROOF_AFTER_NANOS) {
             proofTried = true;
             session.space().refuseIfUnbounded();
+        } else if (mayLendMemory()) {
+            handle.wantedLoan().ifPresent(this::lendMemory);
         }
         long restNanos = waves.advance();
         if (afterCount != null && afterCount.advance()) {
@@ -213,6 +217,25 @@ public final class Coordinator extends Actor {
         scouting.betterEncoding().ifPresent(this::changeTo);
         boolean mayTrace = searching && handle.hasSpareCore() && ledger.sighted() > 0;
         return mayTrace && paths().advanceBesideSearch(handle.sightings()) ? 0 : restNanos;
+    }
+
+    private boolean mayLendMemory() {
+        return searching
+                && spill.spilling()
+                && !restarting
+                && afterCount == null
+                && handle.progress().phase() == Progress.Phase.SEARCHING
+                && !handle.suspending()
+                && !checkpoints.busy();
+    }
+
+    private void lendMemory(Handle.Loan loan) {
+        restartWith(() -> {
+            handle.show(ledger.progress(Progress.Phase.RESTORING, 1));
+            loan.granted().complete(null);
+            Runnable resume = () -> recovery.findNewest(this::startFrom);
+            await(loan.returned(), _ -> resume.run(), _ -> resume.run());
+        });
     }
 
     /** A search that has come far saves a checkpoint, and goes on from that. If that fails, an older one will do. */
@@ -239,6 +262,7 @@ public final class Coordinator extends Actor {
 
     private void restartWith(Runnable afterDismissal) {
         restart = null;
+        restarting = true;
         judged = null;
         scouting.stop();
         endAfterCount();

@@ -22,11 +22,15 @@ final class Handle implements Exploration {
     private volatile List<Assignment.Member> members;
     private volatile List<Sighting> sightings = List.of();
     private volatile Optional<Outcome> interim = Optional.empty();
+    private volatile Optional<Loan> loan = Optional.empty();
     private volatile boolean suspending;
     private volatile boolean paused;
     private volatile boolean spareCore;
     private volatile boolean markingsWanted;
     private volatile List<MarkingDiagram> markings = List.of();
+
+    /** A loan of the search's memory. */
+    record Loan(CompletableFuture<Void> granted, CompletableFuture<Void> returned) {}
 
     /** The outcome is held back until {@code freed} completes. */
     Handle(Actor coordinator, List<Assignment.Member> members, CompletableFuture<Void> freed) {
@@ -76,6 +80,13 @@ final class Handle implements Exploration {
     }
 
     @Override
+    public CompletableFuture<Void> borrowMemory(CompletableFuture<Void> returned) {
+        Loan wanted = new Loan(new CompletableFuture<>(), returned);
+        loan = Optional.of(wanted);
+        return wanted.granted();
+    }
+
+    @Override
     public void offerSpareCore(boolean offered) {
         spareCore = offered;
     }
@@ -96,6 +107,10 @@ final class Handle implements Exploration {
 
     boolean paused() {
         return paused;
+    }
+
+    Optional<Loan> wantedLoan() {
+        return loan.filter(wanted -> !wanted.granted().isDone());
     }
 
     boolean hasSpareCore() {

@@ -198,6 +198,11 @@ public final class LocalExplorer implements AutoCloseable {
         }
 
         @Override
+        public CompletableFuture<Void> borrowMemory(CompletableFuture<Void> returned) {
+            return exploration.borrowMemory(returned);
+        }
+
+        @Override
         public void offerSpareCore(boolean offered) {
             exploration.offerSpareCore(offered);
         }

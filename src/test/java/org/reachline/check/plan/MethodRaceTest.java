@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -220,6 +221,46 @@ final class MethodRaceTest {
         assertThat(run.outOfRoom()).isNotDone();
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aCompositionThatLackedMemoryGetsThatOfASearchThatIsOnDiskOrHasFailed(boolean onDisk) {
+        exploration.onDisk = onDisk;
+        run.explore();
+        AtomicInteger trials = new AtomicInteger();
+
+        Answer answer = race.decide(budget -> {
+            if (trials.incrementAndGet() > 1) {
+                assertThat(exploration.returned).isNotDone();
+                return pollThenAnswer(budget, Long.MAX_VALUE);
+            }
+            if (!onDisk) {
+                exploration.outcome().completeExceptionally(MemoryAccount.full());
+            }
+            throw MemoryAccount.full();
+        });
+
+        assertThat(answer).isEqualTo(COMPOSED);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aSearchGetsItsMemoryBackFromACompositionThatFailsAgainOrIsSlow(boolean slow) {
+        exploration.onDisk = true;
+        run.explore();
+        AtomicInteger trials = new AtomicInteger();
+
+        Answer answer = race.decide(budget -> {
+            trials.incrementAndGet();
+            while (slow && trials.get() > 1) {
+                budget.poll(0);
+            }
+            throw MemoryAccount.full();
+        });
+
+        assertThat(answer.source()).isEqualTo(Source.EXPLORED);
+        assertThat(trials).hasValue(2);
+    }
+
     @Test
     void aGroupThatOutrunsAFarCheaperCompositionTeachesToCompose() {
         exploration.progress = new Progress(10, 1, Phase.SEARCHING, 100_000, 1, 0);
@@ -275,6 +316,16 @@ final class MethodRaceTest {
         private List<Integer> threads = List.of();
         private boolean paused;
         private int starts;
+        private boolean onDisk;
+        private CompletableFuture<Void> returned = new CompletableFuture<>();
+
+        /** A search on disk lends its memory at once, and answers as soon as it has it back. */
+        @Override
+        public CompletableFuture<Void> borrowMemory(CompletableFuture<Void> whenReturned) {
+            returned = whenReturned;
+            var _ = returned.thenRun(() -> outcome.complete(OUTCOME));
+            return onDisk ? CompletableFuture.completedFuture(null) : new CompletableFuture<>();
+        }
 
         @Override
         public CompletableFuture<Outcome> outcome() {

@@ -7,6 +7,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.reachline.explore.Assignment;
@@ -31,6 +32,10 @@ final class Simulation {
     /** A test may replace it before it starts an attempt. */
     SmallSpace space;
 
+    /** Whether each attempt is asked for its memory. */
+    boolean borrowsMemory;
+
+    int loans;
     final Limits limits;
     final List<Peer> peers;
     final SimulatedCatalog catalog = new SimulatedCatalog(this);
@@ -192,6 +197,14 @@ final class Simulation {
         return group;
     }
 
+    private void borrowMemory(Exploration lender) {
+        CompletableFuture<Void> returned = new CompletableFuture<>();
+        var _ = lender.borrowMemory(returned).thenRun(() -> {
+            loans++;
+            timeline.after(timeline.delayNanos(90_000), () -> returned.complete(null));
+        });
+    }
+
     private void startAttempt() {
         if (!answers.isEmpty()) {
             return;
@@ -212,6 +225,10 @@ final class Simulation {
         boolean paused = nodes.values().stream().anyMatch(node -> !node.answers());
         current = leading.host.start(
                 new Assignment(RUN, number, new byte[0], options, members, spares, () -> true), catalog.open(number));
+        Exploration started = current;
+        if (borrowsMemory) {
+            timeline.after(calmNanos(), () -> borrowMemory(started));
+        }
         var _ = current.outcome().whenComplete((outcome, error) -> {
             if (error == null) {
                 answers.add(outcome);

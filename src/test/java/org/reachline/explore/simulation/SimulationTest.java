@@ -146,7 +146,8 @@ class SimulationTest {
             Simulation simulation = new Simulation(seed, task, bytesPerState(task, 5), 1 + (int) (seed % 3), true);
             simulation.borrowsMemory = true;
             simulation.run();
-            assertThat(failureOf(seed, () -> simulation, ConcurrentHashMultiset.create())).isEmpty();
+            assertThat(failureOf(seed, () -> simulation, ConcurrentHashMultiset.create()))
+                    .isEmpty();
             loans += simulation.loans;
         }
         assertThat(loans).isGreaterThanOrEqualTo(SEEDS / 120);

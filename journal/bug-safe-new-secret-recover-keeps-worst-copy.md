@@ -6,7 +6,9 @@ Case `safe-new-secret-recover-keeps-worst-copy`. Found by a tester that is a mod
 - **Cause:** `Census` took the roster that best fits the connection file for this cluster's. A copy with no stored certificate always fits, and the whole copy was dropped as foreign.
 - **Fix:** A lone copy that may be an old disk of another that answers comes last, as it does for the members themselves.
 - **Test:** `UnknownPastTest.aRecoveryWithNewCredentialsKeepsAWholeCopyRatherThanOneThatWasFormedAgain`.
-- **Still open:** Two such copies that agree look like an upgraded catalog beside one foreign folder, and are kept. The whole copy stays on its disk. `recover` should refuse there and name both; there was no time to write that.
+- **The case itself still shows.** My first fix put every such copy last, and passed the case in both forms. I then narrowed it to a lone copy, lest one foreign folder outrank an upgraded catalog.
+  On that code the default form loses 4 of 5 results again; `FORM=1` was not rerun, but the test above is its like. The cause is not confirmed, and this form has no test of its own.
+- **Also open:** Two such copies that agree look like an upgraded catalog beside one foreign folder, and are kept. The whole copy stays on its disk. `recover` should refuse there and name both; there was no time to write that.
   Its test is expected to fail.
 
 ## Two slips in `recover`'s repeated looks

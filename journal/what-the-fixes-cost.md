@@ -14,3 +14,5 @@ right answers in the same processor time as 22f48e5.
 
 Not timed: a night of 300 revisions, many machines, and the special cases that the files `bug-*.md` name under their costs.
 A first benchmark gave no figures for the cluster, since one of its models needed more than the limit on both commits.
+
+The same local night took 5.7 s (5.6 to 9.0) on 22f48e5 and 5.8 s (5.6 to 6.7) on 6016940, timed in the same way. Judging a failing property twice is not timed: the model for it had a mistake.

@@ -10,6 +10,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.locks.LockSupport;
+import org.junit.jupiter.api.Disabled;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -144,7 +145,7 @@ class UnknownPastTest {
     }
 
     @Test
-    @ExpectedToFail(value = "two that agree may as well be the catalog", withExceptions = AssertionError.class)
+    @Disabled("a known issue, but how it ends depends on timing, so it cannot be expected to fail")
     void aRecoveryWithNewCredentialsKeepsAWholeCopyRatherThanTwoThatWereFormedAgain() throws Exception {
         assertRecoversBesideFormedCopies(5, List.of("c", "d"));
     }

@@ -163,7 +163,9 @@ public final class Coordinator extends Actor {
     protected void receive(Message message) {
         switch (message) {
             case Message.Report report -> waves.accept(report);
-            case Message.Busy _ -> waves.excuseDelay();
+            case Message.Busy busy -> waves.excuseDelay(busy);
+            // A worker that has had no wave from a coordinator with time to read this is no longer wanted.
+            case Message.Probe _ -> {}
             case Message.Failure failure -> {
                 if (roster.isFormer(failure.sender())) {
                     failure.sightings().forEach(ledger::add);
@@ -191,7 +193,7 @@ public final class Coordinator extends Actor {
         if (searching && handle.progress().phase() == Progress.Phase.COUNTING) {
             // A worker answers no poll while it counts one large set.
             handle.show(ledger.counting(
-                    session.nanoTime() - heardNanos, handle.progress().usefulCores()));
+                    Math.max(0, waves.workedUntilNanos() - heardNanos), handle.progress().usefulCores()));
         }
         if (searching
                 && handle.suspending()

@@ -1,5 +1,6 @@
 package org.reachline.explore.coordinator;
 
+import org.reachline.explore.group.Silence;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -21,8 +22,6 @@ import org.reachline.explore.message.Status;
  */
 final class Waves {
     private static final long ANSWER_NANOS = TimeUnit.SECONDS.toNanos(30);
-    private static final long FIRST_PROBE_NANOS = TimeUnit.SECONDS.toNanos(15);
-    private static final long PROBE_PAUSE_NANOS = TimeUnit.SECONDS.toNanos(4);
     private static final long LONGEST_REST_NANOS = TimeUnit.SECONDS.toNanos(1);
     private static final int FEW_WORKERS = 6;
 
@@ -34,18 +33,11 @@ final class Waves {
     private @Nullable Runnable later;
     private long dueNanos;
 
-    /** A wave to other nodes that is not yet answered. */
-    private static final class Awaited {
-        final List<Seat> workers;
-        long deadlineNanos;
-        long probeAtNanos;
+    /** When a wave was last sent, or a busy worker was last seen to use its processor. */
+    private long workedNanos;
 
-        Awaited(List<Seat> workers, long nowNanos) {
-            this.workers = List.copyOf(workers);
-            deadlineNanos = nowNanos + ANSWER_NANOS;
-            probeAtNanos = nowNanos + FIRST_PROBE_NANOS;
-        }
-    }
+    /** A wave that is not yet answered. It is {@code remote} if it went to other nodes. */
+    private record Awaited(List<Seat> workers, boolean remote, Silence silence) {}
 
     /** The listener hears of every wave's answer before whoever sent the wave. */
     Waves(Session session, Actor coordinator, Consumer<Status> listener) {
@@ -57,9 +49,9 @@ final class Waves {
     /** The coordinator shares its core with a worker, so it talks to only about √N of them. */
     void send(List<Seat> workers, Order order, Consumer<Status> then) {
         int number = ++lastNumber;
-        if (!workers.stream().allMatch(session::isLocal)) {
-            awaited.put(number, new Awaited(workers, session.nanoTime()));
-        }
+        workedNanos = session.nanoTime();
+        boolean remote = !workers.stream().allMatch(session::isLocal);
+        awaited.put(number, new Awaited(List.copyOf(workers), remote, new Silence(workedNanos)));
         relay.pass(number, List.copyOf(workers), branchesFor(workers), order, status -> {
             awaited.remove(number);
             listener.accept(status);
@@ -84,9 +76,17 @@ final class Waves {
     }
 
     /** Notes that a worker is still at one long piece of work, which may hold up any wave. */
-    void excuseDelay() {
-        long deadlineNanos = session.nanoTime() + ANSWER_NANOS;
-        awaited.values().forEach(wave -> wave.deadlineNanos = deadlineNanos);
+    void excuseDelay(Message.Busy busy) {
+        awaited.values().forEach(wave -> wave.silence().excuse());
+        if (busy.computing()) {
+            workedNanos = session.nanoTime();
+        }
+    }
+
+    /** Returns the time until which work may be taken to have gone on. That is the present, unless a worker hangs. */
+    long workedUntilNanos() {
+        long nowNanos = session.nanoTime();
+        return awaited.isEmpty() || nowNanos - workedNanos < ANSWER_NANOS ? nowNanos : workedNanos + ANSWER_NANOS;
     }
 
     /** Sets the timer. */
@@ -106,12 +106,11 @@ final class Waves {
     long advance() {
         long now = session.nanoTime();
         for (Awaited wave : awaited.values()) {
-            if (now - wave.deadlineNanos > 0) {
-                throw new InterruptedAttemptException("a node does not answer");
+            if (wave.silence().probeDue(now)) {
+                wave.workers().forEach(worker -> session.sendIfReachable(worker, new Message.Probe(session.coordinator())));
             }
-            if (now - wave.probeAtNanos > 0) {
-                wave.probeAtNanos = now + PROBE_PAUSE_NANOS;
-                wave.workers.forEach(worker -> session.sendIfReachable(worker, new Message.Probe()));
+            if (wave.remote() && wave.silence().isLongerThan(ANSWER_NANOS)) {
+                throw new InterruptedAttemptException("a node does not answer");
             }
         }
         if (later == null || dueNanos - now > 0) {

@@ -1,5 +1,9 @@
 package org.reachline.explore.group;
 
+import java.util.Optional;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongSupplier;
 import java.util.Queue;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
@@ -30,11 +34,33 @@ public abstract class Actor {
     /** A waiting message that makes the work at hand useless. */
     private final AtomicReference<@Nullable Message> dismissal = new AtomicReference<>();
 
+    private final AtomicBoolean probeUnread = new AtomicBoolean();
+    private final AtomicLong probedProcessorNanos = new AtomicLong();
+    private volatile LongSupplier processorNanos = () -> 0;
     private boolean ended;
 
     /** Sets what makes the driver call {@link #doWork} soon. */
     public final void wakeBy(Runnable wake) {
         this.wake = wake;
+    }
+
+    /** Sets the clock of the processor time that its driver has used. */
+    public final void meterBy(LongSupplier processorNanos) {
+        this.processorNanos = processorNanos;
+    }
+
+    /** Posts a probe, or returns the answer to give in the actor's place if the last is still unread. */
+    public final Optional<Message.Busy> probe(Message.Probe probe) {
+        long usedNanos = processorNanos.getAsLong();
+        boolean computing = probedProcessorNanos.getAndSet(usedNanos) != usedNanos;
+        if (probeUnread.getAndSet(true)) {
+            return Optional.of(new Message.Busy(computing));
+        }
+        execute(() -> {
+            probeUnread.set(false);
+            receive(probe);
+        });
+        return Optional.empty();
     }
 
     public final void post(Message message) {

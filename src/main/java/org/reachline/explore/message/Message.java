@@ -76,11 +76,15 @@ public sealed interface Message {
         }
     }
 
-    /** Tells a worker that the coordinator is still there, and waits for a wave. */
-    record Probe() implements Message {}
+    /** Tells a party that the sender is still there, and has long been waiting for it. */
+    record Probe(Seat sender) implements Message {}
 
-    /** A node's answer to a probe, if its worker has been at one piece of work since the probe before. */
-    record Busy() implements Message {}
+    /**
+     * A node's answer to a probe, if its party has been at one piece of work since the probe before.
+     *
+     * @param computing whether its thread has used the processor meanwhile, as one that hangs does not
+     */
+    record Busy(boolean computing) implements Message {}
 
     /** Tells a party on this node to end at once. */
     record Stop() implements Message {}

@@ -66,8 +66,8 @@ public final class Host {
         Attempt attempt = running.get(envelope.run());
         if (attempt != null && attempt.session.attempt() == envelope.attempt()) {
             Actor actor = attempt.actors.get(envelope.to());
-            if (actor instanceof Worker worker && envelope.message() instanceof Message.Probe probe) {
-                worker.probe(probe);
+            if (actor != null && envelope.message() instanceof Message.Probe probe) {
+                actor.probe(probe).ifPresent(busy -> attempt.session.sendIfReachable(probe.sender(), busy));
             } else if (actor != null) {
                 actor.post(envelope.message());
             }

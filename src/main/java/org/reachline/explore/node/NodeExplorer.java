@@ -1,5 +1,6 @@
 package org.reachline.explore.node;
 
+import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Set;
@@ -144,6 +145,7 @@ public final class NodeExplorer implements Explorer {
                     .stackSize(STACK_BYTES)
                     .unstarted(() -> drive(actor, afterwards));
             actor.wakeBy(() -> LockSupport.unpark(thread));
+            actor.meterBy(() -> ManagementFactory.getThreadMXBean().getThreadCpuTime(thread.threadId()));
             thread.start();
         }
 

@@ -1,8 +1,8 @@
 package org.reachline.explore.worker;
 
+import org.reachline.explore.group.Silence;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 import org.reachline.explore.group.Actor;
 import org.reachline.explore.group.Relay;
@@ -15,7 +15,7 @@ import org.reachline.shard.Sighting;
 
 /**
  * A worker's side of the protocol: it passes waves on, has its {@link Owner} obey them, and leaves when it is told to or
- * the coordinator falls silent.
+ * the coordinator falls silent without being busy.
  *
  * <p>After a failure it frees its states and tells the coordinator. From then on it answers only the wave that dismisses
  * it, so that no count ever leaves it out.
@@ -28,26 +28,16 @@ public final class Worker extends Actor {
     private final Session session;
     private final Seat seat;
     private final Relay relay;
-    private final AtomicBoolean probeUnread = new AtomicBoolean();
     private @Nullable Owner owner;
     private boolean retired;
     private long networkBytes;
-    private long heardNanos;
+    private Silence silence;
 
     public Worker(Session session, int number) {
         this.session = session;
         seat = new Seat(number, session.environment().self());
         relay = new Relay(seat, this::send);
-        heardNanos = session.nanoTime();
-    }
-
-    /** Posts a probe, or answers it in the worker's place if the last is still unread. Any thread may call it. */
-    public void probe(Message.Probe probe) {
-        if (probeUnread.getAndSet(true)) {
-            session.sendIfReachable(session.coordinator(), new Message.Busy());
-        } else {
-            post(probe);
-        }
+        silence = new Silence(session.nanoTime());
     }
 
     @Override
@@ -61,11 +51,8 @@ public final class Worker extends Actor {
                 }
             }
             case Message.Failure failure -> fail(failure);
-            case Message.Probe _ -> {
-                probeUnread.set(false);
-                heardNanos = session.nanoTime();
-            }
-            case Message.Busy _ -> throw new IllegalStateException("only the coordinator probes");
+            case Message.Probe _ -> silence = new Silence(session.nanoTime());
+            case Message.Busy _ -> silence.excuse();
             case Message.Stop _ -> leave();
         }
     }
@@ -83,7 +70,7 @@ public final class Worker extends Actor {
     }
 
     private void obey(Message.Wave wave) {
-        heardNanos = session.nanoTime();
+        silence = new Silence(session.nanoTime());
         boolean leaving = wave.order() instanceof Order.Leave;
         if (retired && !leaving) {
             return;
@@ -112,10 +99,19 @@ public final class Worker extends Actor {
 
     @Override
     protected long advance() {
-        if (!session.isLocal(session.coordinator()) && session.nanoTime() - heardNanos > SILENCE_NANOS) {
-            leave();
+        if (!session.isLocal(session.coordinator())) {
+            watchCoordinator();
         }
         return owner == null ? MAX_REST_NANOS : Math.min(MAX_REST_NANOS, owner.advance());
+    }
+
+    private void watchCoordinator() {
+        if (silence.probeDue(session.nanoTime())) {
+            session.sendIfReachable(session.coordinator(), new Message.Probe(seat));
+        }
+        if (silence.isLongerThan(SILENCE_NANOS)) {
+            leave();
+        }
     }
 
     private void send(Seat to, Message message) {

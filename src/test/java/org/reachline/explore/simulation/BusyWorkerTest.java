@@ -2,6 +2,13 @@ package org.reachline.explore.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.Optional;
+import org.reachline.shard.Portions;
+import org.reachline.shard.timed.ClockSetSpace;
+import org.reachline.schedule.RunHistory;
+import org.reachline.schedule.Estimate;
+import org.reachline.task.Progress;
+import org.reachline.task.MemoryPool;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -12,7 +19,7 @@ import org.reachline.task.Task;
 import org.reachline.testing.Models;
 import org.reachline.testing.Outcomes;
 
-/** A worker that is long at one piece of work, such as a wide step or a large set, is told from a lost one. */
+/** A party that is long at one piece of work, such as a wide step or a large set, is told from one that is lost or hangs. */
 class BusyWorkerTest {
     private final Task task = Task.of(Models.parse("""
             module Plant {
@@ -37,6 +44,70 @@ class BusyWorkerTest {
 
             Outcomes.assertRight(world.space.task(), exploration.outcome().getNow(null));
         }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"40, 0", "40, 100", "200, 0", "200, 100", "200, 300"})
+    void theSearchWaitsForABusyCoordinator(int seconds, int workerSeconds) {
+        for (int seed = 0; seed < 5; seed++) {
+            Simulation world = new Simulation(seed, task, 0, 3);
+            Exploration exploration = world.startCalmly(world.peers, List.of());
+            runUntil(world, exploration, Progress.Phase.SEARCHING);
+            world.node(world.peers.getLast())
+                    .occupyWorkers(Duration.ofSeconds(workerSeconds).toNanos());
+            world.timeline.runUntil(exploration.outcome()::isDone, Duration.ofSeconds(1));
+            world.node(world.peers.getFirst())
+                    .occupyCoordinator(Duration.ofSeconds(seconds).toNanos());
+            world.timeline.runUntil(exploration.outcome()::isDone, Duration.ofHours(1));
+
+            Outcomes.assertRight(world.space.task(), exploration.outcome().getNow(null));
+        }
+    }
+
+    @Test
+    void workersLeaveIfTheirBusyCoordinatorIsLost() {
+        Simulation world = new Simulation(0, task, 0, 3);
+        runUntil(world, world.startCalmly(world.peers, List.of()), Progress.Phase.SEARCHING);
+        MemoryPool memory = world.node(world.peers.getLast()).memory();
+        world.node(world.peers.getFirst()).occupyCoordinator(Duration.ofHours(1).toNanos());
+        world.timeline.runUntil(() -> false, Duration.ofMinutes(5));
+        assertThat(memory.usedBytes()).isPositive();
+
+        world.node(world.peers.getFirst()).crash();
+        world.timeline.runUntil(() -> false, Duration.ofSeconds(70));
+
+        assertThat(memory.usedBytes()).isZero();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"3, true", "3, false", "1, true", "1, false"})
+    void aCountIsStuckOnlyIfItsWorkerHangs(int nodes, boolean hangs) {
+        Simulation world = new Simulation(0, task, 0, nodes);
+        world.space = new SmallSpace(new ClockSetSpace(task, new Portions(2, 32)), 1, 0, true, (_, _) -> Optional.empty());
+        Exploration exploration = world.startCalmly(world.peers, List.of());
+        runUntil(world, exploration, Progress.Phase.COUNTING);
+        SimulatedNode node = world.node(world.peers.getLast());
+        if (hangs) {
+            node.hangWorkers(Duration.ofHours(1).toNanos());
+        } else {
+            node.occupyWorkers(Duration.ofHours(1).toNanos());
+        }
+
+        RunHistory history = new RunHistory(Estimate.UNKNOWN, 0);
+        history.hold(nodes, 0);
+        world.timeline.runUntil(
+                () -> {
+                    history.observe(exploration.progress(), world.timeline.nowNanos() / 1_000_000);
+                    return history.stuck();
+                },
+                Duration.ofMinutes(5));
+
+        assertThat(exploration.progress().phase()).isEqualTo(Progress.Phase.COUNTING);
+        assertThat(history.stuck()).isEqualTo(hangs);
+    }
+
+    private static void runUntil(Simulation world, Exploration exploration, Progress.Phase phase) {
+        world.timeline.runUntil(() -> exploration.progress().phase() == phase, Duration.ofHours(1));
     }
 
     @Test

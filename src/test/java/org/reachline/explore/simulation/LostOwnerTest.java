@@ -46,7 +46,10 @@ class LostOwnerTest {
         assertThat(exploration.outcome()).isNotDone();
         world.node(world.peers.getLast()).crash();
         // So the coordinator misses the answer before its own search has got far.
-        world.node(world.peers.getFirst()).pause(Duration.ofMinutes(10).toNanos());
+        for (int pauses = 0; pauses < 30; pauses++) {
+            world.node(world.peers.getFirst()).pause(Duration.ofSeconds(20).toNanos());
+            world.timeline.runUntil(exploration.outcome()::isDone, Duration.ofMillis(20_001));
+        }
         world.timeline.runUntil(exploration.outcome()::isDone, Duration.ofHours(1));
         return exploration;
     }

@@ -42,6 +42,8 @@ final class SimulatedNode implements Environment {
     private long aheadNanos;
     private long pausedUntilNanos;
     private long occupiedUntilNanos;
+    private long coordinatorOccupiedUntilNanos;
+    private boolean workersHang;
     private boolean crashed;
 
     SimulatedNode(Simulation world, Peer self, SimulatedDisk disk, long readingNanos) {
@@ -59,6 +61,16 @@ final class SimulatedNode implements Environment {
     /** Keeps its workers at one piece of work, while the rest of the node runs on. */
     void occupyWorkers(long nanos) {
         occupiedUntilNanos = timeline.nowNanos() + nanos;
+    }
+
+    /** Does the same with workers that use no processor time, as when they wait for a disk. */
+    void hangWorkers(long nanos) {
+        occupyWorkers(nanos);
+        workersHang = true;
+    }
+
+    void occupyCoordinator(long nanos) {
+        coordinatorOccupiedUntilNanos = timeline.nowNanos() + nanos;
     }
 
     /** Cuts the node off from its disk and the network for good. Its actors run on only to free their tables. */
@@ -144,6 +156,7 @@ final class SimulatedNode implements Environment {
     public void spawn(String name, Actor actor, Runnable afterwards) {
         Driver driver = new Driver(actor, afterwards);
         actor.wakeBy(() -> driver.stepAfter(0));
+        actor.meterBy(() -> workersHang ? 0 : timeline.nowNanos());
         driver.stepAfter(0);
     }
 
@@ -171,8 +184,9 @@ final class SimulatedNode implements Environment {
             if (ended || wantedNanos != dueNanos) {
                 return;
             }
-            if (actor instanceof Worker && timeline.nowNanos() < occupiedUntilNanos) {
-                later(occupiedUntilNanos - timeline.nowNanos(), () -> step(wantedNanos));
+            long freeNanos = actor instanceof Worker ? occupiedUntilNanos : coordinatorOccupiedUntilNanos;
+            if (timeline.nowNanos() < freeNanos) {
+                later(freeNanos - timeline.nowNanos(), () -> step(wantedNanos));
                 return;
             }
             dueNanos = Long.MAX_VALUE;

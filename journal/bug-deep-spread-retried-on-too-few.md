@@ -13,7 +13,12 @@ A run that was left one node because its links keep breaking tries them again, a
 
 **Cost.** A spread task that fits nowhere takes one more attempt after a fault.
 
+**A smaller stand-in.** Nodes were still counted whatever their size. On real nodes of 24, 24 and 600 MiB, a `--spread 1` job lost its verdict when the large one was killed and came back 40 s later.
+Now a spread run that has run out of memory gets only the largest nodes (`Run.bestNodeBytes`), and waits up to 5 minutes for a missing one that is larger. A new leader does not know the size of a missing node, and waits for any.
+Tests: `aSpreadTaskWaitsForALostNodeThatIsLargerThanItsStandIn`, `aSpreadTaskThatFitsNowhereWaitsOnlyForALargerNodeAndNotForEver`. Cost: on unequal nodes, such runs take turns on the largest.
+
+A new leader forgets what memory a run needs. That costs attempts and no verdict, since a lack of memory is final only in an attempt that the same leader has allowed to go to disk.
+
 **Open.**
-- Nodes are counted whatever their size. If a smaller node stands in for a lost one, the lack of memory is final. `aSpreadTaskWaitsForALostNodeThatIsLargerThanItsStandIn` shows it.
 - A node whose disk is full or hangs is not waited for.
 - By reading only: `AfterCount.endsAt` settles a lack of memory in the search for time locks or traces within the attempt, so the leader never hears of it. On a group that a fault has made smaller, those can stay undecided or left out.

@@ -259,13 +259,19 @@ final class Attempts {
         boolean nodesMissing = fleet.awaitsNodes(environment.nowMillis());
         boolean moreNodes = run.mayTakeMoreNodes()
                 ? nodesMissing || nodes < run.roomyAmong(fleet.largestGroup()).size()
-                : nodes < (nodesMissing ? run.spread() : run.fullSpread(fleet));
+                : nodes < (nodesMissing ? run.spread() : run.fullSpread(fleet)) || couldHaveLargerNodes(attempt);
         boolean again = run.retries.runOutOfMemory(attempt, moreNodes);
         log.announce(attempt, environment.nowMillis());
         stop(attempt, "ran out of memory");
         if (!again) {
             runs.finish(run, attempt.payer, ending);
         }
+    }
+
+    private boolean couldHaveLargerNodes(Attempt attempt) {
+        long bestBytes = attempt.run.bestNodeBytes(fleet);
+        return attempt.hosts().stream().anyMatch(host -> host.memoryBytes() < bestBytes)
+                || attempt.run.awaitsLargerNode(fleet, environment.nowMillis());
     }
 
     private void fail(Attempt attempt, RetryPolicy.Kind kind, String cause, TaskEnding ending) {

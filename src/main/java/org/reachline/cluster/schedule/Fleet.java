@@ -2,6 +2,9 @@ package org.reachline.cluster.schedule;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.Map;
+import java.util.HashMap;
+import org.reachline.cluster.ClusterStatus;
 import com.google.common.collect.Sets;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -43,12 +46,17 @@ final class Fleet {
     private final Peer leader;
     private final SortedMap<String, Host> hosts = new TreeMap<>();
 
+    /** The nodes that are expected back, by name. */
+    private final Map<String, Missing> missing = new HashMap<>();
+
     private Set<String> catalog = Set.of();
     private List<Host> usable = List.of();
     private long usableUntilMillis = Long.MIN_VALUE;
 
     private int expectedNodes;
     private long expectedUntilMillis = Long.MIN_VALUE;
+
+    private record Missing(long memoryBytes, long untilMillis) {}
 
     Fleet(Peer leader) {
         this.leader = leader;
@@ -67,15 +75,25 @@ final class Fleet {
 
     /** Expects the nodes that an earlier leader had, or had only just lost. */
     void expectBack(NodeLedger.Nodes former, long wallMillis, long nowMillis) {
-        long justLost = former.lost().stream()
+        List<Peer> justLost = former.lost().stream()
                 .filter(node -> wallMillis - node.lostMillis() < RETURN_MILLIS)
-                .count();
-        expect(former.up().size() + (int) justLost, nowMillis);
+                .map(ClusterStatus.LostNode::peer)
+                .toList();
+        expect(former.up().size() + justLost.size(), nowMillis);
+        // Their size is not known, so any may be the largest.
+        Stream.concat(former.up().stream(), justLost.stream())
+                .filter(node -> !hosts.containsKey(node.name()))
+                .forEach(node -> missing.put(node.name(), new Missing(Long.MAX_VALUE, nowMillis + RETURN_MILLIS)));
     }
 
     /** Tells whether nodes are missing that may still come back. */
     boolean awaitsNodes(long nowMillis) {
         return hosts.size() < expectedNodes && nowMillis < expectedUntilMillis;
+    }
+
+    /** Tells whether a node with more than this memory is missing, and may still come back. */
+    boolean awaitsNodeLargerThan(long memoryBytes, long nowMillis) {
+        return missing.values().stream().anyMatch(node -> nowMillis < node.untilMillis() && node.memoryBytes() > memoryBytes);
     }
 
     boolean allMembersUp() {
@@ -114,13 +132,17 @@ final class Fleet {
     void add(Host host) {
         usableUntilMillis = Long.MIN_VALUE;
         hosts.put(host.peer().name(), host);
+        missing.remove(host.peer().name());
         host.catalogMember = isMember(host);
     }
 
     Host remove(String name, long nowMillis) {
         expect(hosts.size(), nowMillis);
         usableUntilMillis = Long.MIN_VALUE;
-        return requireNonNull(hosts.remove(name));
+        Host host = requireNonNull(hosts.remove(name));
+        missing.values().removeIf(node -> nowMillis >= node.untilMillis());
+        missing.put(name, new Missing(host.memoryBytes(), nowMillis + RETURN_MILLIS));
+        return host;
     }
 
     Optional<Host> find(String name) {

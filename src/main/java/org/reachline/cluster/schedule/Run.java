@@ -1,5 +1,6 @@
 package org.reachline.cluster.schedule;
 
+import java.util.Comparator;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
@@ -126,6 +127,24 @@ final class Run {
     /** Returns as many of its {@link #spread} as are present and can hold its checkpoints. */
     int fullSpread(Fleet fleet) {
         return Math.min(spread(), roomyAmong(fleet.withDisk()).size());
+    }
+
+    /**
+     * Returns the memory of each node in the best {@link #fullSpread} that is present. All get equal parts, so the smallest
+     * counts. It is 0 for a run that is not spread, or whose links keep breaking.
+     */
+    long bestNodeBytes(Fleet fleet) {
+        return roomyAmong(fleet.withDisk()).stream()
+                .map(Host::memoryBytes)
+                .sorted(Comparator.reverseOrder())
+                .limit(retries.keepsBreaking() ? 0 : spread())
+                .reduce(Math::min)
+                .orElse(0L);
+    }
+
+    /** Whether a missing node would give its spread more memory than those that are present. */
+    boolean awaitsLargerNode(Fleet fleet, long nowMillis) {
+        return spread() > 0 && !retries.keepsBreaking() && fleet.awaitsNodeLargerThan(bestNodeBytes(fleet), nowMillis);
     }
 
     /** Whether more nodes would give it more memory. */

@@ -1,5 +1,6 @@
 package org.reachline.cluster.schedule;
 
+import java.util.function.Predicate;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import com.google.common.collect.Sets;
@@ -54,7 +55,9 @@ final class SpreadRuns {
      * Returns the nodes that are being cleared for the next, and must get no other work.
      */
     Set<Host> start(List<Run> waiting, List<Host> usable, long nowMillis) {
-        List<Run> left = waiting.stream().filter(run -> run.confirmed).collect(Collectors.toCollection(ArrayList::new));
+        List<Run> left = waiting.stream()
+                .filter(run -> run.confirmed && !(needsMemory(run) && run.awaitsLargerNode(fleet, nowMillis)))
+                .collect(Collectors.toCollection(ArrayList::new));
         favoured = favoured.filter(left::contains);
         widen(usable, nowMillis);
         while (!left.isEmpty()) {
@@ -155,19 +158,22 @@ final class SpreadRuns {
 
     /**
      * A large group saturates a small node, which would cost a catalog member its heartbeats. So those come last, and after
-     * a failure only if the run needs their memory.
+     * a failure only if the run needs their memory. One that has run out of memory gets only the largest nodes.
      */
     private Offer offerTo(Run run, List<Host> usable, long nowMillis) {
         List<Host> hanging = fleet.toRelieve();
-        int plainNodes = run.roomyAmong(fleet.offCatalog(fleet.withDisk())).size();
+        long leastBytes = needsMemory(run) ? run.bestNodeBytes(fleet) : 0;
+        Predicate<Host> tooSmall = host -> host.memoryBytes() < leastBytes;
+        int plainNodes = (int) run.roomyAmong(fleet.offCatalog(fleet.withDisk())).stream().filter(tooSmall.negate()).count();
         int nodes = Math.min(
                 run.retries.keepsBreaking() ? 1 : run.spread(),
                 run.retries.any() && plainNodes > 0 ? plainNodes : fleet.all().size() - hanging.size());
-        boolean needsAll = run.retries.any() && needsMemory(run) && !run.retries.keepsBreaking();
+        boolean needsAll = needsMemory(run) && !run.retries.keepsBreaking() && (run.retries.any() || fleet.all().stream().anyMatch(tooSmall));
         List<Host> responsive = new ArrayList<>(fleet.responsive(nowMillis));
         if (needsAll) {
             nodes = run.fullSpread(fleet);
             responsive.retainAll(Set.copyOf(fleet.withDisk()));
+            responsive.removeIf(tooSmall);
         }
         if (run.suspicion.narrowed(nowMillis)) {
             List<Host> allowed = run.allowedAmong(needsAll ? responsive : usable, fleet, nowMillis);
@@ -175,6 +181,7 @@ final class SpreadRuns {
         }
         List<Host> hosts = nodes <= plainNodes ? new ArrayList<>(fleet.offCatalog(usable)) : responsive;
         hosts.removeAll(hanging);
+        hosts.removeIf(tooSmall);
         return new Offer(run.roomyAmong(hosts), nodes);
     }
 

@@ -2,6 +2,7 @@ package org.reachline.cluster.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -12,6 +13,18 @@ import org.reachline.task.CheckOptions;
 class BusyDriversTest {
     @Test
     void aJobThatOnlyWaitsForASeatIsDrivenPastItsTimeLimit() {
+        assertThat(((Result.Unanswered) limitedJobAmongSlowOnes().result()).error())
+                .as("the error of its driver, not the leader's")
+                .isEqualTo("its time limit has passed");
+    }
+
+    @Test
+    @ExpectedToFail(value = "a driver that is at work gives its seat to nobody", withExceptions = AssertionError.class)
+    void aJobThatWaitsForASeatEndsAtItsTimeLimit() {
+        assertThat(limitedJobAmongSlowOnes().tookMillis()).isLessThan(25_000);
+    }
+
+    private static SimulatedClient limitedJobAmongSlowOnes() {
         Simulation cluster = Simulation.settled(1);
         CheckOptions limited =
                 new CheckOptions(false, CheckOptions.Method.AUTO, 0, Long.MAX_VALUE, false, 5_000, 20_000, false);
@@ -21,8 +34,6 @@ class BusyDriversTest {
         IntStream.range(0, 40).forEach(id -> cluster.submit("owner-" + id, CheckOptions.DEFAULT, List.of()));
 
         assertThat(cluster.time.runUntil(parked::done, 120_000)).isTrue();
-        assertThat(((Result.Unanswered) parked.result()).error())
-                .as("the error of its driver, not the leader's")
-                .isEqualTo("its time limit has passed");
+        return parked;
     }
 }

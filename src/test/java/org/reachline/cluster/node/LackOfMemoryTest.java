@@ -2,6 +2,7 @@ package org.reachline.cluster.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import org.junit.jupiter.params.provider.CsvSource;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -146,6 +147,27 @@ class LackOfMemoryTest {
     }
 
     @Test
+    @ExpectedToFail(value = "no task gets its nodes to itself while others want them", withExceptions = AssertionError.class)
+    void aTaskOutlastsAnyNumberOfLargeNeighbours() {
+        Simulation cluster = Simulation.settled(2);
+        SimulatedClient client = cluster.submit("ann", spread(2), List.of(small(0, 1e8)));
+        awaitGroupOf(cluster, 2);
+        runOutOfMemory(cluster.attempts.getLast());
+        for (int neighbour = 1; neighbour <= 8 && !client.done(); neighbour++) {
+            awaitGroupOf(cluster, 2);
+            SimulatedAttempt last = cluster.attempts.getLast();
+            SimulatedClient other = cluster.submit(
+                    "bob", spread(0), List.of(SimulatedTask.of(neighbour, 4e6).withBytesPerState(300)));
+            cluster.time.pass(4_000);
+            runOutOfMemory(last);
+            cluster.time.runUntil(other::done, HOUR_MILLIS);
+        }
+        cluster.finish(HOUR_MILLIS);
+
+        assertThat(client.result().status()).isEqualTo(Status.COMPLETE);
+    }
+
+    @Test
     @ExpectedToFail(value = "spread tasks give turns only to each other", withExceptions = AssertionError.class)
     void aTaskThatNeedsTheNodesOfAnEndlessSpreadOneGetsATurn() {
         Simulation cluster = Simulation.settled(4);
@@ -156,22 +178,38 @@ class LackOfMemoryTest {
         assertThat(cluster.time.runUntil(client::done, 900_000)).isTrue();
     }
 
-    @Test
-    @ExpectedToFail(
-            value = "a spread task counts its nodes, whatever their size",
-            withExceptions = AssertionError.class)
-    void aSpreadTaskWaitsForALostNodeThatIsLargerThanItsStandIn() {
+    @ParameterizedTest
+    @CsvSource({"1, false", "60, false", "60, true"})
+    void aSpreadTaskWaitsForALostNodeThatIsLargerThanItsStandIn(int seconds, boolean newLeader) {
         Simulation cluster = Simulation.settled(3);
         cluster.addNode(4);
         cluster.time.pass(1_000);
         SimulatedClient client = cluster.submit("ann", spread(1), List.of(filling(cluster, 3)));
         cluster.time.pass(500);
         cluster.nodes.getLast().kill();
-        cluster.time.pass(60_000);
+        if (newLeader) {
+            cluster.time.pass(1_000);
+            cluster.node(cluster.catalog.leader()).restart();
+        }
+        cluster.time.pass(1_000L * seconds);
         cluster.nodes.getLast().restart();
         cluster.finish(HOUR_MILLIS);
 
         assertThat(client.result().status()).isEqualTo(Status.COMPLETE);
+        assertThat(cluster.attempts).hasSizeLessThan(6).noneMatch(attempt -> attempt.spec.maySpill());
+    }
+
+    @ParameterizedTest
+    @CsvSource({"4, 400", "1, 60"})
+    void aSpreadTaskThatFitsNowhereWaitsOnlyForALargerNodeAndNotForEver(int lostCores, int mostSeconds) {
+        Simulation cluster = Simulation.settled(3);
+        cluster.addNode(lostCores);
+        cluster.time.pass(1_000);
+        cluster.nodes.getLast().kill();
+        SimulatedClient client = cluster.submit("ann", spread(1), List.of(filling(cluster, 20)));
+
+        assertThat(cluster.time.runUntil(client::done, 1_000L * mostSeconds)).isTrue();
+        assertThat(cluster.attempts.getLast().spec.maySpill()).isTrue();
     }
 
     /** Returns a task with as many bytes as so many nodes have. It needs more of them, since they fill unevenly. */

@@ -2,14 +2,13 @@ package org.reachline.cluster.schedule;
 
 import static java.util.Objects.requireNonNull;
 
-import java.util.Map;
-import java.util.HashMap;
-import org.reachline.cluster.ClusterStatus;
 import com.google.common.collect.Sets;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
@@ -17,6 +16,7 @@ import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.reachline.cluster.ClusterStatus;
 import org.reachline.cluster.jobs.NodeLedger;
 import org.reachline.cluster.protocol.Heartbeats;
 import org.reachline.transport.Peer;
@@ -93,7 +93,8 @@ final class Fleet {
 
     /** Tells whether a node with more than this memory is missing, and may still come back. */
     boolean awaitsNodeLargerThan(long memoryBytes, long nowMillis) {
-        return missing.values().stream().anyMatch(node -> nowMillis < node.untilMillis() && node.memoryBytes() > memoryBytes);
+        return missing.values().stream()
+                .anyMatch(node -> nowMillis < node.untilMillis() && node.memoryBytes() > memoryBytes);
     }
 
     boolean allMembersUp() {

@@ -1,6 +1,5 @@
 package org.reachline.cluster.schedule;
 
-import java.util.function.Predicate;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import com.google.common.collect.Sets;
@@ -11,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.reachline.task.Progress;
@@ -164,11 +164,15 @@ final class SpreadRuns {
         List<Host> hanging = fleet.toRelieve();
         long leastBytes = needsMemory(run) ? run.bestNodeBytes(fleet) : 0;
         Predicate<Host> tooSmall = host -> host.memoryBytes() < leastBytes;
-        int plainNodes = (int) run.roomyAmong(fleet.offCatalog(fleet.withDisk())).stream().filter(tooSmall.negate()).count();
+        int plainNodes = (int) run.roomyAmong(fleet.offCatalog(fleet.withDisk())).stream()
+                .filter(tooSmall.negate())
+                .count();
         int nodes = Math.min(
                 run.retries.keepsBreaking() ? 1 : run.spread(),
                 run.retries.any() && plainNodes > 0 ? plainNodes : fleet.all().size() - hanging.size());
-        boolean needsAll = needsMemory(run) && !run.retries.keepsBreaking() && (run.retries.any() || fleet.all().stream().anyMatch(tooSmall));
+        boolean needsAll = needsMemory(run)
+                && !run.retries.keepsBreaking()
+                && (run.retries.any() || fleet.all().stream().anyMatch(tooSmall));
         List<Host> responsive = new ArrayList<>(fleet.responsive(nowMillis));
         if (needsAll) {
             nodes = run.fullSpread(fleet);

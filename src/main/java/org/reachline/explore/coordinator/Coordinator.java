@@ -193,7 +193,8 @@ public final class Coordinator extends Actor {
         if (searching && handle.progress().phase() == Progress.Phase.COUNTING) {
             // A worker answers no poll while it counts one large set.
             handle.show(ledger.counting(
-                    Math.max(0, waves.workedUntilNanos() - heardNanos), handle.progress().usefulCores()));
+                    Math.max(0, waves.workedUntilNanos() - heardNanos),
+                    handle.progress().usefulCores()));
         }
         if (searching
                 && handle.suspending()

@@ -1,6 +1,5 @@
 package org.reachline.explore.coordinator;
 
-import org.reachline.explore.group.Silence;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -11,6 +10,7 @@ import org.reachline.explore.InterruptedAttemptException;
 import org.reachline.explore.group.Actor;
 import org.reachline.explore.group.Relay;
 import org.reachline.explore.group.Session;
+import org.reachline.explore.group.Silence;
 import org.reachline.explore.message.Message;
 import org.reachline.explore.message.Order;
 import org.reachline.explore.message.Seat;
@@ -107,7 +107,8 @@ final class Waves {
         long now = session.nanoTime();
         for (Awaited wave : awaited.values()) {
             if (wave.silence().probeDue(now)) {
-                wave.workers().forEach(worker -> session.sendIfReachable(worker, new Message.Probe(session.coordinator())));
+                wave.workers()
+                        .forEach(worker -> session.sendIfReachable(worker, new Message.Probe(session.coordinator())));
             }
             if (wave.remote() && wave.silence().isLongerThan(ANSWER_NANOS)) {
                 throw new InterruptedAttemptException("a node does not answer");

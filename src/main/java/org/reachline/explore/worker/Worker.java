@@ -1,12 +1,12 @@
 package org.reachline.explore.worker;
 
-import org.reachline.explore.group.Silence;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.reachline.explore.group.Actor;
 import org.reachline.explore.group.Relay;
 import org.reachline.explore.group.Session;
+import org.reachline.explore.group.Silence;
 import org.reachline.explore.message.Message;
 import org.reachline.explore.message.Order;
 import org.reachline.explore.message.Seat;

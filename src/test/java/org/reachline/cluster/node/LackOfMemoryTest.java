@@ -2,11 +2,11 @@ package org.reachline.cluster.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import org.junit.jupiter.params.provider.CsvSource;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import org.reachline.check.Status;
@@ -147,7 +147,9 @@ class LackOfMemoryTest {
     }
 
     @Test
-    @ExpectedToFail(value = "no task gets its nodes to itself while others want them", withExceptions = AssertionError.class)
+    @ExpectedToFail(
+            value = "no task gets its nodes to itself while others want them",
+            withExceptions = AssertionError.class)
     void aTaskOutlastsAnyNumberOfLargeNeighbours() {
         Simulation cluster = Simulation.settled(2);
         SimulatedClient client = cluster.submit("ann", spread(2), List.of(small(0, 1e8)));

@@ -2,19 +2,19 @@ package org.reachline.explore.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.Optional;
-import org.reachline.shard.Portions;
-import org.reachline.shard.timed.ClockSetSpace;
-import org.reachline.schedule.RunHistory;
-import org.reachline.schedule.Estimate;
-import org.reachline.task.Progress;
-import org.reachline.task.MemoryPool;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.reachline.explore.Exploration;
+import org.reachline.schedule.Estimate;
+import org.reachline.schedule.RunHistory;
+import org.reachline.shard.Portions;
+import org.reachline.shard.timed.ClockSetSpace;
+import org.reachline.task.MemoryPool;
+import org.reachline.task.Progress;
 import org.reachline.task.Task;
 import org.reachline.testing.Models;
 import org.reachline.testing.Outcomes;
@@ -83,7 +83,8 @@ class BusyWorkerTest {
     @CsvSource({"3, true", "3, false", "1, true", "1, false"})
     void aCountIsStuckOnlyIfItsWorkerHangs(int nodes, boolean hangs) {
         Simulation world = new Simulation(0, task, 0, nodes);
-        world.space = new SmallSpace(new ClockSetSpace(task, new Portions(2, 32)), 1, 0, true, (_, _) -> Optional.empty());
+        world.space =
+                new SmallSpace(new ClockSetSpace(task, new Portions(2, 32)), 1, 0, true, (_, _) -> Optional.empty());
         Exploration exploration = world.startCalmly(world.peers, List.of());
         runUntil(world, exploration, Progress.Phase.COUNTING);
         SimulatedNode node = world.node(world.peers.getLast());

@@ -15,4 +15,18 @@ has the real limit.
 
 **Cost.** Only where paths have given way: up to two more tasks for each group of configurations.
 
-**Left.** The path to an urgent exit still takes room (`LongTracesTest.anUrgentExitThatLeadsToNoFindingLeavesRoomForOneThatDoes`, expected to fail), and so does that to a planned end, which the JSON result shows (`LongTracesTest.aPlannedEndLeavesRoomForAFinding`, expected to fail). A job that fails or stops, and a query, ask nothing again.
+## Urgent exits and planned ends
+
+**Cause.** An urgent exit bears on the states, so it could not be closed. A planned end is a deadlock to the engines, and competed with the findings in its task, in the job and in the result.
+
+**Fix.** No exit is closed any more. `WantedPaths` asks for an exit as the violation of an invariant, whose paths have another room than those to exits. A finding that had no room beside a
+path to what is no finding is asked for in the same way. In that task each configuration whose deadlock or standstill is not wanted has one more exit, always open, which changes no state and leaves
+it neither. In the job and in the result, planned ends come after all findings.
+
+**Wrong guess.** At first only planned ends got that exit when a standstill was wanted. An allowed standstill on the way then took the room.
+
+**Tests.** The `LongTracesTest` cases with an urgent exit or a planned end, and `TraceBudgetTest.aFindingThatGaveWayToPlannedEndsIsAskedForAgain`.
+
+**Cost.** A planned end now loses its trace where a longer finding did. Where paths have given way, a group can have up to six more tasks.
+
+**Left.** A job that fails or stops, and a query, ask nothing again.

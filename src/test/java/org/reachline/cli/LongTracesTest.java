@@ -10,6 +10,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import org.reachline.check.Result;
 
@@ -107,9 +108,6 @@ final class LongTracesTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "an urgent exit bears on the states, so it cannot be closed",
-            withExceptions = AssertionError.class)
     void anUrgentExitThatLeadsToNoFindingLeavesRoomForOneThatDoes() throws IOException {
         assertThat(traceLengths(SHIFT + """
                 configuration A { instance s : Shift }
@@ -129,14 +127,45 @@ final class LongTracesTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "the trace of a planned end competes like that of a finding",
-            withExceptions = AssertionError.class)
     void aPlannedEndLeavesRoomForAFinding() throws IOException {
         assertThat(traceLengths(SHIFT + """
                 configuration A { instance s : Shift  invariant some : s.todo }
                 allow deadlock in A
-                """, "--method=explore")).contains(130_001);
+                """, "--method=explore")).containsExactly(130_001);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "module Rest { place p = 1 }",
+                "module Rest { place p = 1  anytime transition idle : p -> p }",
+                "module Rest { place p = 1, q = 1  transition spin : p -> p  transition t : q[1, inf] -> q }"
+            })
+    void aPlannedEndLeavesRoomForADeadlockStandstillOrTimeLockInItsGroup(String rest) throws IOException {
+        assertThat(traceLengths(SHIFT + rest + """
+
+                configuration A { instance s : Shift }
+                configuration End { instance s : Shift }
+                configuration Stuck { instance s : Shift  instance r : Rest }
+                initial A
+                switch finish : A -> End when s.short and s.todo < 5000 keep s
+                switch fail : A -> Stuck when not s.todo keep s
+                allow deadlock in End
+                allow no_standstill in A
+                """, "--method=explore")).containsExactly(130_002);
+    }
+
+    @Test
+    void theWayToAPlannedEndLeavesRoomForThatToAFinding() throws IOException {
+        assertThat(traceLengths("""
+                module Off { place p = 1 }
+                configuration A { instance o : Order(130000) }
+                configuration End { instance off : Off }
+                configuration C { instance o : Order(2)  invariant some : o.todo }
+                initial A
+                switch finish : A -> End when o.made >= 125000  switch toC : A -> C when not o.todo
+                allow deadlock in End
+                """)).containsExactly(130_003);
     }
 
     private List<Integer> traceLengths(String declarations) throws IOException {

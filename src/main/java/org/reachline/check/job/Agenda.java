@@ -22,10 +22,8 @@ import org.reachline.check.Witnesses;
 import org.reachline.interpreter.Interpreter;
 import org.reachline.interpreter.StandstillSearch;
 import org.reachline.model.Claim;
-import org.reachline.model.Formula;
 import org.reachline.model.Model;
 import org.reachline.model.State;
-import org.reachline.model.Switch;
 import org.reachline.task.Goal;
 import org.reachline.task.NoVerdictException;
 import org.reachline.task.Verdict;
@@ -113,26 +111,32 @@ final class Agenda {
                 entries,
                 properties.seeksStandstill() && !withoutStandstills.contains(entries) ? this::isDeadEnd : null,
                 properties::seeksTimeLock,
+                _ -> false,
                 claims);
     }
 
-    /** Returns a part in which the paths to some exits have no rivals, but for urgent exits, which bear on its states. */
-    ModelPart cutForExits(Set<Integer> entries, Set<Goal> exits) {
-        List<Switch> switches = new ArrayList<>(model.switches());
-        for (int index : groups.exitsFrom(groups.closureWithinGroup(entries))) {
-            Switch exit = switches.get(index);
-            if (!exit.urgent() && !exits.contains(new Goal(Goal.Kind.EXIT, exit.source(), index))) {
-                switches.set(index, exit.withGuard(new Formula.Not(Formula.always())));
-            }
-        }
-        Model closed = new Model(model.configurations(), switches, model.rules(), model.initial());
+    /** Returns a part in which some paths have no rivals. Other deadlocks and standstills get a way out, unless a wanted one needs them. */
+    ModelPart cutFor(Set<Integer> entries, WantedPaths wanted) {
+        Model asking = wanted.model();
+        Set<Integer> stuck = new HashSet<>(groups.closureWithinGroup(wanted.configurationsWith(Goal.Kind.STANDSTILL)));
+        boolean seeksStandstill = !stuck.isEmpty();
+        stuck.addAll(wanted.configurationsWith(Goal.Kind.DEADLOCK));
         return ModelPart.cut(
-                ModelPart.withInvariants(closed, _ -> List.of()),
+                asking,
                 groups,
                 entries,
-                null,
-                _ -> false,
-                new PartClaims(closed, List.of()));
+                seeksStandstill ? this::isDeadEnd : null,
+                wanted.configurationsWith(Goal.Kind.TIME_LOCK)::contains,
+                index -> !stuck.contains(index),
+                new PartClaims(asking, List.of()));
+    }
+
+    WantedPaths pathsTo(Set<Goal> goals) {
+        return new WantedPaths(model, goals);
+    }
+
+    boolean isPlannedEnd(Goal goal) {
+        return properties.isPlannedEnd(goal);
     }
 
     /** If that cannot be told, either answer serves as long as the entry is never entered. */

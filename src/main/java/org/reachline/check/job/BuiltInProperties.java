@@ -62,17 +62,19 @@ final class BuiltInProperties {
 
     /** Whether a path to a goal of the watched model need not show a finding, so that an engine must not stop at it. */
     boolean mayBeNoFinding(Goal goal) {
-        return goal.kind() == Goal.Kind.DEADLOCK
-                ? allows(Allowance.DEADLOCK, goal.configuration())
-                : (goal.kind() == Goal.Kind.STANDSTILL || isWatch(goal))
-                        && !plannedEnds.isSurelyUnplanned(goal.configuration());
+        return isPlannedEnd(goal)
+                || ((goal.kind() == Goal.Kind.STANDSTILL || isWatch(goal))
+                        && !plannedEnds.isSurelyUnplanned(goal.configuration()));
+    }
+
+    boolean isPlannedEnd(Goal goal) {
+        return goal.kind() == Goal.Kind.DEADLOCK && allows(Allowance.DEADLOCK, goal.configuration());
     }
 
     /** Returns the witnesses of the findings that some of the engines' witnesses are known to show. */
     List<Witness> findingsAmong(List<Witness> witnesses) {
         return shownBy(witnesses)
-                .filter(witness -> witness.goal().kind() != Goal.Kind.DEADLOCK
-                        || !allows(Allowance.DEADLOCK, witness.goal().configuration()))
+                .filter(witness -> !isPlannedEnd(witness.goal()))
                 .toList();
     }
 

@@ -61,7 +61,13 @@ final class Counterexamples {
                 .thenComparing(Map.Entry::getKey, reported));
         Map<Goal, Trace> shortest = new LinkedHashMap<>();
         traces.forEach(entry -> shortest.putIfAbsent(entry.getKey(), entry.getValue()));
-        shortest.values().forEach(room::ask);
+        shortest.forEach((goal, trace) -> {
+            if (properties.isPlannedEnd(goal)) {
+                room.askForWhatIsLeft(trace);
+            } else {
+                room.ask(trace);
+            }
+        });
         Map<Goal, Counterexample> found = new TreeMap<>(reported);
         shortest.forEach((goal, trace) -> found.put(goal, name(goal, room.holds(trace) ? trace.entries() : null)));
         return found;

@@ -3,6 +3,7 @@ package org.reachline.check.job;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.ListMultimap;
+import com.google.common.collect.Lists;
 import com.google.common.collect.Sets;
 import com.google.common.collect.Streams;
 import java.util.ArrayDeque;
@@ -15,15 +16,17 @@ import java.util.Map;
 import java.util.Queue;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.function.BiFunction;
 import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.reachline.task.Goal;
 import org.reachline.task.Witness;
 
 /**
  * Asks again for the paths that a result needs, and that gave way to others before it was known which it needs: to exits that
- * lead to no finding, or to findings that are never reached. A question without an answer costs only its paths. Not thread-safe.
+ * lead to no finding, to planned ends, or to findings that are never reached. A question without an answer costs only its paths.
+ * Not thread-safe.
  */
 final class CrowdedPaths {
     private final Agenda agenda;
@@ -38,30 +41,51 @@ final class CrowdedPaths {
         cover.forEach(answer -> answer.part().configurations().forEach(index -> answers.put(index, answer)));
     }
 
-    /** Takes the findings that the result reports. The paths to exits go to the agenda. */
+    /** Takes the findings and planned ends that the result reports. The paths to exits go to the agenda. */
     List<FollowUps.Question> questions(List<Witness> reported) {
-        List<Integer> entries = reported.stream().map(Witness::entry).toList();
-        Routes routes = agenda.routesTo(entries);
-        List<Goal> exits = exitsOnTheWayTo(entries, routes);
+        Map<Boolean, List<Witness>> planned =
+                reported.stream().collect(Collectors.partitioningBy(witness -> agenda.isPlannedEnd(witness.goal())));
+        List<Witness> faults = requireNonNull(planned.get(false));
+        List<Witness> ends = requireNonNull(planned.get(true));
+        Routes routes = agenda.routesTo(reported.stream().map(Witness::entry).toList());
+        List<Goal> exitsToFaults = exitsOnTheWayTo(faults, routes);
+        List<Goal> exitsToEnds = exitsOnTheWayTo(ends, routes);
+        exitsToEnds.removeAll(new HashSet<>(exitsToFaults));
         return Streams.concat(
-                        ask(agenda.traces().withRoomAmong(reported), (part, _) -> part, findings::add),
-                        ask(exits, (part, wanted) -> agenda.cutForExits(part.entries(), wanted), agenda::addExit),
-                        askFromTracedEntries(exits, routes.traced()))
+                        askAgain(agenda.traces().withRoomAmong(faults, ends)),
+                        askAlone(crowdedInTheirTasks(faults), UnaryOperator.identity(), findings::add),
+                        askForExits(exitsToFaults, routes.traced()),
+                        askForExits(exitsToEnds, routes.traced()))
+                .toList();
+    }
+
+    /** Returns the findings that had no room in a task in which a path to what is no finding had some. */
+    private List<Goal> crowdedInTheirTasks(List<Witness> faults) {
+        Set<Goal> needed = faults.stream().map(Witness::goal).collect(Collectors.toSet());
+        TraceBudget traces = agenda.traces();
+        List<Goal> crowded = faults.stream()
+                .filter(fault -> fault.path() == Witness.Path.CROWDED_OUT && !traces.gaveWay(fault.goal()))
+                .map(Witness::goal)
+                .toList();
+        return byGroup(crowded)
+                .filter(goals -> answerOf(goals).witnesses().stream()
+                        .filter(rival -> rival.goal().kind() != Goal.Kind.EXIT && !needed.contains(rival.goal()))
+                        .anyMatch(rival -> !rival.moves().isEmpty() || traces.gaveWay(rival.goal())))
+                .flatMap(Set::stream)
                 .toList();
     }
 
     /** A path starts at the nearest entry, which is of no use if the only route there takes that very exit. */
-    private Stream<FollowUps.Question> askFromTracedEntries(List<Goal> exits, Set<Integer> traced) {
+    private Stream<FollowUps.Question> askForExits(List<Goal> exits, Set<Integer> traced) {
         List<Goal> withOtherEntries = exits.stream()
                 .filter(exit -> {
                     Set<Integer> entries = answerOf(exit).part().entries();
                     return !traced.containsAll(entries) && !Collections.disjoint(entries, traced);
                 })
                 .toList();
-        return ask(
-                withOtherEntries,
-                (part, wanted) -> agenda.cutForExits(Set.copyOf(Sets.intersection(part.entries(), traced)), wanted),
-                agenda::addExit);
+        return Stream.concat(
+                askAlone(exits, UnaryOperator.identity(), agenda::addExit),
+                askAlone(withOtherEntries, entries -> Set.copyOf(Sets.intersection(entries, traced)), agenda::addExit));
     }
 
     /** Returns the findings whose paths have come. */
@@ -69,12 +93,12 @@ final class CrowdedPaths {
         return findings;
     }
 
-    /** Returns the exits that were crowded out and may lie on the shortest routes to some entries. */
-    private List<Goal> exitsOnTheWayTo(List<Integer> entries, Routes routes) {
+    /** Returns the exits that were crowded out and may lie on the shortest routes to some witnesses. */
+    private List<Goal> exitsOnTheWayTo(List<Witness> witnesses, Routes routes) {
         Map<Integer, Witness> lastExits = routes.lastExits();
         ListMultimap<Integer, Witness> crowdedExits = routes.crowdedExits();
         List<Goal> crowded = new ArrayList<>();
-        Queue<Integer> pending = new ArrayDeque<>(entries);
+        Queue<Integer> pending = new ArrayDeque<>(Lists.transform(witnesses, Witness::entry));
         Set<Integer> seen = new HashSet<>();
         while (!pending.isEmpty()) {
             int entry = pending.remove();
@@ -95,22 +119,45 @@ final class CrowdedPaths {
         return crowded;
     }
 
-    /** Makes one question for each part that has some of the goals. */
-    private Stream<FollowUps.Question> ask(
-            List<Goal> goals, BiFunction<ModelPart, Set<Goal>, ModelPart> cut, Consumer<Witness> traced) {
+    /** Asks for the same tasks as before, whose answers have the paths to some findings. */
+    private Stream<FollowUps.Question> askAgain(List<Goal> goals) {
+        TraceBudget room = agenda.traces().another();
+        return byGroup(goals)
+                .map(wanted -> new FollowUps.Question(
+                        () -> answerOf(wanted).part(),
+                        answer -> take(
+                                answer.witnesses().stream().filter(witness -> wanted.contains(witness.goal())),
+                                room,
+                                findings::add),
+                        _ -> {}));
+    }
+
+    /** Asks for tasks that seek only some goals, from those of their entries that {@code starts} picks. */
+    private Stream<FollowUps.Question> askAlone(
+            List<Goal> goals, UnaryOperator<Set<Integer>> starts, Consumer<Witness> traced) {
+        TraceBudget room = agenda.traces().another();
+        return byGroup(goals).map(ofGroup -> {
+            WantedPaths wanted = agenda.pathsTo(ofGroup);
+            return new FollowUps.Question(
+                    () -> agenda.cutFor(starts.apply(answerOf(ofGroup).part().entries()), wanted),
+                    answer -> take(wanted.in(answer), room, traced),
+                    _ -> {});
+        });
+    }
+
+    private static void take(Stream<Witness> paths, TraceBudget room, Consumer<Witness> traced) {
+        paths.map(room::admit).filter(witness -> !witness.traceLeftOut()).forEach(traced);
+    }
+
+    private Stream<Set<Goal>> byGroup(List<Goal> goals) {
         Map<Integer, Set<Goal>> byGroup = new TreeMap<>();
         goals.forEach(goal -> byGroup.computeIfAbsent(agenda.groups().of(goal.configuration()), _ -> new HashSet<>())
                 .add(goal));
-        TraceBudget room = agenda.traces().another();
-        return byGroup.values().stream()
-                .map(wanted -> new FollowUps.Question(
-                        () -> cut.apply(answerOf(wanted.iterator().next()).part(), wanted),
-                        answer -> answer.witnesses().stream()
-                                .filter(witness -> wanted.contains(witness.goal()))
-                                .map(room::admit)
-                                .filter(witness -> !witness.traceLeftOut())
-                                .forEach(traced),
-                        _ -> {}));
+        return byGroup.values().stream();
+    }
+
+    private PartAnswer answerOf(Set<Goal> ofGroup) {
+        return answerOf(ofGroup.iterator().next());
     }
 
     private PartAnswer answerOf(Goal goal) {

@@ -23,8 +23,10 @@ import org.reachline.check.Source;
 import org.reachline.compose.ComponentUse;
 import org.reachline.model.Claim;
 import org.reachline.model.Configuration;
+import org.reachline.model.Formula;
 import org.reachline.model.Instance;
 import org.reachline.model.Invariant;
+import org.reachline.model.Location;
 import org.reachline.model.Model;
 import org.reachline.model.Move;
 import org.reachline.model.Switch;
@@ -42,9 +44,13 @@ import org.reachline.task.Witness;
  * @param switches the model's index of each switch of the task
  */
 record ModelPart(Set<Integer> entries, List<Integer> configurations, List<Integer> switches, CanonicalTask canonical) {
+    /** The index of a switch that only the task has. */
+    private static final int NOT_IN_MODEL = -1;
+
     /**
      * @param deadEnds is null unless standstills are sought. It accepts the exits' targets that can never move.
      * @param seeksTimeLock accepts the configurations in which a time lock is a finding
+     * @param withoutDeadlock accepts those that get a further exit, which is always open and changes no state
      */
     static ModelPart cut(
             Model model,
@@ -52,9 +58,10 @@ record ModelPart(Set<Integer> entries, List<Integer> configurations, List<Intege
             Set<Integer> entries,
             @Nullable IntPredicate deadEnds,
             IntPredicate seeksTimeLock,
+            IntPredicate withoutDeadlock,
             PartClaims claims) {
         List<Integer> configurations = groups.closureWithinGroup(entries);
-        List<Integer> switches = groups.switchesFrom(configurations);
+        List<Integer> switches = new ArrayList<>(groups.switchesFrom(configurations));
         Map<Integer, Integer> positions = new HashMap<>();
         configurations.forEach(configuration -> positions.put(configuration, positions.size()));
         List<Switch> cutSwitches = new ArrayList<>();
@@ -66,6 +73,13 @@ record ModelPart(Set<Integer> entries, List<Integer> configurations, List<Intege
                             ? change.leadingOutside(source, deadEnds != null && deadEnds.test(change.target()))
                             : change.between(source, requireNonNull(positions.get(change.target()))));
         }
+        for (int source = 0; source < configurations.size(); source++) {
+            if (withoutDeadlock.test(configurations.get(source))) {
+                switches.add(NOT_IN_MODEL);
+                cutSwitches.add(new Switch(
+                        "out", source, Switch.OUTSIDE, Formula.always(), List.of(), false, false, false, Location.NONE));
+            }
+        }
         Model cut = new Model(
                 configurations.stream().map(model.configurations()::get).toList(), cutSwitches, model.rules(), 0);
         Task task = new Task(
@@ -74,12 +88,12 @@ record ModelPart(Set<Integer> entries, List<Integer> configurations, List<Intege
                 deadEnds != null,
                 configurations.stream().anyMatch(seeksTimeLock::test),
                 claims.of(configurations));
-        return new ModelPart(Set.copyOf(entries), configurations, switches, CanonicalTask.of(task));
+        return new ModelPart(Set.copyOf(entries), configurations, List.copyOf(switches), CanonicalTask.of(task));
     }
 
     /** Returns the part of one entry, which seeks nothing but its deadlocks, its invariants and some claims. */
     static ModelPart asking(Model model, KeepGroups groups, int entry, List<Claim> claims) {
-        return cut(model, groups, Set.of(entry), null, _ -> false, new PartClaims(model, claims));
+        return cut(model, groups, Set.of(entry), null, _ -> false, _ -> false, new PartClaims(model, claims));
     }
 
     /** Returns the same model with other invariants in each configuration. */

@@ -58,18 +58,25 @@ final class TraceBudget {
         return longest;
     }
 
-    /** Returns those of a result's findings whose traces gave way here, and yet are among its shortest that fit together. */
-    List<Goal> withRoomAmong(List<Witness> reported) {
+    boolean gaveWay(Goal goal) {
+        return gaveWay.containsKey(goal);
+    }
+
+    /** Returns the goals whose traces gave way here, and yet fit into a result. The shortest findings come first, and the ends last. */
+    List<Goal> withRoomAmong(List<Witness> findings, List<Witness> plannedEnds) {
         ToIntFunction<Witness> length = witness -> witness.traceLeftOut()
                 ? gaveWay.getOrDefault(witness.goal(), Integer.MAX_VALUE)
                 : witness.moves().size();
         List<Goal> fitting = new ArrayList<>();
-        long moves = 0;
-        for (Witness witness :
-                reported.stream().sorted(Comparator.comparingInt(length)).toList()) {
-            moves += length.applyAsInt(witness);
-            if (moves <= mostMoves && witness.traceLeftOut()) {
-                fitting.add(witness.goal());
+        int room = mostMoves;
+        for (Witness witness : Stream.of(findings, plannedEnds)
+                .flatMap(equals -> equals.stream().sorted(Comparator.comparingInt(length)))
+                .toList()) {
+            if (length.applyAsInt(witness) <= room) {
+                room -= length.applyAsInt(witness);
+                if (witness.traceLeftOut()) {
+                    fitting.add(witness.goal());
+                }
             }
         }
         return fitting;

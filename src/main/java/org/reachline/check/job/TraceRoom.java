@@ -2,6 +2,7 @@ package org.reachline.check.job;
 
 import static com.google.common.base.Preconditions.checkState;
 
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Sets;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -22,12 +23,19 @@ final class TraceRoom {
             MAX_CHARACTERS);
 
     private final List<Trace> asking = new ArrayList<>();
+    private final List<Trace> askingLast = new ArrayList<>();
     private @Nullable Set<Trace> given;
 
     /** Of equally long traces, the one that asks first comes first. */
     void ask(Trace trace) {
         checkState(given == null, "the room has been given away");
         asking.add(trace);
+    }
+
+    /** Such a trace comes after all others, however short it is. */
+    void askForWhatIsLeft(Trace trace) {
+        checkState(given == null, "the room has been given away");
+        askingLast.add(trace);
     }
 
     /** Whether the very trace that has asked is kept. */
@@ -43,7 +51,8 @@ final class TraceRoom {
         long length = 0;
         long characters = 0;
         asking.sort(Comparator.comparingLong(Trace::length));
-        for (Trace trace : asking) {
+        askingLast.sort(Comparator.comparingLong(Trace::length));
+        for (Trace trace : Iterables.concat(asking, askingLast)) {
             if (length + trace.length() <= Witness.MAX_MOVES && characters + trace.characters() <= MAX_CHARACTERS) {
                 kept.add(trace);
                 length += trace.length();

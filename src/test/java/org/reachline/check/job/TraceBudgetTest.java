@@ -55,6 +55,21 @@ final class TraceBudgetTest {
                 """, 82);
     }
 
+    @Test
+    void aFindingThatGaveWayToPlannedEndsIsAskedForAgain() {
+        assertTraceLengthsInAnyOrderOfAnswers("""
+                module Run(n) { place todo = n  transition make : todo[1, inf] -> }
+                configuration A { instance o : Order(90)  invariant some : o.todo }
+                configuration B { instance r : Run(70) }
+                configuration C { instance r : Run(60) }
+                configuration D { instance r : Run(5) }
+                switch toB : A -> B  switch toC : A -> C  switch toD : A -> D
+                allow deadlock in B
+                allow deadlock in C
+                allow deadlock in D
+                """, 90, 71, 61, 6);
+    }
+
     private static void assertTraceLengthsInAnyOrderOfAnswers(String configurations, Integer... lengths) {
         ParsedModel parsed = parse(configurations);
         for (int seed = 0; seed < 12; seed++) {

@@ -77,7 +77,15 @@ record ModelPart(Set<Integer> entries, List<Integer> configurations, List<Intege
             if (withoutDeadlock.test(configurations.get(source))) {
                 switches.add(NOT_IN_MODEL);
                 cutSwitches.add(new Switch(
-                        "out", source, Switch.OUTSIDE, Formula.always(), List.of(), false, false, false, Location.NONE));
+                        "out",
+                        source,
+                        Switch.OUTSIDE,
+                        Formula.always(),
+                        List.of(),
+                        false,
+                        false,
+                        false,
+                        Location.NONE));
             }
         }
         Model cut = new Model(

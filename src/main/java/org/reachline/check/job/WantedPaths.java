@@ -40,7 +40,10 @@ final class WantedPaths {
     }
 
     Set<Integer> configurationsWith(Goal.Kind kind) {
-        return goals.stream().filter(goal -> goal.kind() == kind).map(Goal::configuration).collect(Collectors.toSet());
+        return goals.stream()
+                .filter(goal -> goal.kind() == kind)
+                .map(Goal::configuration)
+                .collect(Collectors.toSet());
     }
 
     /** Returns the witnesses of the goals, from an answer for a part of the {@link #model}. */

@@ -71,7 +71,7 @@ public record SpareSnapshot(Path folder, Snapshots original) {
             }
         }
         if (freeBytes - wantedBytes < LEAST_FREE_BYTES) {
-            discard();
+            discard(files);
             return false;
         }
         for (Path file : wanted) {
@@ -89,8 +89,14 @@ public record SpareSnapshot(Path folder, Snapshots original) {
         return true;
     }
 
-    public void discard() throws IOException {
-        Folders.deleteIfExists(folder);
+    /** Deletes the spare, unless one of the snapshot's files is damaged and may need it: then that damage is thrown. */
+    public void discard(List<Path> files) throws IOException {
+        if (Folders.exists(folder)) {
+            for (Path file : files) {
+                Snapshot.verify(file);
+            }
+            Folders.deleteIfExists(folder);
+        }
     }
 
     private boolean differs(Path file) {

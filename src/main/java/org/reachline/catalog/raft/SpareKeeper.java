@@ -42,7 +42,7 @@ final class SpareKeeper {
     /** Takes a snapshot's files, and those of them whose spare is to be compared. */
     void update(List<Path> files, Collection<Path> suspects) throws IOException {
         if (!isAlone.getAsBoolean()) {
-            copy.spareSnapshot().discard();
+            copy.spareSnapshot().discard(files);
         } else if (!files.isEmpty()) {
             boolean kept = copy.spareSnapshot().keep(files, suspects, copy.freeBytes());
             if (!kept && !lacksRoom) {

@@ -26,4 +26,22 @@ class SpareSnapshotTest {
         }
         assertThat(spare.folder()).doesNotExist();
     }
+
+    @Test
+    void theSpareIsGivenUpOnlyOnceTheOriginalHasProvedSound() throws IOException {
+        Snapshots original = new Snapshots(Files.createDirectory(root.resolve("original")));
+        SpareSnapshot spare = new SpareSnapshot(root.resolve("spare"), original);
+        Path file = original.folder().resolve("1.values");
+        ChecksummedFile.write(file, 1, body -> body.writeUTF("precious"));
+        List<Path> files = List.of(file);
+        assertThat(spare.keep(files, List.of(), Long.MAX_VALUE)).isTrue();
+        Files.writeString(file, "has no checksum");
+
+        assertThatThrownBy(() -> spare.keep(files, List.of(), 0)).isInstanceOf(DamageException.class);
+        assertThatThrownBy(() -> spare.discard(files)).isInstanceOf(DamageException.class);
+
+        assertThat(spare.mendOriginal()).containsExactly(file);
+        assertThat(spare.keep(files, List.of(), 0)).isFalse();
+        assertThat(spare.folder()).doesNotExist();
+    }
 }

@@ -92,6 +92,9 @@ public final class CatalogAdmin {
      */
     public Recovery recover(List<Peer> additions, boolean mayStartEmpty) throws IOException, InterruptedException {
         Census census = settledCensus(knownAnd(additions));
+        if (census.leader().isEmpty()) {
+            census.requireOneCatalog();
+        }
         census.requireAnswers(additions);
         if (census.leader().isPresent() || census.majorityCounts()) {
             Group group = census.leader().or(census::mostComplete).orElseThrow().group();

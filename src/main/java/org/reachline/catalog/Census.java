@@ -1,6 +1,7 @@
 package org.reachline.catalog;
 
 import com.google.common.collect.Maps;
+import com.google.common.collect.Sets;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Comparator;
@@ -19,7 +20,6 @@ import org.reachline.catalog.guard.Copies;
 import org.reachline.catalog.protocol.Departure;
 import org.reachline.catalog.protocol.Position;
 import org.reachline.catalog.protocol.Request;
-import org.reachline.catalog.protocol.Roster;
 import org.reachline.catalog.protocol.Standing;
 import org.reachline.transport.OtherProtocolException;
 import org.reachline.transport.Peer;
@@ -31,42 +31,75 @@ import org.reachline.transport.Transport;
  *
  * @param ofOtherRelease the nodes that refused this version of the node protocol
  */
-record Census(Map<Peer, Request.Look.Reply> replies, Set<Peer> ofOtherRelease) {
+record Census(Map<Peer, Request.Look.Reply> replies, Set<Peer> ofOtherRelease, Ownership ownership) {
     private static final Duration TIMEOUT = Duration.ofSeconds(3);
 
+    Census(Ownership ownership, Set<Peer> ofOtherRelease) {
+        this(ownership.ownReplies(), ofOtherRelease, ownership);
+    }
+
     static Census take(Transport transport, List<Peer> nodes) {
-        Census census = new Census(new HashMap<>(), ConcurrentHashMap.newKeySet());
+        Map<Peer, Request.Look.Reply> replies = new HashMap<>();
+        Set<Peer> ofOtherRelease = ConcurrentHashMap.newKeySet();
         Set<Peer> asked = new HashSet<>();
         List<Peer> next = nodes;
         while (!next.isEmpty()) {
             asked.addAll(next);
-            census.replies.putAll(new Request.Look().sendToAll(transport, next, TIMEOUT, (node, failure) -> {
+            replies.putAll(new Request.Look().sendToAll(transport, next, TIMEOUT, (node, failure) -> {
                 if (failure instanceof OtherProtocolException) {
-                    census.ofOtherRelease.add(node);
+                    ofOtherRelease.add(node);
                 }
             }));
-            next = Stream.concat(
-                            census.standings().flatMap(standing -> standing.group().members().stream()),
-                            census.replies.values().stream().flatMap(reply -> reply.callers().stream()))
+            next = replies.values().stream()
+                    .flatMap(Census::namedIn)
                     .filter(peer -> !asked.contains(peer))
                     .distinct()
                     .toList();
         }
-        census.dropOtherCatalogs(nodes);
-        return census;
+        return new Census(new Ownership(nodes, replies), ofOtherRelease);
+    }
+
+    private static Stream<Peer> namedIn(Request.Look.Reply reply) {
+        return Stream.concat(
+                Stream.ofNullable(reply.standing()).flatMap(standing -> standing.group().members().stream()),
+                reply.callers().stream());
     }
 
     boolean answers(Peer node) {
         return replies.containsKey(node);
     }
 
-    /** Returns this, unless it shows no leader and an earlier one has heard from more nodes. */
+    /** Returns this if it shows a leader. Otherwise it adds the nodes that only an earlier one has heard from. */
     Census orFuller(Census earlier) {
-        return leader().isEmpty() && earlier.heard() > heard() ? earlier : this;
+        if (leader().isPresent()) {
+            return this;
+        }
+        Map<Peer, Request.Look.Reply> all = new HashMap<>(earlier.ownership.replies());
+        all.putAll(ownership.replies());
+        return new Census(
+                new Ownership(ownership.nodes(), all),
+                Sets.union(earlier.ofOtherRelease, ofOtherRelease).immutableCopy());
     }
 
-    private int heard() {
-        return replies.size() + ofOtherRelease.size();
+    /** Throws unless it is clear which copies are this cluster's. */
+    void requireOneCatalog() throws IOException {
+        List<Standing> copies = ownership.inDoubt();
+        if (!copies.isEmpty()) {
+            throw new IOException(
+                    "nothing was changed, since these copies may be of different clusters, and none shows that it is this one's: "
+                            + copies.stream().map(Census::describe).collect(Collectors.joining("; "))
+                            + ". Stop the nodes whose disks are old or another cluster's, and run this again."
+                            + " Of one cluster's copies, that of the latest generation is the newest");
+        }
+    }
+
+    private static String describe(Standing copy) {
+        return "%s has generation %d up to entry %d, with the members %s"
+                .formatted(
+                        copy.member().name(),
+                        copy.group().generation(),
+                        copy.last().index(),
+                        copy.group().names());
     }
 
     void requireAnswers(List<Peer> nodes) throws IOException {
@@ -126,7 +159,7 @@ record Census(Map<Peer, Request.Look.Reply> replies, Set<Peer> ofOtherRelease) {
 
     /** Tells whether a sound copy reaches a generation and a position, and no better one can be waited for. */
     boolean hasCopyThatReaches(long generation, Position position) {
-        return new Census(Maps.filterValues(replies, reply -> !reply.damaged()), ofOtherRelease)
+        return new Census(Maps.filterValues(replies, reply -> !reply.damaged()), ofOtherRelease, ownership)
                 .mostComplete()
                 .filter(best -> !copies().isStale(best))
                 .filter(best ->
@@ -145,39 +178,6 @@ record Census(Map<Peer, Request.Look.Reply> replies, Set<Peer> ofOtherRelease) {
         return standings()
                 .flatMap(standing -> standing.roster().certificates().stream())
                 .collect(Collectors.toSet());
-    }
-
-    /** A roster that is only presumed may fit several catalogs, so a fellow that knows its own speaks for it. */
-    private void dropOtherCatalogs(List<Peer> nodes) {
-        bestFit(nodes, _ -> true)
-                .map(best -> bestFit(nodes, roster -> !roster.presumed() && roster.sharesCatalogWith(best))
-                        .orElse(best))
-                .ifPresent(own -> replies.values()
-                        .removeIf(reply -> reply.standing() != null
-                                && !reply.standing().roster().sharesCatalogWith(own)));
-    }
-
-    /**
-     * Returns the roster that best fits its holder's connection file, and then the nodes that were asked first. After a
-     * change of secret an old disk fits best, since it has stored no certificate, so such a one comes last.
-     */
-    private Optional<Roster> bestFit(List<Peer> nodes, Predicate<Roster> wanted) {
-        return standings()
-                .filter(standing -> wanted.test(standing.roster()))
-                .max(Comparator.comparing((Standing standing) -> !mayBeOldDisk(standing))
-                        .thenComparingInt(standing -> -standing.strangers().size())
-                        .thenComparingLong(standing -> nodes.stream()
-                                .filter(standing.group().members()::contains)
-                                .count()))
-                .map(Standing::roster);
-    }
-
-    /** Several such copies that agree may as well be the catalog, and the other one a foreign folder. */
-    private boolean mayBeOldDisk(Standing copy) {
-        Predicate<Standing> isFellow = other -> other.roster().sharesCatalogWith(copy.roster());
-        return !copy.leads()
-                && holders().filter(isFellow).count() <= 1
-                && holders().filter(isFellow.negate()).anyMatch(other -> copy.mayBePastOf(other.roster()));
     }
 
     /** Such a copy is a backup on a node that became a member after it was taken. Nobody can be elected with it. */

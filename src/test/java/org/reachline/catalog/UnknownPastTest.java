@@ -1,16 +1,17 @@
 package org.reachline.catalog;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.reachline.catalog.TestGroup.await;
 import static org.reachline.catalog.TestGroup.awaitTrue;
 import static org.reachline.testing.MemoryNetwork.peer;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.locks.LockSupport;
-import org.junit.jupiter.api.Disabled;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -145,7 +146,6 @@ class UnknownPastTest {
     }
 
     @Test
-    @Disabled("a known issue, but how it ends depends on timing, so it cannot be expected to fail")
     void aRecoveryWithNewCredentialsKeepsAWholeCopyRatherThanTwoThatWereFormedAgain() throws Exception {
         assertRecoversBesideFormedCopies(5, List.of("c", "d"));
     }
@@ -164,8 +164,72 @@ class UnknownPastTest {
             await(() -> group.standing("b"));
             formed.forEach(name -> await(() -> group.standing(name)));
 
-            group.admin().recover(List.of(), false);
+            Recovery recovery = group.admin().recover(List.of(), false);
 
+            assertThat(recovery.source()).contains(peer("b"));
+            assertThat(recovery.members()).extracting(Peer::name).contains("b").containsAll(formed);
+            assertThat(group.get("job")).isEqualTo("kept");
+            group.awaitAllCaughtUp();
+        }
+    }
+
+    /** The operator's file names other machines than the copies do, as after {@code catalog add}. */
+    @ParameterizedTest
+    @CsvSource({"3, c", "5, c d"})
+    void aRecoveryWithNewCredentialsLetsTheOperatorTellAWholeCopyFromDisksFromBeforeAnUpgrade(int size, String disks)
+            throws Exception {
+        List<String> old = List.of(disks.split(" "));
+        try (TestGroup group = new TestGroup(root, size)) {
+            group.put("job", "early");
+            group.awaitAllCaughtUp();
+            group.stop(group.names);
+            for (String name : old) {
+                group.backUp(name);
+            }
+            group.start("b");
+            await(() -> group.standing("b"));
+            group.admin().recover(List.of(), false);
+            group.add(group.except("b").toArray(String[]::new));
+            group.put("job", "kept");
+            group.awaitAllCaughtUp();
+            group.stop(group.names);
+            for (String name : old) {
+                group.restore(name);
+                loseTheRoster(group, name, Cause.EARLIER_RELEASE);
+            }
+            startWithNewCredentials(group, List.of("b"));
+            startWithNewCredentials(group, old);
+            group.runningNames().forEach(name -> await(() -> group.standing(name)));
+            CatalogAdmin admin = group.admin(group.peers().stream()
+                    .map(node -> new Peer(node.name(), node.host(), node.port(), "another machine"))
+                    .toList());
+
+            assertThatThrownBy(() -> admin.recover(List.of(), true))
+                    .hasMessageContainingAll("b has generation", "c has generation 1 ", "Stop the nodes");
+
+            group.stop(old);
+            assertThat(admin.recover(List.of(), false).source()).contains(peer("b"));
+            startWithNewCredentials(group, old);
+            awaitTrue(() -> old.stream().allMatch(name -> Files.exists(CopyFiles.aside(group, name))));
+            assertThat(group.get("job")).isEqualTo("kept");
+        }
+    }
+
+    @Test
+    void aRecoveryDoesNotPreferOneForeignFolderToTheCopyOfAnEarlierRelease() throws Exception {
+        try (TestGroup group = new TestGroup(root, 3)) {
+            stopWithOneBehind(group, "c");
+            loseTheRoster(group, "b", Cause.EARLIER_RELEASE);
+            group.wipe("c");
+            group.start("b");
+            ForeignCopyTest.startOnAForeignCopy(group, "c");
+            group.runningNames().forEach(name -> await(() -> group.standing(name)));
+
+            assertThatThrownBy(() -> group.admin().recover(List.of(), false))
+                    .hasMessageContainingAll("b has generation 1 ", "c has generation 1000000 ");
+
+            group.stop("c");
+            group.admin().recover(List.of(), false);
             assertThat(group.get("job")).isEqualTo("kept");
         }
     }

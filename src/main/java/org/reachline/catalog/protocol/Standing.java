@@ -53,6 +53,11 @@ public record Standing(
         return !last.equals(Position.NONE);
     }
 
+    /** Tells whether it holds nothing but what {@code cluster form} wrote. */
+    public boolean wasOnlyFormed() {
+        return group.generation() == Group.FIRST_GENERATION && last.equals(group.start());
+    }
+
     /**
      * Tells whether this copy may be an old disk of a catalog with which it has no certificate in common: it is of an
      * earlier generation and has stored none, or it has only just been formed.
@@ -60,7 +65,7 @@ public record Standing(
     public boolean mayBePastOf(Roster other) {
         boolean unproven = roster.presumed()
                 ? group.generation() < other.group().generation()
-                : group.generation() == Group.FIRST_GENERATION && last.equals(group.start());
+                : wasOnlyFormed();
         return unproven && group.meets(other.seen());
     }
 

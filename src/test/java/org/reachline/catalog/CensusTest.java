@@ -1,0 +1,132 @@
+package org.reachline.catalog;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.reachline.testing.MemoryNetwork.peer;
+
+import java.io.IOException;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.reachline.catalog.protocol.Group;
+import org.reachline.catalog.protocol.Listing;
+import org.reachline.catalog.protocol.Position;
+import org.reachline.catalog.protocol.Request;
+import org.reachline.catalog.protocol.Roster;
+import org.reachline.catalog.protocol.Standing;
+import org.reachline.store.Cbor;
+import org.reachline.testing.MemoryNetwork;
+import org.reachline.transport.Peer;
+import org.reachline.transport.Topic;
+
+/** The nodes here only answer looks, from a script. */
+class CensusTest {
+    private static final List<Peer> MEMBERS = List.of(peer("a"), peer("b"), peer("c"), peer("d"), peer("e"));
+    private static final Listing LISTING = TestGroup.listing(MEMBERS);
+    private static final Roster OWN = TestGroup.roster(new Group(Group.FIRST_GENERATION, MEMBERS));
+
+    @AutoClose
+    final MemoryNetwork network = new MemoryNetwork();
+
+    @Test
+    void aLookWithALeaderStandsAsItIs() {
+        answer("a", waiting("a", OWN, 5), leading("a"));
+        answer("b", waiting("b", OWN, 5), null);
+        Census earlier = look();
+        Census later = look();
+
+        Census census = later.orFuller(earlier);
+
+        assertThat(census.leader()).contains(leading("a"));
+        assertThat(census.answers(peer("b"))).isFalse();
+    }
+
+    @Test
+    void aRecoveryYieldsToALeaderThatOnlyALaterLookWithFewerAnswersShows() {
+        answer("a", waiting("a", OWN, 5), leading("a"));
+        answer("b", waiting("b", OWN, 5), null);
+
+        assertThatThrownBy(() -> new CatalogAdmin(network.join("operator"), MEMBERS).recover(List.of(), false))
+                .hasMessageContaining("needs no recovery");
+    }
+
+    @Test
+    void theBestCopyCountsEvenIfALaterLookMissesItAndHearsMoreOthers() {
+        answer("a", waiting("a", OWN, 9), null);
+        answer("b", null, waiting("b", OWN, 5));
+        answer("c", null, waiting("c", OWN, 5));
+        Census earlier = look();
+
+        assertThat(look().orFuller(earlier).mostComplete()).contains(waiting("a", OWN, 9));
+    }
+
+    @Test
+    void copiesThatNoSingleLookShowsTogetherAreInDoubt() {
+        answer("a", waiting("a", under("earlier certificate", MEMBERS), 9), null);
+        answer("b", null, waiting("b", under("another certificate", MEMBERS), 5));
+        Census earlier = look();
+
+        assertThatThrownBy(look().orFuller(earlier)::requireOneCatalog)
+                .hasMessageContainingAll("a has generation 1 up to entry 9", "b has generation 1 up to entry 5");
+    }
+
+    @Test
+    void withNewCredentialsACopyFromOtherAddressesIsStillForeign() throws IOException {
+        Standing whole = waiting("a", under("earlier certificate", MEMBERS), 5);
+        answer("a", whole);
+        answer("b", waiting("b", under("another certificate", List.of(new Peer("b", "elsewhere", 1, "b"))), 9));
+
+        Census census = look();
+
+        census.requireOneCatalog();
+        assertThat(census.mostComplete()).contains(whole);
+    }
+
+    @Test
+    void aCopyThatWasFormedAgainDoesNotSpeakForAnOldDiskAgainstAWholeCopy() throws IOException {
+        Standing whole = waiting("a", under("earlier certificate", MEMBERS), 9);
+        answer("a", whole);
+        answer("b", waiting("b", Roster.presume(OWN.group(), OWN.since(), LISTING), 5));
+        answer("c", waiting("c", OWN, 1));
+
+        Census census = look();
+
+        census.requireOneCatalog();
+        assertThat(census.mostComplete()).contains(whole);
+    }
+
+    private Census look() {
+        return Census.take(network.join("operator"), MEMBERS);
+    }
+
+    /** Gives one answer to each look, and the last to all further ones. Null is a failure. */
+    private void answer(String node, @Nullable Standing... answers) {
+        AtomicInteger looks = new AtomicInteger();
+        network.join(node).serve(Topic.CATALOG, _ -> {
+            Standing standing = answers[Math.min(looks.getAndIncrement(), answers.length - 1)];
+            return standing == null
+                    ? CompletableFuture.failedFuture(new IOException("busy"))
+                    : CompletableFuture.completedFuture(Cbor.write(Request.Look.Reply.of(standing, false)));
+        });
+    }
+
+    private static Roster under(String certificate, List<Peer> members) {
+        return Roster.first(new Group(Group.FIRST_GENERATION, members), new Listing(certificate, members));
+    }
+
+    private static Standing waiting(String node, Roster roster, long lastIndex) {
+        return standing(node, roster, new Position(1, lastIndex), false);
+    }
+
+    private static Standing leading(String node) {
+        return standing(node, OWN, new Position(2, 6), true);
+    }
+
+    private static Standing standing(String node, Roster roster, Position last, boolean leads) {
+        List<Peer> strangers = roster.strangers(LISTING);
+        return new Standing(peer(node), roster, roster.group(), null, strangers, last.term(), last, last, leads, leads);
+    }
+}

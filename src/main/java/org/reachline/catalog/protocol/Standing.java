@@ -63,9 +63,8 @@ public record Standing(
      * earlier generation and has stored none, or it has only just been formed.
      */
     public boolean mayBePastOf(Roster other) {
-        boolean unproven = roster.presumed()
-                ? group.generation() < other.group().generation()
-                : wasOnlyFormed();
+        boolean unproven =
+                roster.presumed() ? group.generation() < other.group().generation() : wasOnlyFormed();
         return unproven && group.meets(other.seen());
     }
 

@@ -1,7 +1,7 @@
 package org.reachline.markings;
 
+import com.google.common.primitives.Ints;
 import java.math.BigInteger;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -11,19 +11,25 @@ import java.util.Optional;
 import java.util.function.LongConsumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import org.reachline.concurrent.Interruption;
 import org.reachline.model.Formula;
 import org.reachline.task.NoVerdictException;
 
 /**
  * A {@link MarkingDiagram} that is ready for questions. A formula is passed down the levels, each of which fills in its
  * places, so a question costs only the levels from the first that it reads to the one that settles it. One that
- * would take too much memory throws {@link NoVerdictException}. Not thread-safe.
+ * would take too much memory or work throws {@link NoVerdictException}. Not thread-safe.
  */
 public final class MarkingSet {
     private static final int ROOT = DiagramLevel.FIRST_NODE;
 
     /** A formula that ties many far levels together has too many rests. */
     private static final long MOST_BYTES_PER_QUESTION = 64 << 20;
+
+    /** In places of formulas that are filled in and forgotten. It takes about a second. */
+    private static final long LEAST_WORK = 2_000_000;
+
+    private static final long WORK_PER_EDGE = 32;
 
     private static final int BYTES_PER_REST = 1 << 10;
     private static final int BYTES_PER_COUNT = 32;
@@ -55,7 +61,7 @@ public final class MarkingSet {
 
     /** Returns a marking in which a formula holds. */
     public Optional<int[]> find(Formula formula) {
-        try (Question question = new Question()) {
+        try (Question question = new Question(1)) {
             return find(formula, question);
         }
     }
@@ -79,7 +85,7 @@ public final class MarkingSet {
 
     /** Returns the number of states in whose markings a formula holds. */
     public BigInteger count(Formula formula) {
-        try (Question question = new Question()) {
+        try (Question question = new Question(Byte.SIZE * BYTES_PER_COUNT)) {
             return levels[0].nodes() > ROOT
                     ? question.at(0, PartialFormulas.fill(formula, Map.of(), _ -> false))
                             .count(ROOT)
@@ -98,18 +104,41 @@ public final class MarkingSet {
         return Arrays.stream(tokens).mapToInt(Math::toIntExact).toArray();
     }
 
-    /** The rests of one formula, each once for each level. */
+    /**
+     * The rests of one formula, each once for each level while they have room. A sum of places with many values has more, few of which
+     * are met twice. Those are worked out whenever they are met, for about as long as some passes over the diagram take.
+     */
     private final class Question implements AutoCloseable {
         private final Map<Key, Rest> rests = new HashMap<>();
+        private final Map<Reading, AlikeValues> alikeValues = new HashMap<>();
+        private final int bitsPerNode;
 
         private long bytes;
+        private long workLeft = LEAST_WORK
+                + WORK_PER_EDGE
+                        * Arrays.stream(levels)
+                                .mapToLong(level -> level.values().length)
+                                .sum();
 
         private record Key(int level, Formula formula) {}
+
+        private record Reading(int level, List<Integer> locals) {}
+
+        /** {@code bitsPerNode} is what a rest remembers of each node of its level. */
+        Question(int bitsPerNode) {
+            this.bitsPerNode = bitsPerNode;
+        }
 
         void charge(long moreBytes) {
             memory.accept(moreBytes);
             bytes += moreBytes;
-            if (bytes > MOST_BYTES_PER_QUESTION) {
+        }
+
+        /** Pays for filling in a formula, where that will not be remembered. */
+        void spend(Formula formula) {
+            Interruption.poll();
+            workLeft -= 1 + formula.places().count();
+            if (workLeft < 0) {
                 throw new NoVerdictException(
                         NoVerdictException.Reason.OVER_BUDGET, "a formula is too intricate for the kept graph");
             }
@@ -121,26 +150,47 @@ public final class MarkingSet {
         }
 
         Rest at(int level, Formula formula) {
-            return rests.computeIfAbsent(new Key(level, formula), _ -> new Rest(this, level, formula));
+            Key key = new Key(level, formula);
+            Rest rest = rests.get(key);
+            if (rest == null) {
+                long needed = level == levels.length || formula.equals(PartialFormulas.NEVER)
+                        ? 0
+                        : BYTES_PER_REST
+                                + (long) Integer.BYTES * levels[level].valueCount()
+                                + (long) bitsPerNode * levels[level].nodes() / Byte.SIZE;
+                boolean settled = formula.places().findAny().isEmpty();
+                rest = new Rest(this, level, formula, settled || bytes + needed <= MOST_BYTES_PER_QUESTION);
+                if (rest.kept) {
+                    charge(needed);
+                    rests.put(key, rest);
+                }
+            }
+            return rest;
+        }
+
+        AlikeValues alike(int level, int[] locals) {
+            return alikeValues.computeIfAbsent(
+                    new Reading(level, Ints.asList(locals)), _ -> new AlikeValues(this::charge));
         }
     }
 
-    /** What is left of a formula once the levels above one are filled in. */
+    /** What is left of a formula once the levels above one are filled in. It remembers nothing unless it is kept. */
     private final class Rest {
         private final Question question;
         private final int index;
         private final Formula formula;
+        private final boolean kept;
         private final boolean never;
         private final BitSet searched = new BitSet();
-        private final Map<List<Long>, Rest> byTokens = new HashMap<>();
-        private int[] localsRead = {};
+        private int @Nullable [] localsRead;
         private @Nullable Rest[] byValue = {};
         private @Nullable BigInteger[] counts = {};
 
-        Rest(Question question, int index, Formula formula) {
+        Rest(Question question, int index, Formula formula, boolean kept) {
             this.question = question;
             this.index = index;
             this.formula = formula;
+            this.kept = kept;
             never = formula.equals(PartialFormulas.NEVER);
         }
 
@@ -149,7 +199,9 @@ public final class MarkingSet {
             if (never || index == levels.length || searched.get(node)) {
                 return !never && index == levels.length;
             }
-            searched.set(node);
+            if (kept) {
+                searched.set(node);
+            }
             DiagramLevel level = levels[index];
             for (int edge = level.starts()[node]; edge < level.starts()[node + 1]; edge++) {
                 if (after(level.values()[edge]).find(level.children()[edge], edges)) {
@@ -165,11 +217,10 @@ public final class MarkingSet {
                 return never ? BigInteger.ZERO : BigInteger.ONE;
             }
             DiagramLevel level = levels[index];
-            if (counts.length == 0) {
-                question.charge((long) BYTES_PER_COUNT * level.nodes());
+            if (kept && counts.length == 0) {
                 counts = new BigInteger[level.nodes()];
             }
-            BigInteger sum = counts[node];
+            BigInteger sum = kept ? counts[node] : null;
             if (sum == null) {
                 sum = BigInteger.ZERO;
                 for (int edge = level.starts()[node]; edge < level.starts()[node + 1]; edge++) {
@@ -177,7 +228,9 @@ public final class MarkingSet {
                     long weight = level.weights()[edge];
                     sum = sum.add(weight == 1 ? below : below.multiply(BigInteger.valueOf(weight)));
                 }
-                counts[node] = sum;
+                if (kept) {
+                    counts[node] = sum;
+                }
             }
             return sum;
         }
@@ -189,28 +242,39 @@ public final class MarkingSet {
 
         private Rest learn(int value) {
             DiagramLevel level = levels[index];
-            if (byValue.length == 0) {
-                question.charge(BYTES_PER_REST + (long) Integer.BYTES * level.valueCount() + level.nodes() / Byte.SIZE);
-                byValue = new Rest[level.valueCount()];
-                BitSet read = new BitSet();
-                formula.places().forEach(read::set);
-                localsRead = IntStream.range(0, level.places().length)
-                        .filter(local -> read.get(level.places()[local]))
-                        .toArray();
+            int[] locals = localsRead();
+            long[] tokens = IntStream.of(locals)
+                    .mapToLong(local -> level.tokens(value, local))
+                    .toArray();
+            int first = kept ? question.alike(index, locals).firstLike(value, tokens) : value;
+            Rest next = first == value ? fill(locals, tokens) : after(first);
+            if (kept && next.kept) {
+                if (byValue.length == 0) {
+                    byValue = new Rest[level.valueCount()];
+                }
+                byValue[value] = next;
+            } else {
+                question.spend(formula);
             }
-            List<Long> tokens = new ArrayList<>();
-            for (int local : localsRead) {
-                tokens.add(level.tokens(value, local));
-            }
-            Rest next = byTokens.computeIfAbsent(tokens, this::fill);
-            byValue[value] = next;
             return next;
         }
 
-        private Rest fill(List<Long> tokens) {
+        private int[] localsRead() {
+            if (localsRead == null) {
+                int[] places = levels[index].places();
+                BitSet read = new BitSet();
+                formula.places().forEach(read::set);
+                localsRead = IntStream.range(0, places.length)
+                        .filter(local -> read.get(places[local]))
+                        .toArray();
+            }
+            return localsRead;
+        }
+
+        private Rest fill(int[] locals, long[] tokens) {
             Map<Integer, Long> given = new HashMap<>();
-            for (int read = 0; read < localsRead.length; read++) {
-                given.put(levels[index].places()[localsRead[read]], tokens.get(read));
+            for (int read = 0; read < locals.length; read++) {
+                given.put(levels[index].places()[locals[read]], tokens[read]);
             }
             return question.at(
                     index + 1,

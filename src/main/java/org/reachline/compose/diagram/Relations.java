@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.function.IntBinaryOperator;
 import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
+import java.util.function.IntUnaryOperator;
 
 /** Makes and combines relations, and accounts for their memory until it is closed. */
 public final class Relations implements AutoCloseable {
@@ -32,6 +33,24 @@ public final class Relations implements AutoCloseable {
         charge(BYTES_PER_RELATION);
         forest.meter.spend(WORK_PER_VALUE);
         return new Relation(forest.cache.newOperations(Relation.OPERATIONS), new MeteredRule(rule), this::keep);
+    }
+
+    /**
+     * Returns a filter, which has at most one arc for each value, and that to the value itself.
+     *
+     * @param firstAlike gives the value that stands for one and for itself. Only those are put to the rule.
+     */
+    public Relation filter(IntUnaryOperator firstAlike, IntFunction<Arc> rule) {
+        Relation[] filter = new Relation[1];
+        filter[0] = of(value -> {
+            int first = firstAlike.applyAsInt(value);
+            if (first == value) {
+                return rule.apply(value);
+            }
+            Arc same = filter[0].arcs(first);
+            return same == Arc.END ? same : Arc.to(value, same.below);
+        });
+        return filter[0];
     }
 
     /** Returns the relation that leaves the first value alone. */
@@ -167,7 +186,8 @@ public final class Relations implements AutoCloseable {
         return kept;
     }
 
-    private void charge(long more) {
+    /** Accounts for what the rules of its relations hold. */
+    public void charge(long more) {
         forest.meter.allocate(more);
         bytes += more;
     }

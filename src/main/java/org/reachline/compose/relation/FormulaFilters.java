@@ -1,9 +1,9 @@
 package org.reachline.compose.relation;
 
+import com.google.common.primitives.Ints;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -12,6 +12,7 @@ import org.reachline.compose.diagram.Relation;
 import org.reachline.compose.diagram.Relations;
 import org.reachline.compose.layout.Level;
 import org.reachline.compose.layout.LevelLayout;
+import org.reachline.markings.AlikeValues;
 import org.reachline.markings.PartialFormulas;
 import org.reachline.model.Formula;
 
@@ -22,8 +23,11 @@ public final class FormulaFilters {
     private final List<? extends Level> levels;
     private final Relations relations;
     private final Map<Rest, Relation> filters = new HashMap<>();
+    private final Map<Reading, AlikeValues> alikeValues = new HashMap<>();
 
     private record Rest(int level, Formula formula) {}
+
+    private record Reading(int level, List<Integer> locals) {}
 
     public FormulaFilters(LevelLayout layout, Relations relations) {
         this.levels = layout.levels();
@@ -47,20 +51,23 @@ public final class FormulaFilters {
             if (locals.length == 0 && !mentioned.isEmpty()) {
                 return relations.of(value -> Arc.to(value, at(level + 1, formula)));
             }
-            Map<Map<Integer, Integer>, Optional<Relation>> byTokens = new HashMap<>();
-            return relations.of(value -> {
-                Map<Integer, Integer> tokens = new HashMap<>();
-                for (int local : locals) {
-                    tokens.put(owner.places().get(local), owner.state(value).marking()[local]);
-                }
-                return byTokens.computeIfAbsent(
-                                tokens,
-                                _ -> Optional.of(PartialFormulas.fill(formula, tokens, _ -> false))
-                                        .filter(rest -> !rest.equals(PartialFormulas.NEVER))
-                                        .map(rest -> at(level + 1, rest)))
-                        .map(below -> Arc.to(value, below))
-                        .orElse(Arc.END);
-            });
+            AlikeValues alike = alikeValues.computeIfAbsent(
+                    new Reading(level, Ints.asList(locals)), _ -> new AlikeValues(relations::charge));
+            return relations.filter(
+                    value -> {
+                        int[] marking = owner.state(value).marking();
+                        return alike.firstLike(
+                                value, IntStream.of(locals).mapToLong(local -> marking[local]).toArray());
+                    },
+                    value -> {
+                        int[] marking = owner.state(value).marking();
+                        Map<Integer, Integer> tokens = new HashMap<>();
+                        for (int local : locals) {
+                            tokens.put(owner.places().get(local), marking[local]);
+                        }
+                        Formula rest = PartialFormulas.fill(formula, tokens, _ -> false);
+                        return rest.equals(PartialFormulas.NEVER) ? Arc.END : Arc.to(value, at(level + 1, rest));
+                    });
         });
     }
 }

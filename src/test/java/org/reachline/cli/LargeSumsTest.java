@@ -63,7 +63,10 @@ final class LargeSumsTest {
                 "--threads=1",
                 "--memory=512m");
 
-        assertThat(new ObjectMapper().readTree(run.expect(0).out()).get("states").asLong())
+        assertThat(new ObjectMapper()
+                        .readTree(run.expect(0).out())
+                        .get("states")
+                        .asLong())
                 .isEqualTo(6 * 99_001 - 15);
     }
 

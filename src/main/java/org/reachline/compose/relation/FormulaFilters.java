@@ -57,7 +57,10 @@ public final class FormulaFilters {
                     value -> {
                         int[] marking = owner.state(value).marking();
                         return alike.firstLike(
-                                value, IntStream.of(locals).mapToLong(local -> marking[local]).toArray());
+                                value,
+                                IntStream.of(locals)
+                                        .mapToLong(local -> marking[local])
+                                        .toArray());
                     },
                     value -> {
                         int[] marking = owner.state(value).marking();

@@ -123,8 +123,13 @@ final class Fleet {
                 : List.of();
     }
 
-    /** Leaves out the catalog's members, if the cluster is large enough to do without them. */
+    /** Leaves out the catalog's members, if the cluster is large enough to do without them, and not only they have room. */
     List<Host> offCatalog(Collection<Host> candidates) {
+        return withDisk().stream().allMatch(this::isMember) ? List.copyOf(candidates) : sparingMembers(candidates);
+    }
+
+    /** Leaves out the catalog's members, if the cluster is large enough to do without them. */
+    List<Host> sparingMembers(Collection<Host> candidates) {
         return candidates.stream()
                 .filter(host -> hosts.size() < SPARED_MEMBERS_NODES || !isMember(host))
                 .toList();
@@ -176,10 +181,10 @@ final class Fleet {
         return usable;
     }
 
-    /** Returns those whose disk has room, or all if none has. */
+    /** Returns those whose disk has room, or all if none that takes tasks has. */
     List<Host> withDisk() {
         List<Host> roomy = all().stream().filter(Host::hasDisk).toList();
-        return roomy.isEmpty() ? List.copyOf(all()) : roomy;
+        return roomy.stream().anyMatch(this::works) ? roomy : List.copyOf(all());
     }
 
     /** Returns the largest group that can be had once every silent node has spoken or been given up. */

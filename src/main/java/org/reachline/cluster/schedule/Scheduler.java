@@ -160,7 +160,7 @@ public final class Scheduler {
 
     /** Returns the nodes that can take on a lasting duty without slowing the catalog. */
     public List<Peer> backgroundNodes() {
-        return fleet.offCatalog(fleet.all()).stream().map(Host::peer).toList();
+        return fleet.sparingMembers(fleet.all()).stream().map(Host::peer).toList();
     }
 
     public List<ClusterStatus.NodeStatus> nodes() {

@@ -1,5 +1,7 @@
 package org.reachline.cluster.node;
 
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
@@ -43,5 +45,18 @@ class NodeDiskTest {
 
         assertThat(client.result().status()).isEqualTo(Status.COMPLETE);
         assertThat(cluster.attempts).hasSize(2);
+    }
+
+    /** The first nodes have room. If the cluster is so large that they take no tasks, the job fails with the cause. */
+    @ParameterizedTest
+    @CsvSource({"12, 3, COMPLETE", "12, 1, COMPLETE", "24, 3, COMPLETE", "24, 1, FAILED", "200, 3, FAILED"})
+    void aJobEndsThoughOnlyMembersHaveRoom(int nodes, int withRoom, Status status) {
+        Simulation cluster = Simulation.settled(nodes);
+        cluster.nodes.stream().skip(withRoom).forEach(node -> node.diskFull = true);
+        cluster.time.pass(10_000);
+        SimulatedClient client = cluster.submit("ann", CheckOptions.DEFAULT, List.of(SimulatedTask.of(0, nodes * 1e7)));
+        cluster.finish(600_000);
+
+        assertThat(client.result().status()).isEqualTo(status);
     }
 }

@@ -58,6 +58,12 @@ final class Coverage {
         if (!properties.containsKey(property.word()) || parsed.findingRules().allows(property, configuration)) {
             return false;
         }
+        // A failure elsewhere lists the property, whether or not it was decided here.
+        if (property == Allowance.NO_TIME_LOCK
+                && parsed.findingRules().allows(Allowance.TIME_LOCK_UNDECIDED, configuration)
+                && !requireNonNull(properties.get(property.word())).holds()) {
+            return false;
+        }
         return property == Allowance.NO_INVARIANT_DROPPED || enters(configuration);
     }
 

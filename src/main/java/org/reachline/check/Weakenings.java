@@ -1,5 +1,8 @@
 package org.reachline.check;
 
+import java.util.Optional;
+import org.reachline.model.Place;
+import java.util.Objects;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Suppliers;
@@ -53,13 +56,19 @@ final class Weakenings {
         Set<String> entered = mayEnter(revised, result);
         for (Configuration before : old.model().configurations()) {
             if (entered.contains(before.name())) {
-                weakenings.compareInvariants(before, requireNonNull(nets.get(before.name())));
+                weakenings.compareInvariants(before, before.invariants(), requireNonNull(nets.get(before.name())));
             } else if (oldEntered.contains(before.name())) {
                 weakenings.found.put(
                         oldResult instanceof Result.Complete
                                 ? "nothing is checked any more"
                                 : "nothing is checked, unlike perhaps before,",
                         before.name());
+            }
+        }
+        Map<String, Configuration> oldNets = Maps.uniqueIndex(old.model().configurations(), Configuration::name);
+        for (Configuration added : revised.model().configurations()) {
+            if (entered.contains(added.name()) && !oldNets.containsKey(added.name())) {
+                weakenings.nearestBase(added, oldNets).ifPresent(base -> weakenings.compareWithBase(base, added));
             }
         }
         Sets.difference(nets.keySet(), Sets.difference(oldEntered, entered)).forEach(weakenings::compareRules);
@@ -74,8 +83,24 @@ final class Weakenings {
                         .collect(Collectors.toSet());
     }
 
+    private Optional<Configuration> nearestBase(Configuration added, Map<String, Configuration> oldNets) {
+        return Stream.iterate(added.name(), Objects::nonNull, revised.bases()::get)
+                .flatMap(name -> Stream.ofNullable(oldNets.get(name)))
+                .findFirst();
+    }
+
+    /** A new configuration is held to those invariants of its base whose places it has. */
+    private void compareWithBase(Configuration base, Configuration added) {
+        Set<String> places = added.places().stream().map(Place::name).collect(Collectors.toSet());
+        List<Invariant> meaningful = base.invariants().stream()
+                .filter(invariant -> invariant.formula().places()
+                        .allMatch(place -> places.contains(base.places().get(place).name())))
+                .toList();
+        compareInvariants(base, meaningful, added);
+    }
+
     /** An invariant stays if another says the same of places with the same names, or of renamed ones. */
-    private void compareInvariants(Configuration before, Configuration after) {
+    private void compareInvariants(Configuration before, List<Invariant> invariants, Configuration after) {
         Set<String> names = new HashSet<>();
         Set<Formula> formulas = new HashSet<>();
         Set<String> spelled = new HashSet<>();
@@ -85,14 +110,14 @@ final class Weakenings {
             spelled.add(spell(invariant.formula(), after));
         }
         Supplier<Boolean> onlyRenamed = Suppliers.memoize(() -> PlaceRenaming.keepsPositions(before, after));
-        for (Invariant invariant : before.invariants()) {
+        for (Invariant invariant : invariants) {
             if (!spelled.contains(spell(invariant.formula(), before))
                     && !(formulas.contains(invariant.formula()) && onlyRenamed.get())) {
-                lostInvariants.add(new Finding(Counterexample.Kind.INVARIANT, invariant.name(), null, before.name()));
+                lostInvariants.add(new Finding(Counterexample.Kind.INVARIANT, invariant.name(), null, after.name()));
                 found.put(
                         "invariant " + invariant.name()
                                 + (names.contains(invariant.name()) ? " is changed" : " is gone"),
-                        before.name());
+                        after.name());
             }
         }
     }

@@ -128,6 +128,7 @@ public final class ModelReader {
                 model,
                 builder.openInputs(),
                 builder.droppedInvariants(),
+                builder.bases(),
                 builder.findingRules(),
                 builder.properties(model, query));
     }

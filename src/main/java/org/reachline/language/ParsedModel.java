@@ -1,5 +1,6 @@
 package org.reachline.language;
 
+import java.util.Map;
 import java.util.List;
 import org.reachline.language.text.DroppedInvariant;
 import org.reachline.language.text.FindingRules;
@@ -7,16 +8,22 @@ import org.reachline.language.text.OpenInput;
 import org.reachline.model.Model;
 import org.reachline.model.Property;
 
-/** A model, with what only its text shows. */
+/**
+ * A model, with what only its text shows.
+ *
+ * @param bases the configuration that each extends, by name
+ */
 public record ParsedModel(
         Model model,
         List<OpenInput> openInputs,
         List<DroppedInvariant> droppedInvariants,
+        Map<String, String> bases,
         FindingRules findingRules,
         List<Property> properties) {
     public ParsedModel {
         openInputs = List.copyOf(openInputs);
         droppedInvariants = List.copyOf(droppedInvariants);
+        bases = Map.copyOf(bases);
     }
 
     /** For a model whose text shows nothing more. */
@@ -25,6 +32,6 @@ public record ParsedModel(
     }
 
     public ParsedModel(Model model, List<Property> properties) {
-        this(model, List.of(), List.of(), FindingRules.DEFAULT, properties);
+        this(model, List.of(), List.of(), Map.of(), FindingRules.DEFAULT, properties);
     }
 }

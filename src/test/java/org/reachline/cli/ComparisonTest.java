@@ -195,6 +195,42 @@ final class ComparisonTest {
     }
 
     @Test
+    void aNewModeThatWaivesAnInvariantOfItsBaseChecksLess() throws IOException {
+        String old = PARTS + "configuration A { instance m : Belt  instance n : Belt  invariant one : m.a + m.b <= 1 }";
+        String revised = old + """
+                configuration Between extends A { }
+                configuration B extends Between { %s }
+                switch go : A -> B when m.a
+                """;
+
+        for (String waiver : List.of("remove invariant one", "invariant one : m.a + m.b <= 2")) {
+            assertThat(check(old, revised.formatted(waiver), "--new-only").expect(3).out())
+                    .containsPattern("invariant one is (gone|changed) in B");
+        }
+        for (String harmless : List.of("", "remove m", "remove n", "invariant one : m.b + m.a <= 1")) {
+            check(old, revised.formatted(harmless), "--new-only").expect(0);
+        }
+    }
+
+    @Test
+    void aTimeLockThatMayBeUndecidedWithoutAWordIsNotCalledFixed() throws IOException {
+        String text = PARTS + """
+                module Spin { place a = 1, b, c = 1  transition x : a -> b  transition y : b -> a  transition z : c[5, inf] -> c }
+                configuration A { instance m : Belt }
+                configuration B { instance m : %s }
+                configuration C { instance m : Spin }
+                switch toB : A -> B
+                switch toC : A -> C
+                """;
+        for (String rule : List.of("", "allow time_lock_undecided")) {
+            Run run = check(text.formatted("Spin") + rule, text.formatted("Belt") + rule, "--json");
+
+            assertThat(run.out())
+                    .contains("\"%s\":[\"no_time_lock in B\"]".formatted(rule.isEmpty() ? "fixed" : "unchecked"));
+        }
+    }
+
+    @Test
     @ExpectedToFail(value = "findings are compared by name", withExceptions = AssertionError.class)
     void aSecondCauseOfAKnownFindingIsNoPass() throws IOException {
         String text = """

@@ -1,5 +1,8 @@
 package org.reachline.language.text;
 
+import java.util.Map;
+import java.util.HashMap;
+import org.reachline.language.syntax.Name;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -80,6 +83,17 @@ public final class ModelBuilder {
 
     public List<DroppedInvariant> droppedInvariants() {
         return inheritance.droppedInvariants();
+    }
+
+    public Map<String, String> bases() {
+        Map<String, String> bases = new HashMap<>();
+        for (Declaration.Configuration configuration : configurations.values()) {
+            Name base = configuration.base();
+            if (base != null) {
+                bases.put(configuration.name().text(), base.text());
+            }
+        }
+        return bases;
     }
 
     public FindingRules findingRules() {

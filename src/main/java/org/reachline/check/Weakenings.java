@@ -1,8 +1,5 @@
 package org.reachline.check;
 
-import java.util.Optional;
-import org.reachline.model.Place;
-import java.util.Objects;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Suppliers;
@@ -13,6 +10,8 @@ import com.google.common.collect.Sets;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
@@ -22,6 +21,7 @@ import org.reachline.language.text.Allowance;
 import org.reachline.model.Configuration;
 import org.reachline.model.Formula;
 import org.reachline.model.Invariant;
+import org.reachline.model.Place;
 import org.reachline.model.Property;
 import org.reachline.warning.Phrases;
 
@@ -93,8 +93,11 @@ final class Weakenings {
     private void compareWithBase(Configuration base, Configuration added) {
         Set<String> places = added.places().stream().map(Place::name).collect(Collectors.toSet());
         List<Invariant> meaningful = base.invariants().stream()
-                .filter(invariant -> invariant.formula().places()
-                        .allMatch(place -> places.contains(base.places().get(place).name())))
+                .filter(invariant -> invariant
+                        .formula()
+                        .places()
+                        .allMatch(place ->
+                                places.contains(base.places().get(place).name())))
                 .toList();
         compareInvariants(base, meaningful, added);
     }

@@ -1,7 +1,7 @@
 package org.reachline.language;
 
-import java.util.Map;
 import java.util.List;
+import java.util.Map;
 import org.reachline.language.text.DroppedInvariant;
 import org.reachline.language.text.FindingRules;
 import org.reachline.language.text.OpenInput;

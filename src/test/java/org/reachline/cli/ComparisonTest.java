@@ -204,7 +204,9 @@ final class ComparisonTest {
                 """;
 
         for (String waiver : List.of("remove invariant one", "invariant one : m.a + m.b <= 2")) {
-            assertThat(check(old, revised.formatted(waiver), "--new-only").expect(3).out())
+            assertThat(check(old, revised.formatted(waiver), "--new-only")
+                            .expect(3)
+                            .out())
                     .containsPattern("invariant one is (gone|changed) in B");
         }
         for (String harmless : List.of("", "remove m", "remove n", "invariant one : m.b + m.a <= 1")) {

@@ -1,16 +1,16 @@
 package org.reachline.language.text;
 
-import java.util.Map;
-import java.util.HashMap;
-import org.reachline.language.syntax.Name;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.reachline.language.diagnostic.Limit;
 import org.reachline.language.diagnostic.LimitedTotal;
 import org.reachline.language.diagnostic.ModelException;
 import org.reachline.language.syntax.Declaration;
+import org.reachline.language.syntax.Name;
 import org.reachline.model.Configuration;
 import org.reachline.model.Location;
 import org.reachline.model.Model;

@@ -1,11 +1,11 @@
 package org.reachline.cluster.node;
 
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.reachline.check.Status;
 import org.reachline.cluster.protocol.TaskEnding;
 import org.reachline.task.CheckOptions;

@@ -16,7 +16,7 @@ import org.slf4j.LoggerFactory;
  * For how long the catalog keeps the jobs that have ended. One thread uses it.
  *
  * <p>Each member stands for a retention, and the longest counts. A member stands for less than the catalog's only by
- * starting with another value than before, and only until some member leaves. So neither a change of leader, nor one of members, nor an
+ * starting with a lower value than before, and only until some member leaves. So neither a change of leader, nor one of members, nor an
  * option that was left out, shortens the retention.
  */
 public final class RetentionLedger {
@@ -93,8 +93,11 @@ public final class RetentionLedger {
         if (given == null || (last != null && last.givenMillis() == given)) {
             return Optional.ofNullable(last);
         }
-        boolean asksForIt = last != null && given != NOT_GIVEN;
-        return Optional.of(new Stand(given, asksForIt ? given : Math.max(given, before.keptMillis())));
+        if (last == null || given == NOT_GIVEN) {
+            return Optional.of(new Stand(given, Math.max(given, before.keptMillis())));
+        }
+        boolean raised = last.givenMillis() != NOT_GIVEN && given > last.givenMillis();
+        return Optional.of(new Stand(given, raised ? Math.max(given, last.keptMillis()) : given));
     }
 
     private static void report(Stored next) {
@@ -109,7 +112,7 @@ public final class RetentionLedger {
             LOG.info("Ended jobs are kept for {} days", days);
         } else {
             LOG.warn(
-                    "Ended jobs are kept for {} days, which is more than the --retention-days of {}. To shorten that, restart every member with a new value",
+                    "Ended jobs are kept for {} days, which is more than the --retention-days of {}. To shorten that, restart every member without the option, and then with it",
                     days,
                     overruled);
         }

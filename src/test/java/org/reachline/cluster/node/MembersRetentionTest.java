@@ -78,6 +78,17 @@ class MembersRetentionTest {
         assertKeptForLong();
     }
 
+    @Test
+    void raisingAValueThatWasOverruledShortensNothing() {
+        List<Peer> successor = List.of(cluster.nodes.get(3).peer);
+        restart(successor, SHORT_MILLIS);
+        cluster.catalog.members = successor;
+        cluster.catalog.elect(successor.getFirst());
+        cluster.time.pass(2_000);
+        restart(successor, 2 * SHORT_MILLIS);
+        assertKeptForLong();
+    }
+
     private void assertKeptForLong() {
         cluster.time.pass(LONG_MILLIS * 3 / 4);
         assertThat(holdsResult()).isTrue();

@@ -119,6 +119,29 @@ class DamageTest {
     }
 
     @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void theOnlyMemberIsRecoveredFromItsSpareWithoutItsGroupFileAndItsIndex(boolean deleted) throws Exception {
+        try (TestGroup group = new TestGroup(root, 1)) {
+            putIntoSnapshot(group, "early");
+            group.put("late", "in the log");
+            group.stop("a");
+            for (Path file : List.of(CopyFiles.named(group, "a", "/group"), CopyFiles.named(group, "a", "/snapshots/"))) {
+                TestGroup.flipByte(file, 10);
+                if (deleted) {
+                    Files.delete(file);
+                }
+            }
+            group.start("a");
+            group.assertStalls();
+
+            group.admin().recover(List.of(), false);
+
+            assertThat(group.get("early")).isEqualTo(LARGE);
+            assertThat(group.get("late")).isEqualTo("in the log");
+        }
+    }
+
+    @ParameterizedTest
     @ValueSource(ints = {1, 3})
     void rotInTheLogOfARunningMemberIsMendedWithoutLoss(int members) throws IOException {
         try (TestGroup group = new TestGroup(root, members, IoErrorTest.WATCHFUL, Survey::floor)) {

@@ -15,6 +15,10 @@ import org.slf4j.LoggerFactory;
 final class SpareKeeper {
     private static final Logger LOG = LoggerFactory.getLogger(SpareKeeper.class);
 
+    interface Opener<T> {
+        T open() throws IOException;
+    }
+
     private final Copy copy;
     private final BooleanSupplier isAlone;
     private boolean lacksRoom;
@@ -24,15 +28,25 @@ final class SpareKeeper {
         this.isAlone = isAlone;
     }
 
-    /** Is to be called before the snapshot is opened. */
-    void mendSnapshot() throws IOException {
+    /** Opens the snapshot, with all help that the spare can give. */
+    <T> T open(Opener<T> opener) throws IOException {
+        mendSnapshot();
+        try {
+            return opener.open();
+        } catch (DamageException e) {
+            fallBack(e);
+            return opener.open();
+        }
+    }
+
+    private void mendSnapshot() throws IOException {
         for (Path file : copy.spareSnapshot().mendOriginal()) {
             LOG.warn("Took {} from the spare snapshot, since it was missing, damaged or unreadable", file);
         }
     }
 
     /** Goes back to the snapshot before one that is damaged and has no spare yet, or else throws that damage. */
-    void fallBack(DamageException damage) throws IOException {
+    private void fallBack(DamageException damage) throws IOException {
         if (!isAlone.getAsBoolean() || !copy.spareSnapshot().replaceLaterOriginal(copy.damagedLog())) {
             throw damage;
         }

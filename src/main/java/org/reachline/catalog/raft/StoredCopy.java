@@ -2,6 +2,7 @@ package org.reachline.catalog.raft;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.reachline.catalog.disk.Copy;
 import org.reachline.catalog.disk.Table;
@@ -19,10 +20,10 @@ public record StoredCopy(Peer self, Copy copy, Roster roster, Listing listing) {
         return standing(copy.snapshots().position(), SegmentFile::read);
     }
 
-    /** Returns how far {@link #salvage} would get. Throws unless the snapshot is whole. */
+    /** Returns how far {@link #salvage} would get. Throws unless the snapshot is whole, or its spare mends it. */
     public Standing salvageable() throws IOException {
-        Position snapshot = copy.snapshots().open().table().position();
-        return standing(snapshot, SegmentFile::salvage);
+        SpareKeeper spare = new SpareKeeper(copy, () -> roster.group().names().equals(List.of(self.name())));
+        return standing(spare.open(copy.snapshots()::open).table().position(), SegmentFile::salvage);
     }
 
     /** Returns the table after all entries that lie before the first that is damaged or cannot be read. */

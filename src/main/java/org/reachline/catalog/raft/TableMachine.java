@@ -67,13 +67,7 @@ final class TableMachine extends BaseStateMachine {
         snapshots = new SnapshotStorage(copy);
         snapshots.clearArrivals();
         spare = new SpareKeeper(copy, () -> roster.get().group().names().equals(List.of(self)));
-        spare.mendSnapshot();
-        try {
-            replay = load();
-        } catch (DamageException e) {
-            spare.fallBack(e);
-            replay = load();
-        }
+        replay = spare.open(this::load);
         spare.update(snapshots.files(), snapshots.files());
     }
 

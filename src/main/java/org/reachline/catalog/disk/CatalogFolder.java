@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkState;
 
 import com.google.common.collect.Iterables;
 import com.google.common.primitives.Longs;
+import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -42,7 +43,10 @@ public record CatalogFolder(Path folder) {
 
     /** Starts a copy that has yet to be filled by a leader, in place of any earlier generation. */
     public void join(Roster roster) throws IOException {
-        publish(emptyCopy(roster.group()), roster);
+        Copy copy = emptyCopy(roster.group());
+        List<Copy> earlier = copies();
+        copy.writeRoster(roster);
+        supersede(earlier);
     }
 
     /** Returns a table for {@link #seed} to start from, where there is no copy. */
@@ -53,8 +57,16 @@ public record CatalogFolder(Path folder) {
     /** Starts a generation with a table's contents, in place of any earlier generation. */
     public void seed(Roster roster, Table contents) throws IOException {
         Copy copy = emptyCopy(roster.group());
-        copy.snapshots().writeCopy(contents, roster.group().start());
-        publish(copy, roster);
+        List<Copy> earlier = copies();
+        Copy draft = new Copy(draftFolder());
+        Folders.deleteIfExists(draft.folder());
+        try (Closeable _ = () -> Folders.deleteIfExists(draft.folder())) {
+            draft.snapshots().writeCopy(contents, roster.group().start());
+            draft.writeRoster(roster);
+            Files.move(draft.folder(), copy.folder(), StandardCopyOption.ATOMIC_MOVE);
+        }
+        DurableFiles.sync(folder);
+        supersede(earlier);
     }
 
     /** Leaves this node without a copy. */
@@ -71,8 +83,9 @@ public record CatalogFolder(Path folder) {
         return copies;
     }
 
-    /** Deletes the earliest copies that were set aside. Only for a member that has caught up, and so needs none. */
+    /** Deletes any draft, and the earliest copies that were set aside. Only for a member that has caught up, and so needs none. */
     public void prune() throws IOException {
+        Folders.deleteIfExists(draftFolder());
         for (Path shelf : Iterables.skip(shelves(), MOST_SET_ASIDE)) {
             List<Copy> copies = copiesIn(shelf);
             if (copies.isEmpty() || !copies.getFirst().isUnique()) {
@@ -111,6 +124,11 @@ public record CatalogFolder(Path folder) {
         return folder.resolve("set-aside");
     }
 
+    /** Holds a new generation until it is whole. */
+    private Path draftFolder() {
+        return folder.resolve("draft");
+    }
+
     private Path departureFile() {
         return folder.resolve("departure");
     }
@@ -124,9 +142,7 @@ public record CatalogFolder(Path folder) {
         return copy;
     }
 
-    private void publish(Copy copy, Roster roster) throws IOException {
-        List<Copy> earlier = copies();
-        copy.writeRoster(roster);
+    private void supersede(List<Copy> earlier) throws IOException {
         makePrivate();
         setAside(earlier);
     }

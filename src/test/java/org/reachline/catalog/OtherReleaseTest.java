@@ -1,6 +1,7 @@
 package org.reachline.catalog;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
@@ -8,9 +9,17 @@ import java.io.UncheckedIOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
+import java.nio.file.Path;
 import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.AssertionFailedError;
+import org.reachline.catalog.disk.CatalogFolder;
+import org.reachline.catalog.protocol.Group;
+import org.reachline.testing.MemoryNetwork;
 import org.reachline.transport.Credentials;
 import org.reachline.transport.NettyTransport;
 import org.reachline.transport.Peer;
@@ -27,6 +36,29 @@ class OtherReleaseTest {
             assertThatThrownBy(() -> new CatalogAdmin(transport, List.of(member)).recover(List.of(), false))
                     .hasMessageContainingAll("[a]", "another release")
                     .hasMessageNotContaining("--start-empty");
+        }
+    }
+
+    /** The earlier command took the members for dead, started empty on a node of its release, and rewrote the file. */
+    @Test
+    @ExpectedToFail(
+            value = "it looks like any recovery from before the upgrade",
+            withExceptions = AssertionFailedError.class)
+    void anEmptyCatalogThatAnEarlierReleaseStartedBesideTheMembersSupersedesNothing(@TempDir Path root)
+            throws IOException {
+        try (TestGroup group = new TestGroup(root, 3)) {
+            group.put("job", "kept");
+            group.stop(group.names);
+            List<Peer> rewritten = List.of(MemoryNetwork.peer("d"));
+            CatalogFolder folder = new CatalogFolder(group.folder("d"));
+            folder.seed(TestGroup.roster(new Group(1_000_000, rewritten)), folder.emptyTable());
+            CopyFiles.keepOnlyTheMembers(group, "d");
+
+            for (String name : List.of("d", "a", "b", "c")) {
+                group.start(name, rewritten);
+            }
+
+            assertThat(group.get("job")).isEqualTo("kept");
         }
     }
 

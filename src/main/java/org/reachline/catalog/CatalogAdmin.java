@@ -96,6 +96,7 @@ public final class CatalogAdmin {
             census.requireOneCatalog();
         }
         census.requireAnswers(additions);
+        census.requireKnownHolder();
         if (census.leader().isPresent() || census.majorityCounts()) {
             Group group = census.leader().or(census::mostComplete).orElseThrow().group();
             if (isUnrecordedRecovery(group, additions)) {

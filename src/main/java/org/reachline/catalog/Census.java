@@ -93,6 +93,20 @@ record Census(Map<Peer, Request.Look.Reply> replies, Set<Peer> ofOtherRelease, O
         }
     }
 
+    /** Throws if there are copies, but only calls have shown where. They may be another cluster's. */
+    void requireKnownHolder() throws IOException {
+        Optional<Standing> best = mostComplete();
+        if (best.isPresent()
+                && ownership.nodes().stream()
+                        .map(replies::get)
+                        .allMatch(reply -> reply == null || reply.standing() == null)) {
+            throw new IOException(
+                    ("nothing was changed, since only nodes that the connection file does not name have a copy: %s. If that is this cluster's, "
+                                    + "give all nodes and clients a file that names those members, such as the backup's. Otherwise stop that node")
+                            .formatted(describe(best.get())));
+        }
+    }
+
     private static String describe(Standing copy) {
         return "%s has generation %d up to entry %d, with the members %s"
                 .formatted(
@@ -141,9 +155,13 @@ record Census(Map<Peer, Request.Look.Reply> replies, Set<Peer> ofOtherRelease, O
                                 && !copies().isStale(standing)));
     }
 
-    /** Tells whether a node that has left is being added again, or is a member for one that knows that it had left. */
-    boolean recalls(Peer node, Departure departure) {
+    /**
+     * Tells whether, in one generation, a node that has left is being added again, or is a member for one that knows that
+     * it had left.
+     */
+    boolean recalls(Peer node, Departure departure, long generation) {
         return standings()
+                .filter(standing -> standing.group().generation() == generation)
                 .anyMatch(standing -> standing.group().contains(node)
                         ? departure.isKnownTo(standing)
                         : standing.invited().contains(node));

@@ -103,7 +103,7 @@ final class Keeper implements AutoCloseable {
             return new Request.Look.Reply(
                     earlier.or(() -> own).orElse(null),
                     earlier.isPresent(),
-                    earlier.isPresent() ? Set.copyOf(callers) : Set.of());
+                    earlier.isPresent() || own.isEmpty() ? Set.copyOf(callers) : Set.of());
         }
         return idle.look(custody.current());
     }
@@ -114,6 +114,8 @@ final class Keeper implements AutoCloseable {
         idle.hearOf(group);
         if (group.generation() > Group.FIRST_GENERATION) {
             callers.addAll(group.members());
+        } else if (caller.holdsLog() && !hasCopy()) {
+            callers.add(caller.member());
         }
         boolean matters = replica()
                 .map(Replica::roster)

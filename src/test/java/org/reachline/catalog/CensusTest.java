@@ -5,12 +5,16 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.reachline.testing.MemoryNetwork.peer;
 
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.reachline.catalog.disk.CatalogFolder;
+import org.reachline.catalog.protocol.Departure;
 import org.reachline.catalog.protocol.Group;
 import org.reachline.catalog.protocol.Listing;
 import org.reachline.catalog.protocol.Position;
@@ -27,6 +31,9 @@ class CensusTest {
     private static final List<Peer> MEMBERS = List.of(peer("a"), peer("b"), peer("c"), peer("d"), peer("e"));
     private static final Listing LISTING = TestGroup.listing(MEMBERS);
     private static final Roster OWN = TestGroup.roster(new Group(Group.FIRST_GENERATION, MEMBERS));
+
+    @TempDir
+    Path root;
 
     @AutoClose
     final MemoryNetwork network = new MemoryNetwork();
@@ -96,6 +103,25 @@ class CensusTest {
 
         census.requireOneCatalog();
         assertThat(census.mostComplete()).contains(whole);
+    }
+
+    /** With another cluster's roster it would count for nothing, and the recovered catalog would wait for it. */
+    @Test
+    void aNodeThatARecoveryHasSupersededJoinsNoCallerOfAnEarlierGeneration() throws IOException {
+        Group recovered = new Group(1000, List.of(peer("a"), peer("b")));
+        Standing source = standing("a", TestGroup.roster(recovered), recovered.start(), false);
+        Standing foreign = waiting("c", under("another certificate", MEMBERS), 9);
+        answer("a", source);
+        answer("c", foreign);
+        CatalogFolder folder = new CatalogFolder(root);
+        folder.noteDeparture(Departure.supersededBy(recovered));
+        Custody custody = new Custody(network.join("b"), folder, LISTING);
+
+        custody.follow(foreign);
+        assertThat(custody.hasCopy()).isFalse();
+
+        custody.follow(source);
+        assertThat(folder.generation()).isEqualTo(1000);
     }
 
     private Census look() {

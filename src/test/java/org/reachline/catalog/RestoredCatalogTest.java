@@ -1,6 +1,7 @@
 package org.reachline.catalog;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.reachline.catalog.TestGroup.await;
 import static org.reachline.catalog.TestGroup.awaitTrue;
 
@@ -96,6 +97,26 @@ class RestoredCatalogTest {
 
             group.admin(members).recover(List.of(), false);
 
+            assertThat(group.get("job")).isEqualTo("backed up");
+        }
+    }
+
+    @Test
+    void aBackupThatTheConnectionFileDoesNotNameIsNotTakenForLost() throws Exception {
+        try (TestGroup group = new TestGroup(root, 1)) {
+            backUp(group);
+            List<Peer> members = group.replace("a", "b");
+            group.stop(group.runningNames());
+            group.restore("a");
+            group.wipe("b");
+            group.start("b", members);
+            group.start("a", members);
+            group.leader();
+
+            for (boolean startEmpty : List.of(false, true)) {
+                assertThatThrownBy(() -> group.admin(members).recover(List.of(), startEmpty))
+                        .hasMessageContainingAll("a has generation 1 ", "the backup's");
+            }
             assertThat(group.get("job")).isEqualTo("backed up");
         }
     }

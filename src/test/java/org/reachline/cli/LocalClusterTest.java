@@ -88,6 +88,29 @@ class LocalClusterTest {
     }
 
     @Test
+    void aBackupStartsWithAConnectionFileThatNamesOnlyLaterMembers() throws Exception {
+        up(1).expect(0);
+        String job = onCluster("check", "--json", PUSHER).results().getFirst().job();
+        stop();
+        Path first = folder.resolve("cluster/node-1");
+        assertThat(new ProcessBuilder("cp", "-a", first.toString(), folder + "/backup")
+                        .start()
+                        .waitFor())
+                .isZero();
+        up(2).expect(0);
+        stop();
+        Folders.deleteIfExists(first);
+        Folders.deleteIfExists(folder.resolve("cluster/node-2"));
+        Files.move(folder.resolve("backup"), first);
+        Path file = folder.resolve("cluster/cluster.json");
+        ClusterFile.read(file).withCatalog(members().subList(1, 2)).write(file);
+
+        up(2).expect(0);
+
+        assertThat(onCluster("result", job).expect(1).out()).contains("8 states");
+    }
+
+    @Test
     void aFirstStartThatBrokeOffIsCarriedOn() throws Exception {
         Path obstacle = Files.createDirectories(folder.resolve("cluster")).resolve("node-2");
         Files.createSymbolicLink(obstacle, Path.of("nowhere"));

@@ -54,7 +54,7 @@ public sealed interface Request<R> {
          * A node that holds no copy of the catalog has no standing.
          *
          * @param damaged whether its copy serves only for a recovery, which would get as far as the standing tells
-         * @param callers the members of a recovered catalog that have called it, and so have gone on without its copy
+         * @param callers nodes that have called it and may hold a copy, if it has none or a superseded one
          */
         public record Reply(@Nullable Standing standing, boolean damaged, Set<Peer> callers) {
             public static Reply of(@Nullable Standing standing, boolean damaged) {

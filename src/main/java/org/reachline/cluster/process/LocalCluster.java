@@ -12,6 +12,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Supplier;
@@ -63,6 +64,7 @@ public final class LocalCluster {
                     "the cluster in %s was formed on port %s",
                     data,
                     layout.firstPort());
+            listRestoredMembers(layout, processes);
             launch(layout, formerNodes, processes);
             growCatalog(layout, processes);
         }
@@ -135,6 +137,24 @@ public final class LocalCluster {
                 "%s belongs to another cluster, or none of its members has a catalog here",
                 processes.clusterFile());
         return restored.get();
+    }
+
+    /** Nodes find the leader only through the connection file, which may name none of a restored backup's members. */
+    private static void listRestoredMembers(Layout layout, Processes processes) throws IOException {
+        ClusterFile cluster = ClusterFile.read(processes.clusterFile());
+        List<Peer> members = layout.peers().stream().filter(cluster::lists).toList();
+        if (members.size() < cluster.catalog().size() || holdsCatalog(members, processes)) {
+            return;
+        }
+        List<Peer> listed = new ArrayList<>(cluster.catalog());
+        for (Peer node : layout.peers()) {
+            if (Node.holdsCatalog(processes.data(node))) {
+                listed.add(node);
+            }
+        }
+        if (!listed.equals(cluster.catalog())) {
+            cluster.withCatalog(listed).write(processes.clusterFile());
+        }
     }
 
     private static boolean holdsCatalog(List<Peer> nodes, Processes processes) throws IOException {

@@ -199,7 +199,8 @@ final class Custody {
     /** With an empty copy, a node that has left would help a member that has missed this to lead a second catalog. */
     private boolean mayJoin(Group group) throws IOException {
         return folder.departure()
-                .map(departure -> Census.take(transport, group.members()).recalls(transport.self(), departure, group.generation()))
+                .map(departure -> Census.take(transport, group.members())
+                        .recalls(transport.self(), departure, group.generation()))
                 .orElse(true);
     }
 }

@@ -125,7 +125,8 @@ class DamageTest {
             putIntoSnapshot(group, "early");
             group.put("late", "in the log");
             group.stop("a");
-            for (Path file : List.of(CopyFiles.named(group, "a", "/group"), CopyFiles.named(group, "a", "/snapshots/"))) {
+            for (Path file :
+                    List.of(CopyFiles.named(group, "a", "/group"), CopyFiles.named(group, "a", "/snapshots/"))) {
                 TestGroup.flipByte(file, 10);
                 if (deleted) {
                     Files.delete(file);

@@ -38,7 +38,8 @@ class CatalogFolderTest {
 
         assertThatIOException().isThrownBy(() -> folder.seed(roster(2), contents));
 
-        assertThat(Folders.list(folder.folder())).containsExactly(folder.folder().resolve("1"));
+        assertThat(Folders.list(folder.folder()))
+                .containsExactly(folder.folder().resolve("1"));
     }
 
     @Test

@@ -7,7 +7,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -32,16 +31,12 @@ import org.reachline.testing.Outcomes;
 class MethodAgreementTest {
     private static final long FIRST_SEED = Long.getLong("reachline.seed", 0);
     private static final long SEEDS = Long.getLong("reachline.seeds", 3_000);
-    /** No count of a task is compared once composition declines it, so that must stay rare. */
-    private static final int SEEDS_PER_DECLINED_PATH = 10_000;
-
     private static final int FAILURES_SHOWN = 3;
     private static final CheckOptions EXPLORE =
             new CheckOptions(false, CheckOptions.Method.EXPLORE, 0, Long.MAX_VALUE, false, 5_000);
 
     private final MemoryPool memory = new MemoryPool(1 << 30);
     private final Compositions compositions = new Compositions(memory);
-    private final AtomicInteger declinedPaths = new AtomicInteger();
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
@@ -55,7 +50,6 @@ class MethodAgreementTest {
             assertThat(failures.stream().limit(FAILURES_SHOWN))
                     .as("%d of %d models disagree", failures.size(), SEEDS)
                     .isEmpty();
-            assertThat(declinedPaths.longValue()).isLessThanOrEqualTo(1 + SEEDS / SEEDS_PER_DECLINED_PATH);
         }
     }
 
@@ -68,10 +62,10 @@ class MethodAgreementTest {
         }
     }
 
-    /** Composition finds the standstills of these, but no path to them. */
+    /** Other states, which can still move on, wait into every standstill of these. */
     @ParameterizedTest
     @ValueSource(longs = {140_088, 167_357})
-    void explorationAnswersWhatCompositionDeclines(long seed, @TempDir Path folder) {
+    void aPathEndsInAStandstillAndNotInAStateThatWaitsIntoIt(long seed, @TempDir Path folder) {
         try (LocalExplorer explorer = new LocalExplorer(folder, memory, new TaskSpaces())) {
             assertThat(disagreement(seed, false, explorer)).isEmpty();
         }
@@ -93,14 +87,12 @@ class MethodAgreementTest {
         }
     }
 
-    /** Composition declines anytime transitions with a deadline, and the paths to a very few standstills. */
+    /** Composition declines anytime transitions with a deadline. */
     private Map<String, Outcome> composeUnlessDeclined(Task task) {
         try {
             return compositions.of(task);
         } catch (NoVerdictException failure) {
-            if (failure.getMessage().endsWith("standstill; use --method explore")) {
-                declinedPaths.incrementAndGet();
-            } else if (!failure.getMessage().contains("anytime transition") || !hasAnytimeDeadline(task)) {
+            if (!failure.getMessage().contains("anytime transition") || !hasAnytimeDeadline(task)) {
                 throw failure;
             }
             return new HashMap<>();

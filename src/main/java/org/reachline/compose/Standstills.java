@@ -1,17 +1,18 @@
 package org.reachline.compose;
 
+import java.util.Map;
+import java.util.LinkedHashMap;
 import java.util.ArrayList;
 import java.util.List;
 import org.reachline.compose.diagram.Forest;
 import org.reachline.compose.diagram.Relation;
 import org.reachline.task.Goal;
-import org.reachline.task.NoVerdictException;
 
 /**
  * Finds the states of a task that are no deadlocks, and from which no path leads to a step that falls due. Use once.
  *
  * <p>A path to a target ends in any state that waits into one of its moments. So the target leaves out the moments that
- * a state passes after it has missed a way out.
+ * a state passes after it has missed a way out. If none is left, the standstills are given as a set of states.
  */
 final class Standstills {
     private final SymbolicTask task;
@@ -24,6 +25,13 @@ final class Standstills {
     /** Those that were taken out of {@link #idle}. */
     private final List<Forest.Root> escaped;
 
+    /**
+     * Each configuration that has a standstill is in one of the two.
+     *
+     * @param states those standstills that other states wait into as well, so that a path must end with an edge into them
+     */
+    record Found(List<Target> targets, Map<Goal, TaskSet> states) {}
+
     private Standstills(SymbolicTask task, Reachability reachability) {
         this.task = task;
         this.reachability = reachability;
@@ -32,8 +40,7 @@ final class Standstills {
         escaped = task.holdEach(_ -> Forest.EMPTY);
     }
 
-    /** Returns a target for each configuration that has a standstill. Declines if it cannot give the path to one. */
-    static List<Target> of(SymbolicTask task, Reachability reachability) {
+    static Found of(SymbolicTask task, Reachability reachability) {
         Standstills standstills = new Standstills(task, reachability);
         try {
             return standstills.find();
@@ -43,9 +50,9 @@ final class Standstills {
         }
     }
 
-    private List<Target> find() {
+    private Found find() {
         if (task.modes.stream().allMatch(mode -> withEdge(mode, idleEnds(mode)) == Forest.EMPTY)) {
-            return List.of();
+            return new Found(List.of(), Map.of());
         }
         task.modes.forEach(mode -> idle.get(mode.index()).set(waitingInto(mode, idleEnds(mode))));
         boolean shrank = true;
@@ -59,34 +66,32 @@ final class Standstills {
             }
         }
         List<Target> targets = new ArrayList<>();
-        boolean anyWithoutPath = false;
+        Map<Goal, TaskSet> states = new LinkedHashMap<>();
         for (Mode mode : task.modes) {
             if (idleWithEdge(mode) != Forest.EMPTY) {
+                Goal goal = new Goal(Goal.Kind.STANDSTILL, mode.index(), 0);
                 Forest.Root sure = forest.hold(task.closure(
                         escaped.get(mode.index()).get(),
                         moments -> task.images.image(moments, mode.dynamics().tick())));
                 sure.set(forest.difference(idleWithEdge(mode), sure.get()));
                 if (sure.get() != Forest.EMPTY) {
-                    targets.add(new Target(
-                            new Goal(Goal.Kind.STANDSTILL, mode.index(), 0),
-                            moments -> forest.intersection(moments, sure.get())));
+                    targets.add(new Target(goal, moments -> forest.intersection(moments, sure.get())));
                 } else {
                     sure.close();
-                    int waiting = waitingInto(mode, idleWithEdge(mode));
-                    anyWithoutPath |= forest.intersection(
-                                    forest.intersection(
-                                            waiting, idle.get(mode.index()).get()),
-                                    reachability.states(mode))
-                            != Forest.EMPTY;
+                    int own = idleStates(mode);
+                    if (own != Forest.EMPTY) {
+                        states.put(goal, new TaskSet(task, each -> each.index() == mode.index() ? own : Forest.EMPTY));
+                    }
                 }
             }
         }
-        if (anyWithoutPath) {
-            throw new NoVerdictException(
-                    NoVerdictException.Reason.OVER_BUDGET,
-                    "composition cannot give the path to this model's standstill; use --method explore");
-        }
-        return targets;
+        return new Found(targets, states);
+    }
+
+    private int idleStates(Mode mode) {
+        int waiting = waitingInto(mode, idleWithEdge(mode));
+        return forest.intersection(
+                forest.intersection(waiting, idle.get(mode.index()).get()), reachability.states(mode));
     }
 
     private int idleWithEdge(Mode mode) {

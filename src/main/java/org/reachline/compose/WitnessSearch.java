@@ -2,6 +2,7 @@ package org.reachline.compose;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.stream.Stream;
 import com.google.common.math.LongMath;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -53,6 +54,9 @@ final class WitnessSearch {
     /** The moments that meet each goal that has no path yet. */
     private final Map<Target, Forest.Root> open = new LinkedHashMap<>();
 
+    /** The goals that no moments tell, with the states that meet them. */
+    private final Map<Goal, TaskSet> ofStates = new LinkedHashMap<>();
+
     private final FoundPaths found = new FoundPaths();
     private final List<Visit> guidedEnds = new ArrayList<>();
 
@@ -82,7 +86,9 @@ final class WitnessSearch {
             }
         }
         if (task.seeksStandstill) {
-            Standstills.of(task, reachability).forEach(this::addIfReachable);
+            Standstills.Found standstills = Standstills.of(task, reachability);
+            standstills.targets().forEach(this::addIfReachable);
+            ofStates.putAll(standstills.states());
         }
     }
 
@@ -124,12 +130,18 @@ final class WitnessSearch {
                 seek(target, tuning.guidedWitnessWork(), tuning.tracesOnSets());
             }
         }
+        if (!ofStates.isEmpty() && tuning.tracesOnSets()) {
+            task.trace(() -> {
+                SetPaths paths = new SetPaths(task, reachability, new Preimages(task, reachability), tuning);
+                ofStates.forEach((goal, states) -> found.add(paths.fromAnEntry(states, goal)));
+            });
+        }
         return witnesses();
     }
 
     /** Returns a witness for each reachable goal, with the paths that are found by now. It touches no set. */
     List<Witness> witnesses() {
-        return targets.stream().map(Target::goal).map(found::of).toList();
+        return Stream.concat(targets.stream().map(Target::goal), ofStates.keySet().stream()).map(found::of).toList();
     }
 
     /** If a path of its own takes long, the search also branches off the paths to other goals. */

@@ -21,6 +21,7 @@ The case has its 39 steps from 32m, and at 30m the verdict itself does not fit. 
 
 **Cost.** Only where memory is short: up to one backward search for each step of the trace, and 1,000 for a path, for which the verdict waits unless there is a time limit. On a cluster such a task may start again on more nodes. No format changes.
 
-**Left.** The verdict of a formula such as `(AG p) and (AG q)` needs no lists of moves, and its trace does. If those fit nowhere, it fails without a trace; it was undecided before
-(`DroppedClaimsTest.aConjunctionHasItsTraceThoughTheMovesDoNotFit`, expected to fail).
-A trace that runs out of memory also ends the search for the other claims' traces. The searches of a composition are unchanged.
+**Later.** The verdict of a formula such as `(AG p) and (AG q)` needs no lists of moves, and its trace does. `DroppedClaims` now takes any such questions that `and`, `or` and `not` join, and follows the operand that
+`CtlCheck` would (`DroppedClaimsTest.aConjunctionHasItsTraceThoughTheMovesDoNotFit`, `questionsOfWhatIsReachableMayBeJoined`). They are also decided if their task ran out of memory.
+
+**Left.** A trace that runs out of memory also ends the search for the other claims' traces. The searches of a composition are unchanged.

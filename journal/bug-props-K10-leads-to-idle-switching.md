@@ -15,3 +15,4 @@ bounds the rows from what the switches keep. The case takes as long as its contr
 The other half of K10, that a busy loop counts as progress, is not part of this fix.
 Both were looked at again, and left. Fewer layers than the longest row would drop states that can avoid the response, and so pass a property that fails. A composition
 follows `AF` back a step at a time in any case. `IdleSwitchesTest` shows the missing bound, and is expected to fail.
+So is `ComposerCostTest.aResponseBesideIdleSwitchesCostsInProportionToItsLength`: 400 steps take 14 times the work of 100. The way back accounts for only a factor of 2.3 at 400.

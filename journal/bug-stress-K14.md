@@ -37,3 +37,4 @@ Markings with few of many bits set were split 99 to 1, again and again; `BitCens
 
 **Still open.** The case's own "wide frontier" has 1e9 states of 50 bytes, far above the limit of 4 GiB at `--memory 64m`. Its script passes only because it stops waiting. A finite model that passes its ceilings is still taken for unbounded:
 `CeilingsTest.aProductOfTwoNumbersIsExplainedThoughNoArcsBoundIt` is expected to fail.
+So is `SpilledShardsTest.aDeepLineWhoseCountersAllKeepChangingTakesFewTurns`, which counts the loads of a slow line.

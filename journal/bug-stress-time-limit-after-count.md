@@ -11,4 +11,4 @@ Case `stress-time-limit-after-count`. Found by the tester `stress`, a model.
   the manual says.
 - **Tried on the way:** at first the warnings, which come after the replays, were interrupted too, and the job then failed. They are now shielded.
 - **Looked at again, and left:** 7,000 wide traces ended 4 to 5 s past the limit on a busy machine, start-up included. The graces of the step, the tracing, the last search and the replays add up.
-  One deadline for all would take the time from tracing, and cost ordinary jobs their counterexamples on a busy node. No test shows it, since that would assert speed.
+  One deadline for all would take the time from tracing, and cost ordinary jobs their counterexamples on a busy node. `InterimAnswersTest.theTracingAtTheLimitLeavesAPartOfItsTwoSecondsToTheReplays` shows that the tracing alone is allowed the whole 2 s, and is expected to fail.

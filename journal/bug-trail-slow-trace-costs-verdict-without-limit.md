@@ -18,5 +18,5 @@ A lead of the same tester held too: a kept graph traced new properties before it
 **Cost.** New properties that fail are judged twice on a kept graph. No format changes.
 
 **Left.**
-- The search for a composed trace has no limit of its own, so the answer waits until the search beside it meets one (`TracingMemoryTest.aCompositionDoesNotWaitLongForATrace`, expected to fail).
+- The search for a composed trace has no limit of its own, so the answer waits until the search beside it meets one (`TracingMemoryTest.aCompositionDoesNotWaitLongForATraceThatIsTooLongToGive`, expected to fail).
 - A task that a cluster gives up has its verdicts only if the job's present driver had heard of them. A driver is not told when the planner drops an interim answer.

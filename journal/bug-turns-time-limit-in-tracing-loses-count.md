@@ -17,6 +17,9 @@ composition end by itself. It now demands the counts and both verdicts within th
 
 **Cost.** A failing property that is not the last of its task is judged twice, since holding its sets beside the next one's could cost a verdict. `Sightings` has one more field.
 
-**Left.** Time locks that the structure does not rule out are judged after the traces of properties, and in a composition after all paths. They are undecided if the limit passes before
-(`TracingMemoryTest.aSlowTraceDoesNotCostTheVerdictOnTimeLocks`, expected to fail).
-A cluster's driver hears of a count up to about a second late.
+**Later.** Time locks that the structure does not rule out were still judged after the traces, and so were undecided at the limit. Both methods now judge them first, if a far trace is still
+to be sought (`TracingMemoryTest.aSlowTraceDoesNotCostTheVerdictOnTimeLocks`, `InterimTest`). The last claim's sets are not held meanwhile, so it is judged twice if it fails, and so is a time lock that
+is found. A limit that passes in a slow search for time locks now costs the far traces. A composition that lacks the memory for that search is made again in the old order. An exploration cannot go on after that,
+so only an `EF` or `AG` then gets its trace, from the further task. A formula whose failure has no path gets its empty trace at once.
+
+**Left.** A cluster's driver hears of a count up to about a second late.

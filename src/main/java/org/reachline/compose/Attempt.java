@@ -43,6 +43,10 @@ final class Attempt {
     private @Nullable Supplier<Outcome> interim;
 
     private long nextInterim;
+    /** The verdicts on time locks, once the structure or a search has given them. Their paths come last. */
+    private Optional<List<Witness>> untracedLocks = Optional.empty();
+
+    private boolean judgingLocksEarly;
 
     /** {@code poll} is called about every millisecond, and may block or throw. */
     Attempt(Workshop workshop, Consumer<Attempt> poll) {
@@ -95,6 +99,11 @@ final class Attempt {
         return running != null && running.isTracing();
     }
 
+    /** Whether it has failed in a search for time locks, with paths still to be found. */
+    boolean failedInEarlyTimeLocks() {
+        return judgingLocksEarly;
+    }
+
     /** Returns a composition without components, whose work holds only the explored states. */
     Composition run(Task task, Function<Meter, List<LevelLayout>> layOut) {
         return run(task, layOut, new Restoration(Map.of()));
@@ -122,21 +131,33 @@ final class Attempt {
             WitnessSearch goals = new WitnessSearch(symbolic, reachability);
             Counted counted = new Counted(layouts, shares, goals);
             List<Integer> suspects = TimeLockProof.suspects(task, shares);
-            Optional<List<Witness>> provedLocks = suspects.isEmpty() ? Optional.of(List.of()) : Optional.empty();
+            untracedLocks = suspects.isEmpty() ? Optional.of(List.of()) : Optional.empty();
+            boolean locksFirst = !suspects.isEmpty() && tuning.timeLocksFirst();
             Supplier<ComposedSets> sets = Suppliers.memoize(() -> new ComposedSets(symbolic, reachability, tuning));
-            List<Verdict> verdicts = task.claims().isEmpty()
-                    ? List.of()
-                    : ClaimJudge.judge(task, sets.get(), known -> {
-                        show(counted, known, provedLocks);
-                        // The claims' traces come next, and may never end.
-                        goals.findNear(tuning);
-                    });
-            show(counted, verdicts, provedLocks);
+            Consumer<List<Verdict>> beforeFarPaths = known -> {
+                show(counted, known, untracedLocks);
+                goals.findNear(tuning);
+                if (locksFirst && counted.outcome(known, Optional.empty()).missingPaths() > 0) {
+                    judgingLocksEarly = true;
+                    untracedLocks = Optional.of(sets.get().untracedTimeLocks(suspects));
+                    judgingLocksEarly = false;
+                    show(counted, known, untracedLocks);
+                }
+            };
+            List<Verdict> verdicts;
+            if (task.claims().isEmpty()) {
+                verdicts = List.of();
+                beforeFarPaths.accept(verdicts);
+            } else {
+                verdicts = ClaimJudge.judge(task, sets.get(), beforeFarPaths, locksFirst);
+            }
+            show(counted, verdicts, untracedLocks);
             var _ = goals.find(tuning);
             ComposedGraph graph = new ComposedGraph(symbolic, reachability, shares, restoration.restored());
-            Optional<List<Witness>> timeLocks = suspects.isEmpty()
-                    ? provedLocks
-                    : timeLocks(suspects, sets, known -> show(counted, verdicts, Optional.of(known)));
+            Optional<List<Witness>> timeLocks =
+                    untracedLocks.filter(List::isEmpty).isPresent()
+                            ? untracedLocks
+                            : timeLocks(suspects, sets, known -> show(counted, verdicts, Optional.of(known)));
             return new Composition(counted.outcome(verdicts, timeLocks), List.of(), graph);
         }
     }

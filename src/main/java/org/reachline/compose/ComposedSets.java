@@ -120,17 +120,29 @@ final class ComposedSets implements ReachableSets {
     /** Returns a witness for each of some configurations that has a time lock. {@code known} gets them first, without paths. */
     List<Witness> timeLocks(List<Integer> configurations, Consumer<List<Witness>> known) {
         try (TaskSet locked = new TaskSet(task, _ -> Forest.EMPTY)) {
-            List<Goal> goals = new ArrayList<>();
-            for (int configuration : configurations) {
-                Interruption.poll();
-                Mode mode = task.modes.get(configuration);
-                if (locked.add(mode, timeLocked(mode, preimages.states.in(mode)))) {
-                    goals.add(new Goal(Goal.Kind.TIME_LOCK, configuration, 0));
-                }
-            }
+            List<Goal> goals = addTimeLocks(configurations, locked);
             known.accept(Witness.notYetTraced(goals));
             return goals.stream().map(goal -> pathInto(locked, goal)).toList();
         }
+    }
+
+    /** Does the same, and seeks no paths. */
+    List<Witness> untracedTimeLocks(List<Integer> configurations) {
+        try (TaskSet locked = new TaskSet(task, _ -> Forest.EMPTY)) {
+            return Witness.notYetTraced(addTimeLocks(configurations, locked));
+        }
+    }
+
+    private List<Goal> addTimeLocks(List<Integer> configurations, TaskSet locked) {
+        List<Goal> goals = new ArrayList<>();
+        for (int configuration : configurations) {
+            Interruption.poll();
+            Mode mode = task.modes.get(configuration);
+            if (locked.add(mode, timeLocked(mode, preimages.states.in(mode)))) {
+                goals.add(new Goal(Goal.Kind.TIME_LOCK, configuration, 0));
+            }
+        }
+        return goals;
     }
 
     private Witness pathInto(TaskSet states, Goal goal) {

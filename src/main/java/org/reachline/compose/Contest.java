@@ -103,19 +103,26 @@ final class Contest {
 
     /**
      * Returns null if a search for a path runs out of memory. That leaves the sets unfit for use, so they are to be made
-     * again, and the counts and verdicts are then given without that search.
+     * again, and the counts and verdicts are then given without that search. If the search was for time locks, it then comes last.
      */
     private @Nullable Composition attemptFavourite(LevelLayout.Observer observer) {
         Attempt attempt = new Attempt(workshop, this::pollFavourite);
         try {
             return attempt.run(task, meter -> layouts.build(favourite, meter, observer), new Restoration(known));
         } catch (NoVerdictException failure) {
-            if (polling || failure.reason() != NoVerdictException.Reason.OUT_OF_MEMORY || !attempt.failedInTracing()) {
+            if (polling || failure.reason() != NoVerdictException.Reason.OUT_OF_MEMORY) {
                 throw failure;
             }
-            workshop = new Workshop(
-                    workshop.spaces(), workshop.pools(), workshop.tuning().withoutTracingOnSets());
-            budget.lacksMemoryForPaths();
+            Tuning tuning = workshop.tuning();
+            if (attempt.failedInTracing()) {
+                tuning = tuning.withoutTracingOnSets();
+                budget.lacksMemoryForPaths();
+            } else if (attempt.failedInEarlyTimeLocks()) {
+                tuning = tuning.withTimeLocksLast();
+            } else {
+                throw failure;
+            }
+            workshop = new Workshop(workshop.spaces(), workshop.pools(), tuning);
             return null;
         }
     }

@@ -49,16 +49,26 @@ final class PathSearch implements AutoCloseable {
      * @param observer sees each new state, and again with the last moment of its wait if that never ends
      */
     PathSearch(SymbolicTask task, Function<Visit, long[]> ranking, BiConsumer<Visit, int[]> observer) {
+        this(
+                task,
+                task.entries.stream()
+                        .map(task.modes::get)
+                        .map(mode -> new Visit(mode, mode.declared(), null, 0, Visit.NO_SWITCH))
+                        .toList(),
+                ranking,
+                observer);
+    }
+
+    /** Makes one that has reached these states instead. */
+    PathSearch(
+            SymbolicTask task, List<Visit> starts, Function<Visit, long[]> ranking, BiConsumer<Visit, int[]> observer) {
         this.task = task;
         this.ranking = ranking;
         this.observer = observer;
         meter = task.forest.meter;
         successors = new Successors(meter);
         maxBytes = meter.headroom() / 2;
-        for (int entry : task.entries) {
-            Mode mode = task.modes.get(entry);
-            reach(new Visit(mode, mode.declared(), null, 0, Visit.NO_SWITCH));
-        }
+        starts.forEach(this::reach);
     }
 
     /** Searches until it is done, has done this much work, or has no states or no memory left. */

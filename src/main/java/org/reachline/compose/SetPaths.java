@@ -1,5 +1,6 @@
 package org.reachline.compose;
 
+import com.google.common.math.LongMath;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -18,8 +19,8 @@ import org.reachline.task.Witness;
 
 /**
  * Finds paths into sets of states. Rings of predecessors around the goal give the fewest moves, but far from the goal
- * they can grow much larger than the set of all states. So for a path from the initial state they get only so much work,
- * and then the {@link WitnessSearch} takes over.
+ * they can grow much larger than the set of all states. So they get only so much work. For any path from the initial state the
+ * {@link WitnessSearch} then takes over. For one that begins elsewhere or must keep within a set, they take turns with {@link ConfinedPaths}.
  */
 final class SetPaths {
     private static final int RING_WORK_FACTOR = 50;
@@ -46,33 +47,59 @@ final class SetPaths {
                 && start.equals(State.declared(task.model, task.entries.getFirst()));
         List<TaskSet> rings = new ArrayList<>(List.of(new TaskSet(task, goal::in)));
         try {
-            if (tuning.tracesOnSets()) {
-                task.trace(() -> forest.tryWithin(
-                        guided ? RING_WORK_FACTOR * tuning.nearWitnessWork() : Long.MAX_VALUE,
-                        () -> widen(rings, start, through)));
-            }
+            widen(rings, start, through, RING_WORK_FACTOR * tuning.nearWitnessWork());
             if (rings.getLast().contains(start)) {
-                return Optional.of(descend(start, rings.reversed().subList(1, rings.size())));
+                return Optional.of(throughRings(start, rings));
             }
-            return guided
-                    ? Optional.of(fromAnEntry(goal, new Goal(Goal.Kind.INVARIANT, start.configuration(), 0)))
-                            .filter(found -> !found.traceLeftOut())
-                            .map(Witness::moves)
-                    : Optional.empty();
+            if (guided) {
+                return Optional.of(fromAnEntry(goal, new Goal(Goal.Kind.INVARIANT, start.configuration(), 0)))
+                        .filter(found -> !found.traceLeftOut())
+                        .map(Witness::moves);
+            }
+            return tuning.tracesOnSets() ? task.traced(() -> inTurns(start, through, goal, rings)) : Optional.empty();
         } finally {
             rings.forEach(TaskSet::close);
         }
     }
 
-    private void widen(List<TaskSet> rings, State start, TaskSet through) {
-        while (!rings.getLast().contains(start) && rings.size() <= Witness.MAX_MOVES) {
-            TaskSet last = rings.getLast();
-            try (TaskSet before = preimages.predecessors(last)) {
-                rings.add(new TaskSet(
-                        task,
-                        mode -> forest.union(last.in(mode), forest.intersection(through.in(mode), before.in(mode)))));
+    /** Each guided search begins anew, so that the rings have all the memory. It keeps to states that lead to the goal. */
+    private Optional<List<Move>> inTurns(State start, TaskSet through, TaskSet goal, List<TaskSet> rings) {
+        try (TaskSet leading = preimages.somePath(through, goal)) {
+            for (long turn = tuning.guidedWitnessWork();
+                    rings.size() <= Witness.MAX_MOVES;
+                    turn = LongMath.saturatedMultiply(turn + 1, WitnessSearch.TURN_GROWTH)) {
+                Optional<List<Move>> path = ConfinedPaths.find(task, start, leading, goal, turn);
+                if (path.isPresent()) {
+                    return path;
+                }
+                widen(rings, start, through, turn);
+                if (rings.getLast().contains(start)) {
+                    return Optional.of(throughRings(start, rings));
+                }
             }
+            return Optional.empty();
         }
+    }
+
+    private void widen(List<TaskSet> rings, State start, TaskSet through, long work) {
+        if (tuning.tracesOnSets() && work > 0) {
+            task.trace(() -> forest.tryWithin(work, () -> {
+                while (!rings.getLast().contains(start) && rings.size() <= Witness.MAX_MOVES) {
+                    rings.add(widened(rings.getLast(), through));
+                }
+            }));
+        }
+    }
+
+    private TaskSet widened(TaskSet ring, TaskSet through) {
+        try (TaskSet before = preimages.predecessors(ring)) {
+            return new TaskSet(
+                    task, mode -> forest.union(ring.in(mode), forest.intersection(through.in(mode), before.in(mode))));
+        }
+    }
+
+    private List<Move> throughRings(State start, List<TaskSet> rings) {
+        return descend(start, rings.reversed().subList(1, rings.size()));
     }
 
     /**

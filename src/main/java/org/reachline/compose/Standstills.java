@@ -1,9 +1,9 @@
 package org.reachline.compose;
 
-import java.util.Map;
-import java.util.LinkedHashMap;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import org.reachline.compose.diagram.Forest;
 import org.reachline.compose.diagram.Relation;
 import org.reachline.task.Goal;

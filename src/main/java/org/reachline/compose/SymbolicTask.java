@@ -6,6 +6,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.IntUnaryOperator;
+import java.util.function.Supplier;
 import java.util.function.ToIntFunction;
 import org.reachline.compose.diagram.Arc;
 import org.reachline.compose.diagram.BackwardSaturation;
@@ -88,6 +89,14 @@ final class SymbolicTask {
         openTracings++;
         search.run();
         openTracings--;
+    }
+
+    /** Does the same for one that has a result. */
+    <T> T traced(Supplier<T> search) {
+        openTracings++;
+        T result = search.get();
+        openTracings--;
+        return result;
     }
 
     /** Whether such a search is under way, or has thrown. */

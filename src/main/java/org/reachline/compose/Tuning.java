@@ -11,6 +11,7 @@ import org.reachline.compose.layout.Grain;
  * @param nearWitnessWork how long the shortest paths to goals are sought before any path will do
  * @param guidedWitnessWork how long a path to one goal is sought state by state before sets get their first turn
  * @param tracesOnSets whether paths are also sought on sets
+ * @param timeLocksFirst whether time locks are judged before far paths are sought
  */
 record Tuning(
         Grain grain,
@@ -18,15 +19,21 @@ record Tuning(
         long challengeWork,
         long nearWitnessWork,
         long guidedWitnessWork,
-        boolean tracesOnSets) {
+        boolean tracesOnSets,
+        boolean timeLocksFirst) {
     static final Tuning DEFAULT = new Tuning(new Grain(500, 4_000), 32 << 20, 24_000_000, 500_000, 20_000_000);
 
     Tuning(Grain grain, long tidyBytes, long challengeWork, long nearWitnessWork, long guidedWitnessWork) {
-        this(grain, tidyBytes, challengeWork, nearWitnessWork, guidedWitnessWork, true);
+        this(grain, tidyBytes, challengeWork, nearWitnessWork, guidedWitnessWork, true, true);
     }
 
     /** Leaves paths to the searches that go state by state, which keep within the memory but may find none. */
     Tuning withoutTracingOnSets() {
-        return new Tuning(grain, tidyBytes, challengeWork, nearWitnessWork, guidedWitnessWork, false);
+        return new Tuning(grain, tidyBytes, challengeWork, nearWitnessWork, guidedWitnessWork, false, timeLocksFirst);
+    }
+
+    /** Leaves time locks until the paths are found, so that a lack of memory for them costs none. */
+    Tuning withTimeLocksLast() {
+        return new Tuning(grain, tidyBytes, challengeWork, nearWitnessWork, guidedWitnessWork, tracesOnSets, false);
     }
 }

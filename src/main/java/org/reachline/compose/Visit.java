@@ -24,7 +24,7 @@ final class Visit {
     private final long delay;
     private final int switchIndex;
 
-    /** Makes a visit that an edge leads to from the parent, or with no parent a start of the task. */
+    /** Makes a visit that an edge leads to from the parent, or with no parent a start of a search. */
     Visit(Mode mode, int[] state, @Nullable Visit parent, long delay, int switchIndex) {
         this.mode = mode;
         this.state = state;
@@ -35,13 +35,20 @@ final class Visit {
     }
 
     Witness witnessOf(Goal goal) {
+        Visit start = this;
+        while (start.parent != null) {
+            start = start.parent;
+        }
+        return new Witness(goal, start.mode.index(), path());
+    }
+
+    List<Move> path() {
         List<Move> backward = new ArrayList<>();
-        Visit visit = this;
-        for (; visit.parent != null; visit = visit.parent) {
+        for (Visit visit = this; visit.parent != null; visit = visit.parent) {
             Interruption.poll();
             backward.add(visit.moveFrom(visit.parent.state));
         }
-        return new Witness(goal, visit.mode.index(), List.copyOf(backward.reversed()));
+        return List.copyOf(backward.reversed());
     }
 
     private Move moveFrom(int[] source) {

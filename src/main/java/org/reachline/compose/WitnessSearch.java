@@ -2,7 +2,6 @@ package org.reachline.compose;
 
 import static java.util.Objects.requireNonNull;
 
-import java.util.stream.Stream;
 import com.google.common.math.LongMath;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -10,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.reachline.compose.diagram.Forest;
 import org.reachline.compose.diagram.Meter;
@@ -42,7 +42,7 @@ final class WitnessSearch {
     /** Thousands of goals may lie on one long path, so no more states than this are looked at to cut it short. */
     private static final long MOST_LOOKS_BACK = 20_000_000;
 
-    private static final int TURN_GROWTH = 4;
+    static final int TURN_GROWTH = 4;
     private static final int SOLE_TURN_FACTOR = 64;
     private static final int WALKS_FACTOR = 20;
 
@@ -141,7 +141,9 @@ final class WitnessSearch {
 
     /** Returns a witness for each reachable goal, with the paths that are found by now. It touches no set. */
     List<Witness> witnesses() {
-        return Stream.concat(targets.stream().map(Target::goal), ofStates.keySet().stream()).map(found::of).toList();
+        return Stream.concat(targets.stream().map(Target::goal), ofStates.keySet().stream())
+                .map(found::of)
+                .toList();
     }
 
     /** If a path of its own takes long, the search also branches off the paths to other goals. */
@@ -205,7 +207,7 @@ final class WitnessSearch {
         GoalDistance distance =
                 new GoalDistance(task, task.modes.get(target.goal().configuration()), moments);
         Novelty novelty = new Novelty();
-        return new PathSearch(task, visit -> rank(visit, distance, novelty), (visit, moment) -> {
+        return new PathSearch(task, visit -> rank(visit, distance, novelty, meter), (visit, moment) -> {
             if (note(target, visit, moment)) {
                 guidedEnds.add(visit);
             }
@@ -216,7 +218,7 @@ final class WitnessSearch {
      * The distance alone gets stuck wherever it takes many moves to come one token nearer, as when a part must first
      * pass down a line. So one queue takes rare states first, and the other weighs rarity against distance and length.
      */
-    private long[] rank(Visit visit, GoalDistance goal, Novelty novelty) {
+    static long[] rank(Visit visit, GoalDistance goal, Novelty novelty, Meter meter) {
         int distance = goal.from(visit.mode, visit.state);
         if (distance == GoalDistance.UNREACHABLE) {
             return NOT_WORTH_EXPANDING;

@@ -34,22 +34,26 @@ public final class ClaimJudge {
 
     /** Returns a verdict for each claim, in order. The shortest traces are kept. It blocks while the sets do. */
     public static List<Verdict> judge(Task task, ReachableSets sets) {
-        return judge(task, sets, _ -> {});
-    }
-
-    /** Does the same. Before any trace is sought, {@code known} gets a view of all verdicts, which then gain their traces. */
-    public static List<Verdict> judge(Task task, ReachableSets sets, Consumer<List<Verdict>> known) {
-        return new ClaimJudge(task, sets).judgeAll(known);
+        return judge(task, sets, _ -> {}, false);
     }
 
     /**
-     * A trace can take far longer than any verdict, so only the last claim's is built at once. The other claims that need one are
+     * Does the same. Before any trace is sought, {@code known} gets a view of all verdicts, which then gain their traces.
+     *
+     * @param makesSets whether {@code known} may make sets of its own, so that none should be held meanwhile
+     */
+    public static List<Verdict> judge(Task task, ReachableSets sets, Consumer<List<Verdict>> known, boolean makesSets) {
+        return new ClaimJudge(task, sets).judgeAll(known, makesSets);
+    }
+
+    /**
+     * A trace can take far longer than any verdict, so at most the last claim's is built at once. The other claims that need one are
      * judged again, since to hold their sets meanwhile could cost a verdict.
      */
-    private List<Verdict> judgeAll(Consumer<List<Verdict>> known) {
+    private List<Verdict> judgeAll(Consumer<List<Verdict>> known, boolean makesSets) {
         List<Claim> claims = task.claims();
-        int last = claims.size() - 1;
-        for (int index = 0; index < last; index++) {
+        int deferred = makesSets ? claims.size() : Math.max(0, claims.size() - 1);
+        for (int index = 0; index < deferred; index++) {
             verdicts.add(judge(claims.get(index), _ -> false));
         }
         Predicate<Verdict> announce = verdict -> {
@@ -57,15 +61,17 @@ public final class ClaimJudge {
             known.accept(Collections.unmodifiableList(verdicts));
             return true;
         };
-        if (last >= 0) {
-            Verdict verdict = judge(claims.get(last), announce);
-            if (verdict.trace() == null) {
+        if (deferred < claims.size()) {
+            Verdict verdict = judge(claims.getLast(), announce);
+            if (verdicts.size() < claims.size()) {
                 var _ = announce.test(verdict);
             }
-            settle(last, verdict);
+            settle(deferred, verdict);
+        } else {
+            known.accept(Collections.unmodifiableList(verdicts));
         }
-        for (int index = 0; index < last; index++) {
-            if (verdicts.get(index).trace() != null) {
+        for (int index = 0; index < deferred; index++) {
+            if (verdicts.get(index).lacksTrace()) {
                 settle(index, judge(claims.get(index), _ -> true));
             }
         }

@@ -7,7 +7,7 @@ import org.reachline.task.Verdict;
  * Judges one CTL formula in the initial state. The trace of a false one follows the paths whose existence makes it
  * false, and ends where the rest of the reason is about one state or about all paths.
  */
-final class CtlCheck {
+public final class CtlCheck {
     private final SetAlgebra algebra;
     private final ReachableSets sets;
     private final TraceBuilder trace;
@@ -19,7 +19,12 @@ final class CtlCheck {
     }
 
     Verdict judge(StateFormula formula) {
-        return holds(formula) ? new Verdict(true, null, null) : trace.showing(false, null, () -> show(formula, false));
+        if (holds(formula)) {
+            return new Verdict(true, null, null);
+        }
+        return hasPath(formula, false)
+                ? trace.showing(false, null, () -> show(formula, false))
+                : new Verdict(false, null, trace.build(() -> {}));
     }
 
     /** Whether it holds at the end of the trace. All states are reachable from the initial one, which spares a search. */
@@ -76,7 +81,7 @@ final class CtlCheck {
     }
 
     /** Whether a path may be a part of the reason why a formula has this value. */
-    static boolean hasPath(StateFormula formula, boolean value) {
+    public static boolean hasPath(StateFormula formula, boolean value) {
         return switch (formula) {
             case StateFormula.Marking _, StateFormula.Fires _, StateFormula.Deadlock _ -> false;
             case StateFormula.Not not -> hasPath(not.operand(), !value);

@@ -41,20 +41,32 @@ public final class GoalSearch {
     /** Returns a witness for each of some configurations that has a time lock. {@code known} gets them first, without paths. */
     public List<Witness> timeLocks(List<Integer> configurations, Consumer<List<Witness>> known) {
         try (SetAlgebra algebra = new SetAlgebra(sets, () -> ++lastSet)) {
-            int among = where(algebra, index -> configurations.contains(index) ? Formula.always() : never());
-            int locked = algebra.of(new SetOperation.TimeLocked(among));
-            Map<Goal, Integer> locks = new LinkedHashMap<>();
-            for (int configuration : sets.isEmpty(locked) ? List.<Integer>of() : configurations) {
-                int own = algebra.intersection(locked, within(algebra, configuration, Formula.always()));
-                if (!sets.isEmpty(own)) {
-                    locks.put(new Goal(Goal.Kind.TIME_LOCK, configuration, 0), own);
-                }
-            }
+            Map<Goal, Integer> locks = locks(algebra, configurations);
             known.accept(Witness.notYetTraced(locks.keySet()));
             return locks.entrySet().stream()
                     .map(lock -> pathInto(algebra, lock.getValue(), lock.getKey()))
                     .toList();
         }
+    }
+
+    /** Does the same, and seeks no paths. */
+    public List<Witness> untracedTimeLocks(List<Integer> configurations) {
+        try (SetAlgebra algebra = new SetAlgebra(sets, () -> ++lastSet)) {
+            return Witness.notYetTraced(locks(algebra, configurations).keySet());
+        }
+    }
+
+    private Map<Goal, Integer> locks(SetAlgebra algebra, List<Integer> configurations) {
+        int among = where(algebra, index -> configurations.contains(index) ? Formula.always() : never());
+        int locked = algebra.of(new SetOperation.TimeLocked(among));
+        Map<Goal, Integer> locks = new LinkedHashMap<>();
+        for (int configuration : sets.isEmpty(locked) ? List.<Integer>of() : configurations) {
+            int own = algebra.intersection(locked, within(algebra, configuration, Formula.always()));
+            if (!sets.isEmpty(own)) {
+                locks.put(new Goal(Goal.Kind.TIME_LOCK, configuration, 0), own);
+            }
+        }
+        return locks;
     }
 
     /** Returns the witness of a goal that some state meets. */

@@ -43,6 +43,11 @@ public record Verdict(
         return value == null || value.signum() < 0 ? null : value;
     }
 
+    /** Whether it has a trace that a longer search may yet find. */
+    public boolean lacksTrace() {
+        return trace != null && trace.path() == Witness.Path.NOT_FOUND;
+    }
+
     /** Returns the same verdict without its trace's moves, which are too many to keep. */
     public Verdict withoutMoves() {
         return new Verdict(

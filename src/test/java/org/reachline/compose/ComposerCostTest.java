@@ -10,8 +10,11 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.reachline.generate.family.Family;
 import org.reachline.generate.line.LineText;
+import org.reachline.language.ModelReader;
+import org.reachline.language.ParsedModel;
 import org.reachline.model.Model;
 import org.reachline.store.Store;
 import org.reachline.task.MemoryPool;
@@ -118,6 +121,28 @@ class ComposerCostTest {
             }
         });
         assertThat(pollsBeforeSpace.getFirst()).isGreaterThan(10);
+    }
+
+    @Test
+    @ExpectedToFail(value = "each step of the response takes a backward search", withExceptions = AssertionError.class)
+    void aResponseBesideIdleSwitchesCostsInProportionToItsLength() {
+        assertThat(pollsForResponse(400)).isLessThan(8 * pollsForResponse(100));
+    }
+
+    private static long pollsForResponse(int steps) {
+        ParsedModel parsed = ModelReader.parse(Models.sources("""
+                module Order { place todo = %d, done  transition make : todo[1, inf] -> done }
+                configuration A { instance o : Order }  configuration B extends A {}
+                initial A  switch over : A -> B keep all  switch back : B -> A keep all
+                property ends : o.todo leads to not o.todo""".formatted(steps)));
+        Task task = new Task(
+                parsed.model(),
+                List.of(0),
+                false,
+                List.of(parsed.properties().getFirst().claim()));
+        AtomicLong polls = new AtomicLong();
+        new Composer(Store.NONE, new MemoryPool(PLENTY_BYTES)).compose(task, _ -> polls.incrementAndGet());
+        return polls.get();
     }
 
     private static Model plant(Family family, double states) {

@@ -12,9 +12,12 @@ import java.util.concurrent.CancellationException;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
+import org.reachline.interpreter.Interpreter;
 import org.reachline.language.ModelReader;
 import org.reachline.language.ParsedModel;
+import org.reachline.model.Move;
 import org.reachline.model.Property;
+import org.reachline.property.TraceCheck;
 import org.reachline.store.Store;
 import org.reachline.task.MemoryPool;
 import org.reachline.task.Outcome;
@@ -25,6 +28,9 @@ import org.reachline.testing.ExtremeModels;
 import org.reachline.testing.Models;
 
 final class TracingMemoryTest {
+    /** It puts the goal over 250,000 steps away. */
+    private static final String ODOMETER = "instance odometer : Odometer";
+
     @Test
     void aTraceThatLacksMemoryCostsNeitherTheCountsNorAnyVerdict() {
         Outcome outcome = new Composer(Store.NONE, new MemoryPool(4 << 20))
@@ -41,8 +47,7 @@ final class TracingMemoryTest {
     void aTraceThatTakesFarLongerThanItsVerdictDoesNotCostIt() {
         List<Outcome> shown = new ArrayList<>();
 
-        assertThatExceptionOfType(CancellationException.class)
-                .isThrownBy(() -> composeWithinThriceTheVerdicts("", shown));
+        assertThatExceptionOfType(CancellationException.class).isThrownBy(() -> composeWithin(3, "", shown));
 
         assertThat(shown).isNotEmpty().allSatisfy(outcome -> {
             assertThat(outcome.shares().getFirst().states())
@@ -53,27 +58,58 @@ final class TracingMemoryTest {
     }
 
     @Test
+    void aFarTraceThatMustKeepWithinASetIsFound() {
+        Outcome outcome = composeWithin(100, "", new ArrayList<>());
+
+        Task task = counters(16, "", "not");
+        List<Move> moves = outcome.verdicts().getFirst().trace().moves();
+        assertThat(moves).hasSizeGreaterThanOrEqualTo(15 * 160);
+        assertThat(new TraceCheck(new Interpreter(task.model()), task.claims().getFirst(), moves, Verdict.Trace.NO_LOOP)
+                        .fault(0))
+                .isNull();
+    }
+
+    @Test
     @ExpectedToFail(
             value = "the search for a trace has no limit of its own on time",
             withExceptions = CancellationException.class)
-    void aCompositionDoesNotWaitLongForATrace() {
-        assertThat(composeWithinThriceTheVerdicts("", new ArrayList<>()).verdicts())
+    void aCompositionDoesNotWaitLongForATraceThatIsTooLongToGive() {
+        Budget thriceTheVerdicts = new Budget() {
+            private long polls;
+            private long most = Long.MAX_VALUE;
+
+            @Override
+            public void poll(long statesKnown) {
+                if (++polls > most) {
+                    throw new CancellationException();
+                }
+            }
+
+            @Override
+            public void interim(Outcome outcome, List<ComponentUse> components) {
+                most = Math.min(most, 3 * polls);
+            }
+        };
+
+        assertThat(new Composer(Store.NONE, new MemoryPool(1 << 28))
+                        .compose(counters(16, ODOMETER, "not"), thriceTheVerdicts)
+                        .outcome()
+                        .verdicts())
                 .extracting(Verdict::holds)
                 .containsExactly(false, true);
     }
 
     @Test
-    @ExpectedToFail(value = "time locks are judged after the traces", withExceptions = AssertionError.class)
     void aSlowTraceDoesNotCostTheVerdictOnTimeLocks() {
         List<Outcome> shown = new ArrayList<>();
 
-        var _ = catchThrowable(() -> composeWithinThriceTheVerdicts("instance loop : Loop", shown));
+        var _ = catchThrowable(() -> composeWithin(3, "instance loop : Loop", shown));
 
         assertThat(shown.getLast().knowsTimeLocks()).isTrue();
     }
 
     /** A poll stands for a fixed amount of work, so this is a time limit that reads no clock. */
-    private static Outcome composeWithinThriceTheVerdicts(String more, List<Outcome> shown) {
+    private static Outcome composeWithin(int timesTheVerdicts, String more, List<Outcome> shown) {
         Composer composer = new Composer(Store.NONE, new MemoryPool(1 << 28));
         AtomicInteger withoutTrace = new AtomicInteger();
         composer.compose(counters(16, more, ""), _ -> withoutTrace.incrementAndGet());
@@ -81,7 +117,7 @@ final class TracingMemoryTest {
         Budget limit = new Budget() {
             @Override
             public void poll(long statesKnown) {
-                if (polls.incrementAndGet() > 3 * withoutTrace.get()) {
+                if (polls.incrementAndGet() > timesTheVerdicts * withoutTrace.get()) {
                     throw new CancellationException();
                 }
             }
@@ -98,6 +134,8 @@ final class TracingMemoryTest {
     private static Task counters(int count, String more, String negation) {
         ParsedModel parsed = ModelReader.parse(Models.sources("""
                 module Counter { place left = 160, done  transition count : left -> done }
+                module Odometer { place laps = 500, left = 500, done
+                  transition count : left -> done  transition lap : laps + 500 * done -> 500 * left }
                 module Loop { place a = 1, b, rest
                   transition there : a -> b  transition back : b -> a
                   transition leave : b -> rest  transition enter : rest[2, inf] -> a }
@@ -108,7 +146,8 @@ final class TracingMemoryTest {
                         ExtremeModels.repeat(count - 1, "instance c# : Counter"),
                         more,
                         negation,
-                        ExtremeModels.repeat(count - 1, "not c#.left and"))));
+                        ExtremeModels.repeat(count - 1, "not c#.left and")
+                                + (more.equals(ODOMETER) ? " not odometer.laps and" : ""))));
         return new Task(parsed.model(), List.of(0), false, Lists.transform(parsed.properties(), Property::claim));
     }
 }

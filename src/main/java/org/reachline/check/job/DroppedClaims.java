@@ -1,5 +1,9 @@
 package org.reachline.check.job;
 
+import static java.util.Objects.requireNonNull;
+
+import java.util.stream.Stream;
+import org.reachline.property.CtlCheck;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
@@ -19,7 +23,7 @@ import org.reachline.task.Witness;
 
 /**
  * The model's own properties after their task has run out of memory, and the model was counted without them. Those that
- * only ask whether some marking or a deadlock is reachable are still decided, as the invariants and deadlocks of a task
+ * only ask whether some markings or a deadlock are reachable are still decided, as the invariants and deadlocks of a task
  * that may go to disk. The others stay undecided. The same task gives a trace to one that was judged, but lacked the
  * memory for that. Not thread-safe.
  */
@@ -27,52 +31,52 @@ final class DroppedClaims {
     private final Model model;
     private final List<Verdict> verdicts;
     /** By the index of their claims, in order. */
-    private final Map<Integer, Reach> reaches = new LinkedHashMap<>();
+    private final Map<Integer, StateFormula> reaches = new LinkedHashMap<>();
+    /** The goals that are markings, each with the index of the invariant that it violates. */
+    private final Map<StateFormula.Marking, Integer> watched = new LinkedHashMap<>();
 
     private @Nullable String whyUnanswered;
-
-    /**
-     * {@code EF goal}, or its negation.
-     *
-     * @param invariant the index of the invariant that a marking of the goal violates
-     */
-    private record Reach(StateFormula goal, boolean wanted, int invariant) {
-        boolean isMetBy(Goal met) {
-            return goal instanceof StateFormula.Deadlock
-                    ? met.kind() == Goal.Kind.DEADLOCK
-                    : met.kind() == Goal.Kind.INVARIANT && met.index() == invariant;
-        }
-    }
 
     /** Takes a verdict for each claim, which may be undecided. */
     DroppedClaims(Model model, List<Claim> claims, List<Verdict> known) {
         verdicts = new ArrayList<>(known);
-        List<StateFormula.Marking> watched = new ArrayList<>();
         for (int index = 0; index < claims.size(); index++) {
-            if (isOpen(known.get(index)) && claims.get(index) instanceof Claim.Holds(StateFormula formula)) {
-                boolean wanted = !(formula instanceof StateFormula.Not);
-                if ((wanted ? formula : StateFormula.not(formula))
-                                instanceof StateFormula.ExistsUntil(StateFormula through, StateFormula goal)
-                        && through.equals(StateFormula.truth())
-                        && (goal instanceof StateFormula.Marking || goal instanceof StateFormula.Deadlock)) {
-                    reaches.put(index, new Reach(goal, wanted, watched.size()));
-                    if (goal instanceof StateFormula.Marking marking) {
-                        watched.add(marking);
+            if (isOpen(known.get(index))
+                    && claims.get(index) instanceof Claim.Holds(StateFormula formula)
+                    && atoms(formula).allMatch(DroppedClaims::isReach)) {
+                reaches.put(index, formula);
+                for (StateFormula atom : atoms(formula).toList()) {
+                    if (atom instanceof StateFormula.ExistsUntil(StateFormula _, StateFormula.Marking goal)) {
+                        watched.putIfAbsent(goal, watched.size());
                     }
                 }
             }
         }
         this.model = ModelPart.withInvariants(
                 model,
-                index -> watched.stream()
+                index -> watched.keySet().stream()
                         .map(goal -> new Invariant(
                                 "goal", new Formula.Not(goal.formulas().get(index)), Location.NONE))
                         .toList());
     }
 
+    /** Returns what {@code not} and {@code and} join. */
+    private static Stream<StateFormula> atoms(StateFormula formula) {
+        return switch (formula) {
+            case StateFormula.Not not -> atoms(not.operand());
+            case StateFormula.And and -> and.operands().stream().flatMap(DroppedClaims::atoms);
+            default -> Stream.of(formula);
+        };
+    }
+
+    private static boolean isReach(StateFormula formula) {
+        return formula instanceof StateFormula.ExistsUntil(StateFormula through, StateFormula goal)
+                && through.equals(StateFormula.truth())
+                && (goal instanceof StateFormula.Marking || goal instanceof StateFormula.Deadlock);
+    }
+
     static boolean isOpen(Verdict verdict) {
-        return verdict.equals(Verdict.UNDECIDED)
-                || (verdict.trace() != null && verdict.trace().path() == Witness.Path.NOT_FOUND);
+        return verdict.equals(Verdict.UNDECIDED) || verdict.lacksTrace();
     }
 
     Optional<FollowUps.Question> question() {
@@ -97,14 +101,11 @@ final class DroppedClaims {
         return verdicts;
     }
 
-    private static Verdict judge(Reach reach, PartAnswer answer) {
-        Optional<Witness> met = answer.witnesses().stream()
-                .filter(witness -> reach.isMetBy(witness.goal()))
-                .min(Comparator.comparing(Witness::path)
-                        .thenComparingInt(witness -> witness.moves().size()));
-        if (met.isPresent() == reach.wanted()) {
+    private Verdict judge(StateFormula formula, PartAnswer answer) {
+        if (holds(formula, answer)) {
             return new Verdict(true, null, null);
         }
+        Optional<Witness> met = reason(formula, false, answer);
         return new Verdict(
                 false,
                 null,
@@ -112,5 +113,37 @@ final class DroppedClaims {
                         met.map(Witness::moves).orElse(List.of()),
                         Verdict.Trace.NO_LOOP,
                         met.map(Witness::path).orElse(Witness.Path.WHOLE)));
+    }
+
+    private boolean holds(StateFormula formula, PartAnswer answer) {
+        return switch (formula) {
+            case StateFormula.Not not -> !holds(not.operand(), answer);
+            case StateFormula.And and -> and.operands().stream().allMatch(operand -> holds(operand, answer));
+            default -> reason(formula, true, answer).isPresent();
+        };
+    }
+
+    /** Returns the path that the trace of a formula with this value follows, if it follows one. */
+    private Optional<Witness> reason(StateFormula formula, boolean value, PartAnswer answer) {
+        return switch (formula) {
+            case StateFormula.Not not -> reason(not.operand(), !value, answer);
+            case StateFormula.And and ->
+                and.operands().stream()
+                        .filter(operand -> CtlCheck.hasPath(operand, value) && holds(operand, answer) == value)
+                        .findFirst()
+                        .flatMap(operand -> reason(operand, value, answer));
+            case StateFormula.ExistsUntil until ->
+                answer.witnesses().stream()
+                        .filter(witness -> meets(witness.goal(), until.goal()))
+                        .min(Comparator.comparing(Witness::path)
+                                .thenComparingInt(witness -> witness.moves().size()));
+            default -> throw new IllegalArgumentException("no question of what is reachable: " + formula);
+        };
+    }
+
+    private boolean meets(Goal met, StateFormula goal) {
+        return goal instanceof StateFormula.Marking marking
+                ? met.kind() == Goal.Kind.INVARIANT && met.index() == requireNonNull(watched.get(marking))
+                : met.kind() == Goal.Kind.DEADLOCK;
     }
 }

@@ -20,8 +20,8 @@ import org.reachline.warning.TimeLockProof;
 /**
  * Keeps the owners for what needs their sets once they are counted. Used by the coordinator's thread.
  *
- * <p>It judges the task's claims, and then looks for time locks where the net's structure does not rule them out. Last come the
- * paths to what was sighted. The forward search for those is nearly always quick. If it is not, or runs out of memory, the owners
+ * <p>It judges the task's claims, and then looks for time locks where the net's structure does not rule them out. The traces of both
+ * follow, and last come the paths to what was sighted. The forward search for those is nearly always quick. If it is not, or runs out of memory, the owners
  * search backwards meanwhile, and the first path counts. They are let go sooner if their nodes are wanted elsewhere.
  */
 final class AfterCount implements AutoCloseable {
@@ -33,6 +33,9 @@ final class AfterCount implements AutoCloseable {
     private final Consumer<Findings> interim;
     private final Consumer<Findings> then;
     private final OwnedSets sets;
+    /** The configurations that may have a time lock. */
+    private List<Integer> suspects = List.of();
+
     private Coroutine running = new Coroutine();
     private Stage stage = Stage.CLAIMS;
     private List<Verdict> verdicts = List.of();
@@ -73,10 +76,11 @@ final class AfterCount implements AutoCloseable {
     }
 
     void start() {
+        suspects = TimeLockProof.suspects(task, ledger.shares(task.model()));
         if (task.claims().isEmpty()) {
             seekTimeLocks();
         } else {
-            run(() -> ClaimJudge.judge(task, sets, this::takeVerdicts), judged -> {
+            run(() -> ClaimJudge.judge(task, sets, this::takeVerdicts, !suspects.isEmpty()), judged -> {
                 verdicts = judged;
                 seekTimeLocks();
             });
@@ -85,17 +89,21 @@ final class AfterCount implements AutoCloseable {
 
     private void takeVerdicts(List<Verdict> known) {
         verdicts = known;
-        showInterim(null);
+        showInterim(suspects.isEmpty() ? List.of() : null);
+        if (!suspects.isEmpty() && known.stream().anyMatch(Verdict::lacksTrace)) {
+            List<Witness> locks = new GoalSearch(task, sets).untracedTimeLocks(suspects);
+            suspects = locks.stream().map(lock -> lock.goal().configuration()).toList();
+            showInterim(locks);
+        }
     }
 
     private void seekTimeLocks() {
         stage = Stage.TIME_LOCKS;
-        List<Integer> suspects = TimeLockProof.suspects(task, ledger.shares(task.model()));
         if (suspects.isEmpty()) {
             seekPaths(List.of());
             return;
         }
-        showInterim(null);
+        showInterim(timeLocks);
         if (owners.searchBackward()) {
             run(() -> new GoalSearch(task, sets).timeLocks(suspects, this::showInterim), this::seekPaths);
         } else {
@@ -186,6 +194,10 @@ final class AfterCount implements AutoCloseable {
                         : failure.reason() != NoVerdictException.Reason.CANCELLED;
         };
         if (ends) {
+            if (stage == Stage.CLAIMS && !suspects.isEmpty()) {
+                // No path to them has been sought yet, which a task without these claims may still do.
+                timeLocks = null;
+            }
             end();
         }
         return ends;

@@ -14,7 +14,8 @@ import java.util.function.Function;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.reachline.canonical.CanonicalTask;
 import org.reachline.check.Answer;
 import org.reachline.check.Counterexample;
@@ -104,9 +105,29 @@ final class DroppedClaimsTest {
     }
 
     @Test
-    @ExpectedToFail(value = "only a plain AG is sought forwards", withExceptions = AssertionError.class)
     void aConjunctionHasItsTraceThoughTheMovesDoNotFit() {
         assertThat(traceOf("both", checkWithoutRoomForMoves())).isNotEmpty();
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "(AG m.b < 4) and (AG m.a < 4), true, 0",
+        "(AG m.b < 4) and (AG m.b < 2), false, 2",
+        "(AG m.b < 4) or (AG m.b < 2), true, 0",
+        "(AG m.b < 3) or (AG m.b < 2), false, 3",
+        "(EF m.b == 2) and (EF m.b == 4), false, 0",
+        "(EF m.b == 4) and (AG not deadlock), false, 3",
+        "not ((EF m.b == 1) and (AG m.b < 4)), false, 1"
+    })
+    void questionsOfWhatIsReachableMayBeJoined(String formula, boolean holds, int steps) throws Exception {
+        Result.Complete result =
+                check("property p : " + formula, task -> ended(CompletableFuture.completedFuture(answerOf(task))));
+
+        assertThat(result.undecided()).isEmpty();
+        assertThat(result.properties().getLast().holds()).isEqualTo(holds);
+        if (!holds) {
+            assertThat(traceOf("p", result)).hasSize(steps);
+        }
     }
 
     private static List<Counterexample.Entry> traceOf(String name, Result.Complete result) {

@@ -8,12 +8,14 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Function;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.reachline.canonical.CanonicalTask;
 import org.reachline.check.Answer;
 import org.reachline.check.Counterexample;
@@ -28,9 +30,11 @@ import org.reachline.check.plan.Planner;
 import org.reachline.explore.node.LocalExplorer;
 import org.reachline.language.ModelReader;
 import org.reachline.language.ParsedModel;
+import org.reachline.shard.Sighting;
 import org.reachline.store.FolderStore;
 import org.reachline.store.Store;
 import org.reachline.task.CheckOptions;
+import org.reachline.task.Goal;
 import org.reachline.task.MemoryPool;
 import org.reachline.task.NoVerdictException;
 import org.reachline.task.Outcome;
@@ -44,6 +48,9 @@ import org.reachline.testing.PlainExplorer;
 
 /** A time limit passes, or a task meets another limit, while tasks that have their counts seek paths. */
 final class InterimAnswersTest {
+    private static final CheckOptions LIMITED =
+            new CheckOptions(true, CheckOptions.Method.AUTO, 0, Long.MAX_VALUE, false, 5_000, 1, false);
+
     private static final String LINE = """
             module Order(n) { place todo = n, made  transition make : todo[1, inf] -> made }
             configuration A { instance o : Order(3)  invariant some : o.todo }
@@ -52,11 +59,13 @@ final class InterimAnswersTest {
             switch next : A -> B when not o.todo
             """;
 
-    /** The trace of its property takes far longer than its verdicts, and its deadlock lies 2,560 steps deep. */
+    /** The trace of its property is sought for far longer than its verdicts take, since it has over 250,000 steps. */
     private static final String GRID = """
             module Counter { place left = 160, done  transition count : left -> done }
-            configuration Grid { instance first : Counter  %s  invariant one : not first.done }
-            property far : not E[ first.left U (%s first.left) ]
+            module Odometer { place laps = 500, left = 500, done
+              transition count : left -> done  transition lap : laps + 500 * done -> 500 * left }
+            configuration Grid { instance first : Counter  %s  instance o : Odometer  invariant one : not first.done }
+            property far : not E[ first.left U (%s not o.laps and first.left) ]
             """.formatted(
                     ExtremeModels.repeat(15, "instance c# : Counter"), ExtremeModels.repeat(15, "not c#.left and"));
 
@@ -117,7 +126,7 @@ final class InterimAnswersTest {
             Outcome outcome = run.answer().join().outcome();
 
             assertThat(outcome.shares().getFirst().states())
-                    .isEqualTo(BigInteger.valueOf(161).pow(16));
+                    .isEqualTo(BigInteger.valueOf(161).pow(16).multiply(BigInteger.valueOf(501 * 501)));
             assertThat(outcome.verdicts()).extracting(Verdict::holds).containsExactly(false);
             assertThat(outcome.witnesses())
                     .extracting(witness -> witness.moves().size())
@@ -187,6 +196,36 @@ final class InterimAnswersTest {
         }
     }
 
+    /** The last search and the last replays come after the tracing, so that cannot have all the time that a job may run over. */
+    @Test
+    @ExpectedToFail(
+            value = "each stage past the limit has an allowance of its own",
+            withExceptions = AssertionError.class)
+    void theTracingAtTheLimitLeavesAPartOfItsTwoSecondsToTheReplays() {
+        List<Duration> allowances = new CopyOnWriteArrayList<>();
+        TaskRunner runner = new TaskRunner() {
+            @Override
+            public TaskRun start(byte[] task, CheckOptions options) {
+                return new CountedRun(
+                        new CompletableFuture<>(),
+                        Optional.empty(),
+                        List.of(new Sighting(new Goal(Goal.Kind.DEADLOCK, 0, 0), new int[0])));
+            }
+
+            @Override
+            public CompletableFuture<List<Witness>> trace(byte[] task, List<Sighting> sightings, Duration allowance) {
+                allowances.add(allowance);
+                return TaskRunner.super.trace(task, sightings, allowance);
+            }
+        };
+
+        check("module M { place a = 1  transition t : a -> } configuration A { instance m : M }", LIMITED, runner);
+
+        assertThat(allowances)
+                .allMatch(allowance -> allowance.compareTo(Duration.ofSeconds(2)) < 0)
+                .isNotEmpty();
+    }
+
     private static Optional<Outcome> untraced(Task task) {
         Outcome whole = PlainExplorer.explore(task);
         return Optional.of(whole.withWitnesses(Witness.notYetTraced(
@@ -194,9 +233,7 @@ final class InterimAnswersTest {
     }
 
     private static Result checkUntilLimit(String model, Function<Task, Optional<Outcome>> soFar) {
-        CheckOptions limited =
-                new CheckOptions(true, CheckOptions.Method.AUTO, 0, Long.MAX_VALUE, false, 5_000, 1, false);
-        return check(model, limited, soFar, new CompletableFuture<>());
+        return check(model, LIMITED, soFar, new CompletableFuture<>());
     }
 
     private static Result check(
@@ -206,8 +243,12 @@ final class InterimAnswersTest {
             CompletableFuture<Answer> end) {
         TaskRunner runner = (task, _) -> new CountedRun(
                 end,
-                soFar.apply(CanonicalTask.decode(task))
-                        .map(outcome -> new Answer(outcome, Source.EXPLORED, List.of())));
+                soFar.apply(CanonicalTask.decode(task)).map(outcome -> new Answer(outcome, Source.EXPLORED, List.of())),
+                List.of());
+        return check(model, options, runner);
+    }
+
+    private static Result check(String model, CheckOptions options, TaskRunner runner) {
         return JobDriver.start(
                         JobLabel.of("model", "job", Duration.ZERO),
                         ModelReader.parse(Models.sources(model)),
@@ -218,7 +259,8 @@ final class InterimAnswersTest {
                 .join();
     }
 
-    private record CountedRun(CompletableFuture<Answer> answer, Optional<Answer> interim) implements TaskRun {
+    private record CountedRun(CompletableFuture<Answer> answer, Optional<Answer> interim, List<Sighting> sightings)
+            implements TaskRun {
         @Override
         public Progress progress() {
             return Progress.NONE;

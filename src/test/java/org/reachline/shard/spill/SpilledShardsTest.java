@@ -14,6 +14,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.reachline.explore.group.Limits;
 import org.reachline.graph.OutgrownException;
 import org.reachline.graph.Tally;
@@ -117,6 +118,22 @@ class SpilledShardsTest {
         Tally tally = explore(asSets ? new ClockSetSpace(task) : new PackedSpace(task));
         assertThat(tally.states()).isEqualTo(4001 * 100 + 4001 + 100);
         assertThat(turns).isGreaterThan(8);
+    }
+
+    /** A chain of as many states, whose one counter only falls, takes few turns. */
+    @Test
+    @ExpectedToFail(value = "no bit of the marking keeps the line in a slice", withExceptions = AssertionError.class)
+    void aDeepLineWhoseCountersAllKeepChangingTakesFewTurns() {
+        Task task = Task.of(Models.parse("""
+                module Wheels { place a = 1001, b = 1000
+                  transition turn : a + b ->
+                  transition windA : -> 1001 * a when not a
+                  transition windB : -> 1000 * b when not b and a }
+                configuration C { instance w : Wheels }
+                """));
+        beforeTurn = turn -> assertThat(turn).isLessThan(1_000);
+
+        assertThat(explore(new PackedSpace(task)).states()).isEqualTo(1001 * 1000 + 1001 + 1000);
     }
 
     /** Returns counters that run down independently. As sets, their markings have one state each. */

@@ -2,14 +2,13 @@ package org.reachline.check.job;
 
 import static java.util.Objects.requireNonNull;
 
-import java.util.stream.Stream;
-import org.reachline.property.CtlCheck;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.reachline.model.Claim;
 import org.reachline.model.Formula;
@@ -17,6 +16,7 @@ import org.reachline.model.Invariant;
 import org.reachline.model.Location;
 import org.reachline.model.Model;
 import org.reachline.model.StateFormula;
+import org.reachline.property.CtlCheck;
 import org.reachline.task.Goal;
 import org.reachline.task.Verdict;
 import org.reachline.task.Witness;

@@ -21,4 +21,5 @@ A new leader forgets what memory a run needs. That costs attempts and no verdict
 
 **Open.**
 - A node whose disk is full or hangs is not waited for.
-- By reading only: `AfterCount.endsAt` settles a lack of memory in the search for time locks or traces within the attempt, so the leader never hears of it. On a group that a fault has made smaller, those can stay undecided or left out.
+
+For a lack of memory after the count, see `bug-lead-memory-unused-after-the-count.md`.

@@ -70,6 +70,7 @@ public final class Coordinator extends Actor {
     private long interimNanos;
     private @Nullable Paths paths;
     private @Nullable Tracing tracing;
+
     private @Nullable NoVerdictException noVerdict;
 
     /** {@code then} gets the witnesses, with the traces that {@code mostVisits} were enough for. */
@@ -287,10 +288,32 @@ public final class Coordinator extends Actor {
         List<Sighting> goals = complete
                 ? ledger.sightings()
                 : ledger.faults(options.passedOver()).subList(0, 1);
+        boolean ownersSeekPaths = complete && session.space().searchesBackward() && !spill.spilling();
+        Optional<Crowding> roomier = roomOnOtherNodes();
         trace(goals, Long.MAX_VALUE, witnesses -> {
-            leave();
-            handle.complete(outcome(shares, witnesses, found), complete ? ledger.markingLists() : List.of());
+            Outcome outcome = outcome(shares, witnesses, found);
+            if (!(ownersSeekPaths && outcome.missingPaths() > 0 && seeksPathsAgain(outcome, roomier))) {
+                leave();
+                handle.complete(outcome, complete ? ledger.markingLists() : List.of());
+            }
         });
+    }
+
+    /** Gives the owners more memory for the paths that are missing, in this attempt or the next. Returns whether there is more. */
+    private boolean seeksPathsAgain(Outcome lacking, Optional<Crowding> roomier) {
+        if (roomier.isPresent()) {
+            crowding = roomier.orElseThrow();
+            searching = true;
+            tracing = null;
+            restartWith(() -> recovery.findNewest(this::startFrom));
+            return true;
+        }
+        if (spill.hasAllMemory()) {
+            return false;
+        }
+        giveUp(new NoVerdictException(
+                NoVerdictException.Reason.OUT_OF_MEMORY, "out of memory in the search for traces", lacking.witnesses()));
+        return true;
     }
 
     private void showInterim(AfterCount.Findings found) {
@@ -344,14 +367,18 @@ public final class Coordinator extends Actor {
         if (scouting.yieldMemory()) {
             return true;
         }
-        Optional<Crowding> roomier = spill.spilling() || afterCount != null || controller == null
-                ? Optional.empty()
-                : controller.roomOnOtherNodes().filter(next -> next.compareTo(crowding) > 0);
+        Optional<Crowding> roomier = roomOnOtherNodes();
         if (roomier.isPresent()) {
             crowding = roomier.orElseThrow();
             return true;
         }
         return session.space().task().claims().isEmpty() && spill.ranOutOfMemory(handle.progress());
+    }
+
+    private Optional<Crowding> roomOnOtherNodes() {
+        return spill.spilling() || controller == null
+                ? Optional.empty()
+                : controller.roomOnOtherNodes().filter(next -> next.compareTo(crowding) > 0);
     }
 
     /** Waits briefly for the workers to leave, since those on this node hold the memory that the paths need. */

@@ -35,6 +35,9 @@ final class Simulation {
     /** Whether each attempt is asked for its memory. */
     boolean borrowsMemory;
 
+    /** Whether an attempt that is started calmly has all the memory that can be had. */
+    boolean lastResort;
+
     int loans;
     final Limits limits;
     final List<Peer> peers;
@@ -94,7 +97,7 @@ final class Simulation {
         attempt++;
         return node(group.getFirst())
                 .host
-                .start(new Assignment(RUN, attempt, new byte[0], options, members, spares), catalog.open(attempt));
+                .start(new Assignment(RUN, attempt, new byte[0], options, members, spares, () -> lastResort), catalog.open(attempt));
     }
 
     /** Runs until an answer has come and all attempts have died down. */

@@ -2,6 +2,8 @@ package org.reachline.explore.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import org.reachline.model.Claim;
+import org.reachline.model.StateFormula;
 import com.google.common.reflect.Reflection;
 import java.lang.reflect.InvocationTargetException;
 import java.time.Duration;
@@ -20,6 +22,8 @@ import org.reachline.testing.Outcomes;
 import org.reachline.testing.PlainExplorer;
 
 class SpreadingTest {
+    private static final Claim ALWAYS_ENDS = new Claim.Holds(StateFormula.allGlobally(StateFormula.existsFinally(new StateFormula.Deadlock())));
+
     /** A long chain, on which a group shrinks, and then a grid. */
     private final Task task = Task.of(Models.parse("""
             module Plant {
@@ -62,6 +66,23 @@ class SpreadingTest {
 
         assertThat(exploration.outcome()).isCompleted();
         Outcomes.assertRight(task, exploration.outcome().join());
+    }
+
+    /** The states seem few and fit into what one node has left, but not beside their moves. */
+    @ParameterizedTest
+    @ValueSource(longs = {0, 1, 2})
+    void aSearchThatOutgrowsOneNodeAfterItsCountTakesTheRestOfItsGroup(long seed) {
+        Task judged = new Task(task.model(), task.entries(), false, List.of(ALWAYS_ENDS));
+        long states = PlainExplorer.explore(task).work().exploredStates();
+        Simulation world = new Simulation(seed, judged, SimulatedNode.MEMORY_BYTES * 3 / 40 / states, 6);
+        world.peers.forEach(peer -> world.node(peer).memory().reserve(SimulatedNode.MEMORY_BYTES * 9 / 10));
+        world.space = new SmallSpace(world.space.real(), 1 << 30, world.space.bytesPerState(), world.space.inRounds(), world.space.scouts());
+
+        Exploration exploration = world.startCalmly(world.peers, List.of());
+        world.timeline.runUntil(exploration.outcome()::isDone, Duration.ofHours(1));
+
+        assertThat(exploration.outcome()).isCompleted();
+        Outcomes.assertRight(judged, exploration.outcome().join());
     }
 
     @Test

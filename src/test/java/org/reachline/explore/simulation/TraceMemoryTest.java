@@ -1,0 +1,98 @@
+package org.reachline.explore.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.concurrent.atomic.AtomicLong;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import org.reachline.check.Failures;
+import org.reachline.explore.Exploration;
+import org.reachline.task.MemoryPool;
+import org.reachline.task.Outcome;
+import org.reachline.task.Progress;
+import org.reachline.task.Task;
+import org.reachline.testing.Models;
+import org.reachline.testing.Outcomes;
+import org.reachline.testing.PlainExplorer;
+
+/** The owners finish their count, and run out of memory while they search backwards for a path. */
+class TraceMemoryTest {
+    private final Task task = Task.of(Models.parse("""
+            module Plant {
+              place left = 3000, done, a = 1, b
+              transition count : left[1, inf] -> done
+              transition one : a[1, inf] -> b }
+            configuration Line { instance plant : Plant }
+            """));
+
+    @Test
+    void theAttemptAsksForMoreMemoryIfThePathIsFoundInNoOtherWay() {
+        assertThat(Failures.isOutOfMemory(outcome(true, false).handle((_, failure) -> failure).getNow(null))).isTrue();
+    }
+
+    @Test
+    void theVerdictStandsWithoutThePathIfThereIsNoMoreMemory() {
+        Outcome outcome = outcome(true, true).getNow(null);
+
+        assertThat(outcome.complete()).isTrue();
+        assertThat(outcome.missingPaths()).isOne();
+    }
+
+    @Test
+    void nothingIsRepeatedIfTheCoordinatorFindsThePath() {
+        Outcomes.assertRight(task, outcome(false, false).getNow(null));
+    }
+
+    @Test
+    void theGroupMakesRoomItselfIfItsOtherNodesHaveSome() {
+        Task grid = Task.of(Models.parse("""
+                module Plant {
+                  place lead = 400, ready, a, b, c
+                  transition follow : lead -> ready
+                  transition turn : 400 * ready -> 17 * a + 17 * b + 17 * c
+                  transition countA : a ->  transition countB : b ->  transition countC : c -> }
+                configuration Line { instance plant : Plant }
+                """));
+        long states = PlainExplorer.explore(grid).work().exploredStates();
+        Simulation world = new Simulation(3, grid, SimulatedNode.MEMORY_BYTES * 3 / 40 / states, 6);
+        // The search stays on one node, which has room for the states but not for their moves.
+        world.space = new SmallSpace(world.space.real(), 1 << 30, world.space.bytesPerState(), world.space.inRounds(), world.space.scouts());
+        world.peers.forEach(peer -> world.node(peer).memory().reserve(SimulatedNode.MEMORY_BYTES * 9 / 10));
+        world.lastResort = true;
+
+        Outcome outcome = explore(world, true).getNow(null);
+
+        assertThat(outcome.missingPaths()).isZero();
+        Outcomes.assertRight(grid, outcome);
+    }
+
+    private CompletableFuture<Outcome> outcome(boolean coordinatorFull, boolean lastResort) {
+        long states = PlainExplorer.explore(task).work().exploredStates();
+        // With this seed the search backwards begins at once.
+        Simulation world = new Simulation(3, task, SimulatedNode.MEMORY_BYTES * 3 / 4 / states, 1);
+        world.lastResort = lastResort;
+        return explore(world, coordinatorFull);
+    }
+
+    /** A coordinator that is {@code full} has no memory for its own search, once the owners have left. */
+    private static CompletableFuture<Outcome> explore(Simulation world, boolean full) {
+        Exploration exploration = world.startCalmly(world.peers, List.of());
+        AtomicLong taken = new AtomicLong();
+        MemoryPool memory = world.node(world.peers.getFirst()).memory();
+        world.timeline.runUntil(
+                () -> {
+                    if (full && exploration.progress().phase() == Progress.Phase.TRACING) {
+                        long free = memory.limitBytes() - memory.usedBytes();
+                        memory.reserve(free);
+                        taken.addAndGet(free);
+                    } else {
+                        memory.release(taken.getAndSet(0));
+                    }
+                    return exploration.outcome().isDone();
+                },
+                Duration.ofHours(1));
+        return exploration.outcome();
+    }
+}

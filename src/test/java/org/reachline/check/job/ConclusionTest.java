@@ -3,6 +3,7 @@ package org.reachline.check.job;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
+import org.junit.jupiter.params.provider.EnumSource;
 import java.io.IOException;
 import java.math.BigInteger;
 import java.nio.file.Files;
@@ -308,14 +309,19 @@ final class ConclusionTest {
         assertThat(result.properties().getLast().message()).contains("can take 4294967294 or more");
     }
 
-    @Test
-    @ExpectedToFail(value = "the store does not tell whether it took a value", withExceptions = AssertionError.class)
-    void aCheckThatCouldNotKeepItsGraphIsNotComplete() throws IOException {
+    @ParameterizedTest
+    @EnumSource(CheckOptions.Method.class)
+    void aCheckThatCouldNotKeepItsGraphIsNotComplete(CheckOptions.Method method) throws IOException {
         CheckOptions keeping =
-                new CheckOptions(true, CheckOptions.Method.AUTO, 0, Long.MAX_VALUE, false, 5_000, 0, true);
+                new CheckOptions(true, method, 0, Long.MAX_VALUE, false, 5_000, 0, true);
         Files.createFile(data.resolve("store"));
 
-        assertThat(result(Models.PUSHER, keeping, 1 << 28).status()).isNotEqualTo(Status.COMPLETE);
+        Result refused = result(Models.PUSHER, keeping, 1 << 28);
+        assertThat(refused.status()).isEqualTo(Status.FAILED);
+        assertThat(((Result.Unanswered) refused).error()).contains("--keep-graph");
+
+        Files.delete(data.resolve("store"));
+        assertThat(result(Models.PUSHER, keeping, 1 << 28).status()).isEqualTo(Status.COMPLETE);
     }
 
     private static List<String> failing(Result result) {

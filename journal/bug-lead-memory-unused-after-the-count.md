@@ -6,7 +6,8 @@ Leads from a fixer, a model, shown on real nodes.
 `findsMoreMemory` turned to all nodes and to equal parts only before the count. It now does so after it too, and two nodes of 48 MiB decide it.
 Test: `SpreadingTest.aSearchThatOutgrowsOneNodeAfterItsCountTakesTheRestOfItsGroup`.
 
-**Traces.** If the owners' search backwards lacked memory and the coordinator's own searches failed too, the attempt answered without the trace, whatever other nodes there were. That needs a nearly full disk or a very large graph.
+**Traces.** If the owners' search backwards lacked memory and the coordinator's own searches failed too, the attempt answered without the trace, whatever other nodes there were. That needs a nearly full disk or a very large graph:
+six nodes of 80 MiB with 220 MiB of disk left out the trace in 3.2e6 states, and now find it.
 Now the attempt first tries equal parts, and then ends for lack of memory, unless it has all that can be had. The leader gives it more nodes, or waits for missing ones. Test: `TraceMemoryTest`.
 
 **Cost.** A task whose verdict or trace fits nowhere is counted again a few times before it ends. `--time-limit` still gives its verdicts. Nothing is repeated if the trace is found.

@@ -2,7 +2,7 @@ package org.reachline.explore.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.concurrent.atomic.AtomicLong;
+import org.reachline.explore.Assignment;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -61,8 +61,16 @@ class TraceMemoryTest {
         world.space = new SmallSpace(world.space.real(), 1 << 30, world.space.bytesPerState(), world.space.inRounds(), world.space.scouts());
         world.peers.forEach(peer -> world.node(peer).memory().reserve(SimulatedNode.MEMORY_BYTES * 9 / 10));
         world.lastResort = true;
+        // The coordinator has no room for a search of its own.
+        world.node(world.peers.getFirst()).memory().reserve(SimulatedNode.MEMORY_BYTES - SimulatedNode.MEMORY_BYTES * 9 / 10);
 
-        Outcome outcome = explore(world, true).getNow(null);
+        Exploration exploration = world.startCalmly(world.peers, List.of());
+        exploration.resize(world.peers.stream()
+                .map(peer -> new Assignment.Member(peer, peer.equals(world.peers.getFirst()) ? 0 : 1))
+                .toList());
+        // Each move backwards takes some slow messages.
+        world.timeline.runUntil(exploration.outcome()::isDone, Duration.ofDays(1));
+        Outcome outcome = exploration.outcome().getNow(null);
 
         assertThat(outcome.missingPaths()).isZero();
         Outcomes.assertRight(grid, outcome);
@@ -73,22 +81,12 @@ class TraceMemoryTest {
         // With this seed the search backwards begins at once.
         Simulation world = new Simulation(3, task, SimulatedNode.MEMORY_BYTES * 3 / 4 / states, 1);
         world.lastResort = lastResort;
-        return explore(world, coordinatorFull);
-    }
-
-    /** A coordinator that is {@code full} has no memory for its own search, once the owners have left. */
-    private static CompletableFuture<Outcome> explore(Simulation world, boolean full) {
         Exploration exploration = world.startCalmly(world.peers, List.of());
-        AtomicLong taken = new AtomicLong();
         MemoryPool memory = world.node(world.peers.getFirst()).memory();
         world.timeline.runUntil(
                 () -> {
-                    if (full && exploration.progress().phase() == Progress.Phase.TRACING) {
-                        long free = memory.limitBytes() - memory.usedBytes();
-                        memory.reserve(free);
-                        taken.addAndGet(free);
-                    } else {
-                        memory.release(taken.getAndSet(0));
+                    if (coordinatorFull && exploration.progress().phase() == Progress.Phase.TRACING) {
+                        memory.reserve(memory.limitBytes() - memory.usedBytes());
                     }
                     return exploration.outcome().isDone();
                 },

@@ -34,7 +34,9 @@ public interface TaskRun {
      * defect it cannot be trusted, and it does not stand for a graph.
      */
     default Optional<Answer> answerDespite(Throwable failure) {
-        if (!(Failures.cause(failure) instanceof NoVerdictException limit) || Failures.isCancellation(limit) || limit.reason() == NoVerdictException.Reason.GRAPH_NOT_STORED) {
+        if (!(Failures.cause(failure) instanceof NoVerdictException limit)
+                || Failures.isCancellation(limit)
+                || limit.reason() == NoVerdictException.Reason.GRAPH_NOT_STORED) {
             return Optional.empty();
         }
         List<Witness> paths = limit.witnesses().stream()

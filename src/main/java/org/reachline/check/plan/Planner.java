@@ -1,6 +1,5 @@
 package org.reachline.check.plan;
 
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -10,6 +9,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.reachline.canonical.CanonicalTask;
@@ -163,7 +163,9 @@ public final class Planner implements AutoCloseable {
         try {
             Answer answer = answer(decoded, options, run);
             return stored.join().orElseGet(() -> {
-                boolean hasGraph = OptionalWork.attempt("storing an answer", () -> Optional.of(keep(task, answer, keepGraph, run))).orElse(false);
+                boolean hasGraph = OptionalWork.attempt(
+                                "storing an answer", () -> Optional.of(keep(task, answer, keepGraph, run)))
+                        .orElse(false);
                 if (hasGraph && options.keepGraph() && !hasKeptGraph(task)) {
                     throw new NoVerdictException(
                             NoVerdictException.Reason.GRAPH_NOT_STORED,

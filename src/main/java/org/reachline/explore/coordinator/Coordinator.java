@@ -312,7 +312,9 @@ public final class Coordinator extends Actor {
             return false;
         }
         giveUp(new NoVerdictException(
-                NoVerdictException.Reason.OUT_OF_MEMORY, "out of memory in the search for traces", lacking.witnesses()));
+                NoVerdictException.Reason.OUT_OF_MEMORY,
+                "out of memory in the search for traces",
+                lacking.witnesses()));
         return true;
     }
 

@@ -3,7 +3,6 @@ package org.reachline.check.job;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
-import org.junit.jupiter.params.provider.EnumSource;
 import java.io.IOException;
 import java.math.BigInteger;
 import java.nio.file.Files;
@@ -17,6 +16,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import org.reachline.canonical.CanonicalTask;
 import org.reachline.check.Answer;
@@ -312,8 +312,7 @@ final class ConclusionTest {
     @ParameterizedTest
     @EnumSource(CheckOptions.Method.class)
     void aCheckThatCouldNotKeepItsGraphIsNotComplete(CheckOptions.Method method) throws IOException {
-        CheckOptions keeping =
-                new CheckOptions(true, method, 0, Long.MAX_VALUE, false, 5_000, 0, true);
+        CheckOptions keeping = new CheckOptions(true, method, 0, Long.MAX_VALUE, false, 5_000, 0, true);
         Files.createFile(data.resolve("store"));
 
         Result refused = result(Models.PUSHER, keeping, 1 << 28);

@@ -97,7 +97,9 @@ final class Simulation {
         attempt++;
         return node(group.getFirst())
                 .host
-                .start(new Assignment(RUN, attempt, new byte[0], options, members, spares, () -> lastResort), catalog.open(attempt));
+                .start(
+                        new Assignment(RUN, attempt, new byte[0], options, members, spares, () -> lastResort),
+                        catalog.open(attempt));
     }
 
     /** Runs until an answer has come and all attempts have died down. */

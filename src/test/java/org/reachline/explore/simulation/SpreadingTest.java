@@ -2,8 +2,6 @@ package org.reachline.explore.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import org.reachline.model.Claim;
-import org.reachline.model.StateFormula;
 import com.google.common.reflect.Reflection;
 import java.lang.reflect.InvocationTargetException;
 import java.time.Duration;
@@ -14,6 +12,8 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import org.reachline.explore.Exploration;
+import org.reachline.model.Claim;
+import org.reachline.model.StateFormula;
 import org.reachline.shard.MemoryShards;
 import org.reachline.shard.StateSpace;
 import org.reachline.task.Task;
@@ -22,7 +22,8 @@ import org.reachline.testing.Outcomes;
 import org.reachline.testing.PlainExplorer;
 
 class SpreadingTest {
-    private static final Claim ALWAYS_ENDS = new Claim.Holds(StateFormula.allGlobally(StateFormula.existsFinally(new StateFormula.Deadlock())));
+    private static final Claim ALWAYS_ENDS =
+            new Claim.Holds(StateFormula.allGlobally(StateFormula.existsFinally(new StateFormula.Deadlock())));
 
     /** A long chain, on which a group shrinks, and then a grid. */
     private final Task task = Task.of(Models.parse("""
@@ -76,7 +77,8 @@ class SpreadingTest {
         long states = PlainExplorer.explore(task).work().exploredStates();
         Simulation world = new Simulation(seed, judged, SimulatedNode.MEMORY_BYTES * 3 / 40 / states, 6);
         world.peers.forEach(peer -> world.node(peer).memory().reserve(SimulatedNode.MEMORY_BYTES * 9 / 10));
-        world.space = new SmallSpace(world.space.real(), 1 << 30, world.space.bytesPerState(), world.space.inRounds(), world.space.scouts());
+        world.space = new SmallSpace(
+                world.space.real(), 1 << 30, world.space.bytesPerState(), world.space.inRounds(), world.space.scouts());
 
         Exploration exploration = world.startCalmly(world.peers, List.of());
         world.timeline.runUntil(exploration.outcome()::isDone, Duration.ofHours(1));

@@ -2,12 +2,12 @@ package org.reachline.explore.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import org.reachline.explore.Assignment;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.reachline.check.Failures;
+import org.reachline.explore.Assignment;
 import org.reachline.explore.Exploration;
 import org.reachline.task.MemoryPool;
 import org.reachline.task.Outcome;
@@ -29,7 +29,9 @@ class TraceMemoryTest {
 
     @Test
     void theAttemptAsksForMoreMemoryIfThePathIsFoundInNoOtherWay() {
-        assertThat(Failures.isOutOfMemory(outcome(true, false).handle((_, failure) -> failure).getNow(null))).isTrue();
+        assertThat(Failures.isOutOfMemory(
+                        outcome(true, false).handle((_, failure) -> failure).getNow(null)))
+                .isTrue();
     }
 
     @Test
@@ -58,11 +60,14 @@ class TraceMemoryTest {
         long states = PlainExplorer.explore(grid).work().exploredStates();
         Simulation world = new Simulation(3, grid, SimulatedNode.MEMORY_BYTES * 3 / 40 / states, 6);
         // The search stays on one node, which has room for the states but not for their moves.
-        world.space = new SmallSpace(world.space.real(), 1 << 30, world.space.bytesPerState(), world.space.inRounds(), world.space.scouts());
+        world.space = new SmallSpace(
+                world.space.real(), 1 << 30, world.space.bytesPerState(), world.space.inRounds(), world.space.scouts());
         world.peers.forEach(peer -> world.node(peer).memory().reserve(SimulatedNode.MEMORY_BYTES * 9 / 10));
         world.lastResort = true;
         // The coordinator has no room for a search of its own.
-        world.node(world.peers.getFirst()).memory().reserve(SimulatedNode.MEMORY_BYTES - SimulatedNode.MEMORY_BYTES * 9 / 10);
+        world.node(world.peers.getFirst())
+                .memory()
+                .reserve(SimulatedNode.MEMORY_BYTES - SimulatedNode.MEMORY_BYTES * 9 / 10);
 
         Exploration exploration = world.startCalmly(world.peers, List.of());
         exploration.resize(world.peers.stream()

@@ -8,6 +8,7 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.Properties;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.reachline.catalog.disk.ReadFailure;
@@ -27,12 +28,15 @@ final class MetaFiles {
 
     private MetaFiles() {}
 
-    static void renew(Path folder, long leastTerm) throws IOException {
+    /** Stores a vote for the member itself. With any other, even an empty one, {@link Elections} cannot make it follow. */
+    static void renew(Path folder, String self, long leastTerm) throws IOException {
         Files.deleteIfExists(folder.resolve("raft-meta.conf"));
         // A run that Ratis never finished closing keeps its lock. The node's own lock keeps other processes out.
         Files.deleteIfExists(folder.resolveSibling("in_use.lock"));
-        long term = term(folder, leastTerm);
-        DurableFiles.write(folder.resolve(TERM_FILE), ("term=" + term + "\nvotedFor=\n").getBytes(UTF_8));
+        Properties meta = new Properties();
+        meta.setProperty("term", Long.toString(term(folder, leastTerm)));
+        meta.setProperty("votedFor", self);
+        DurableFiles.write(folder.resolve(TERM_FILE), output -> meta.store(output, null));
     }
 
     /** Returns the stored term, or that of the log if it is lost or damaged. */

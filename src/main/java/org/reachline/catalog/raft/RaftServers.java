@@ -44,7 +44,7 @@ final class RaftServers {
         RaftGroupId groupId = RaftTypes.groupId(group.generation());
         Path files = files(copy, group);
         Position end = LogRenewal.renew(copy, files, machine.snapshotPosition(), machine.watermark());
-        MetaFiles.renew(files, end.term());
+        MetaFiles.renew(files, self.name(), end.term());
         return RaftServer.newBuilder()
                 .setServerId(RaftPeerId.valueOf(self.name()))
                 .setGroup(RaftGroup.valueOf(groupId, RaftTypes.peers(group.with(self))))

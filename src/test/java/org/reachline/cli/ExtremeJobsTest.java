@@ -1,5 +1,7 @@
 package org.reachline.cli;
 
+import org.reachline.check.PropertyResult;
+import org.reachline.check.ConfigurationResult;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.base.Stopwatch;
@@ -36,6 +38,7 @@ import org.reachline.transport.Peer;
 @Timeout(900)
 class ExtremeJobsTest {
     private static final List<String> METHODS = List.of("auto", "explore", "compose");
+    private static final int MOST_REPLAYS = 3;
 
     @TempDir
     static Path home;
@@ -138,8 +141,9 @@ class ExtremeJobsTest {
         onCluster("result", result.job(), "--junit", junit, "--traces", traces).expect(1);
         assertThat(junit).content().contains("<failure");
         try (Stream<Path> files = Files.list(traces)) {
-            Run replay = run("replay", model, files.sorted().findFirst().orElseThrow());
-            assertThat(replay.exitCode()).as(replay.err()).isIn(0, 3);
+            assertThat(files.sorted().limit(MOST_REPLAYS))
+                    .isNotEmpty()
+                    .allSatisfy(trace -> run("replay", model, trace).expect(0));
         }
         assertThat(timelineStatus(result.job())).isEqualTo(200);
         if (result.edges().bitLength() < 20) {
@@ -147,13 +151,28 @@ class ExtremeJobsTest {
         }
     }
 
-    /** A job that was cut short has either no count or the right one, and is no pass. */
+    /** A job that was cut short has either no count, or the right counts and no wrong verdict. It is no pass. */
     private static void assertAgrees(Result.Complete expected, Run run) {
         assertThat(run.exitCode()).as(run.err()).isIn(1, 3);
-        if (run.results().getFirst() instanceof Result.Complete complete) {
+        Result result = run.results().getFirst();
+        if (result instanceof Result.Complete complete) {
             assertThat(complete.states()).isEqualTo(expected.states());
             assertThat(complete.edges()).isEqualTo(expected.edges());
+            assertThat(complete.configurations())
+                    .usingRecursiveFieldByFieldElementComparatorOnFields("name", "states", "deadlock", "violated")
+                    .isEqualTo(expected.configurations());
+            assertThat(verdicts(expected)).containsAll(verdicts(complete));
+            assertThat(complete.properties().size() + complete.undecided().size())
+                    .isGreaterThanOrEqualTo(expected.properties().size());
+        } else {
+            assertThat(((Result.Unanswered) result).error()).doesNotContain("heap");
         }
+    }
+
+    private static List<String> verdicts(Result.Complete result) {
+        return result.properties().stream()
+                .map(property -> property.name() + (property.holds() ? " holds" : " fails"))
+                .toList();
     }
 
     private static void awaitIdleNodes() throws InterruptedException {

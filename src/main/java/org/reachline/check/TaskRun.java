@@ -31,12 +31,10 @@ public interface TaskRun {
 
     /**
      * Returns the {@link #interim} answer, with the paths that came with the failure, if the run has only met a limit. After a
-     * defect it cannot be trusted, and it does not stand for a graph.
+     * defect it cannot be trusted.
      */
     default Optional<Answer> answerDespite(Throwable failure) {
-        if (!(Failures.cause(failure) instanceof NoVerdictException limit)
-                || Failures.isCancellation(limit)
-                || limit.reason() == NoVerdictException.Reason.GRAPH_NOT_STORED) {
+        if (!(Failures.cause(failure) instanceof NoVerdictException limit) || Failures.isCancellation(limit)) {
             return Optional.empty();
         }
         List<Witness> paths = limit.witnesses().stream()

@@ -16,8 +16,6 @@ public final class NoVerdictException extends RuntimeException {
         STATE_LIMIT,
         OUT_OF_MEMORY,
         DISK_FULL,
-        /** The task was answered, but the graph that it must keep is not in the store. */
-        GRAPH_NOT_STORED,
         OVER_BUDGET,
         CANCELLED,
         /** The search for standstills has too many switches and anytime steps to follow. The states may still be counted. */

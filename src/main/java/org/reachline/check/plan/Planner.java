@@ -9,7 +9,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.reachline.canonical.CanonicalTask;
@@ -163,15 +162,7 @@ public final class Planner implements AutoCloseable {
         try {
             Answer answer = answer(decoded, options, run);
             return stored.join().orElseGet(() -> {
-                boolean hasGraph = OptionalWork.attempt(
-                                "storing an answer", () -> Optional.of(keep(task, answer, keepGraph, run)))
-                        .orElse(false);
-                if (hasGraph && options.keepGraph() && !hasKeptGraph(task)) {
-                    throw new NoVerdictException(
-                            NoVerdictException.Reason.GRAPH_NOT_STORED,
-                            "the store did not take the graph that --keep-graph asks for: it is too small, or too few disks can be written",
-                            answer.outcome().witnesses());
-                }
+                var _ = OptionalWork.run("storing an answer", () -> keep(task, answer, keepGraph, run));
                 return answer;
             });
         } catch (RuntimeException failure) {
@@ -221,14 +212,13 @@ public final class Planner implements AutoCloseable {
         return answer;
     }
 
-    /** Returns whether it has given the store a graph, as it does at once if that is to be kept. */
-    private boolean keep(byte[] task, Answer answer, boolean keepGraph, PlannedRun run) {
+    private void keep(byte[] task, Answer answer, boolean keepGraph, PlannedRun run) {
         Outcome outcome = answer.outcome();
         Task decoded = CanonicalTask.decode(task);
         if (!outcome.knowsTimeLocks()
                 && !TimeLockProof.suspects(decoded, outcome.shares()).isEmpty()) {
             // Memory was short, and a later check may have more.
-            return false;
+            return;
         }
         if (answer.source() == Source.EXPLORED && outcome.complete()) {
             // A stored path that does not replay would fail every later job. The other sources have been replayed.
@@ -240,19 +230,13 @@ public final class Planner implements AutoCloseable {
         if (outcome.definitive()) {
             results.putOutcome(task, outcome.withWork(Work.saving(cpuMillis)));
         }
-        AtomicBoolean given = new AtomicBoolean();
         if (outcome.complete() && computed && (keepGraph || cpuMillis >= leastKeptMillis)) {
             Executor thread = keepGraph ? Runnable::run : results::inBackground;
             Executor writer = work -> thread.execute(() -> OptionalWork.run("keeping a graph", work));
             Supplier<List<MarkingDiagram>> markings = run.markings();
-            writer.execute(() -> {
-                List<MarkingDiagram> diagrams = markings.get();
-                given.set(!diagrams.isEmpty());
-                graphs.keep(task, answer, cpuMillis, diagrams);
-            });
+            writer.execute(() -> graphs.keep(task, answer, cpuMillis, markings.get()));
             run.composedGraph().ifPresent(graph -> writer.execute(() -> stages.keep(decoded, graph)));
         }
-        return given.get();
     }
 
     private Answer choose(Task task, CheckOptions options, PlannedRun run) {

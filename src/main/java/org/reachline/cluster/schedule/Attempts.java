@@ -159,7 +159,6 @@ final class Attempts {
                 switch (reason) {
                     case OUT_OF_MEMORY -> ranOutOfMemory(attempt, ending);
                     case DISK_FULL -> ranOutOfDisk(attempt, cause, ending);
-                    case GRAPH_NOT_STORED -> fail(attempt, RetryPolicy.Kind.DISK_FULL, cause, ending);
                     case CANCELLED -> broke(attempt, cause, ending);
                     default -> finish(attempt, ending);
                 }

@@ -1,7 +1,5 @@
 package org.reachline.cli;
 
-import org.reachline.check.PropertyResult;
-import org.reachline.check.ConfigurationResult;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.base.Stopwatch;

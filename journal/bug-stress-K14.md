@@ -38,3 +38,13 @@ Markings with few of many bits set were split 99 to 1, again and again; `BitCens
 **Still open.** The case's own "wide frontier" has 1e9 states of 50 bytes, far above the limit of 4 GiB at `--memory 64m`. Its script passes only because it stops waiting. A finite model that passes its ceilings is still taken for unbounded:
 `CeilingsTest.aProductOfTwoNumbersIsExplainedThoughNoArcsBoundIt` is expected to fail.
 So is `SpilledShardsTest.aDeepLineWhoseCountersAllKeepChangingTakesFewTurns`, which counts the loads of a slow line.
+
+**The two models that the case stops waiting for**, run again on one thread of a busy machine:
+
+| Model | Options | Result |
+|---|---|---|
+| Two counters | The case's | 6,008,002 states and the deadlock after about 4 minutes; 11 s in memory. Its path has 6,008,001 steps, so it is left out (`stress-K9`). Nearly all samples of its stack were in loading and saving slices. |
+| Wide frontier | `--memory 64m` | Composed: 1,061,406,901 states, the sum of C(400, k) up to 4, in about a second. Its trace replays. |
+| Wide frontier | The case's, whose `--no-reuse` rules composition out | 35 million states after 13 minutes, when it was stopped. The rest would take many hours. |
+
+Neither showed a fault besides its speed, and nothing was changed for them.

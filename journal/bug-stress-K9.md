@@ -38,4 +38,18 @@ the trace is replayed whole, and the documented `trace` has 26 bytes or more a s
 A real fix needs a trace that is found, checked and written as a stream, apart from the result, which is a new format. Writing repeated steps once breaks the programs that read `trace`.
 `LongTracesTest.aFindingHasItsTraceHoweverLong` shows the bug, and is expected to fail.
 
+**A second attempt: no limit in a local check**, which has no catalog. With the limits lifted, on one thread of a busy machine:
+
+| Steps | `--memory` | With the limit | Without |
+|---|---|---|---|
+| 250,001 | 512m | 3 s | 5 s, a result of 6.5 MB |
+| 1,000,000 | 512m | 5 s, 0.3 GB resident | 11 s, 1.0 GB, a result of 26 MB |
+| 2,500,000 | 512m | | 54 s, 1.0 GB |
+| 6,008,001, the two counters of `stress-K14` | 2g | 11 s, 0.6 GB | 64 s, 2.7 GB, a result of 174 MB |
+
+It was not landed. A trace is on the heap, charged to no memory, so several models side by side could fill it, and `replay` reads no more than 256 MiB. So a limit stays. One that follows `--memory` would by default hold a verdict
+up for minutes, and make a local result differ from a cluster's. Storing runs of steps was not coded: it shrinks only the catalog's copy, while the search, the replay and the documented JSON still go step by step.
+
+Paths to planned ends and urgent exits no longer take a finding's room: see `bug-paths-that-no-result-needs.md`.
+
 **Also left.** A goal behind more states than the bound on passes allows, and a kept graph in a memory in which the task cannot be counted again.

@@ -23,7 +23,8 @@ public record Demand(
         int heldCores,
         int lostCores,
         long stateMillis,
-        long steadyMillis) {
+        long steadyMillis,
+        Turn turn) {
     /** A group grows once its fullest member is this full, which leaves time for the move. */
     public static final double MEMORY_FILL = 0.7;
 

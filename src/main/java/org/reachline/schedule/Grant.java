@@ -27,7 +27,7 @@ final class Grant {
     /** The part of that in which a member hands over all its states. */
     private final long transferMillis;
 
-    /** For how long it runs before it may be suspended. */
+    /** For how long it runs before it may be suspended, unless its {@link Turn} is longer. */
     final long turnMillis;
 
     /** Whether it needs most of the cores for their memory. */
@@ -86,6 +86,6 @@ final class Grant {
     }
 
     boolean suspendable() {
-        return searching() && demand.stateMillis() >= turnMillis;
+        return searching() && demand.turn().over(demand.stateMillis(), turnMillis);
     }
 }

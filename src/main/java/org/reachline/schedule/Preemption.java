@@ -39,8 +39,10 @@ final class Preemption {
         return grant.searching() || 2 * grant.demand.stateMillis() < starved.demand.stateMillis();
     }
 
+    /** One whose turns are far longer than usual leaves the others at least as much time as it takes. */
     private static boolean hasLasted(Grant grant) {
-        return grant.demand.stateMillis() > TURNS_TO_GIVE_WAY * grant.turnMillis;
+        return grant.demand.stateMillis()
+                > Math.max(TURNS_TO_GIVE_WAY * grant.turnMillis, grant.demand.turn().millis(grant.turnMillis));
     }
 
     /**

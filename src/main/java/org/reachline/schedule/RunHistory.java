@@ -28,6 +28,7 @@ public final class RunHistory {
 
     private final long expectedMillis;
     private final SpeedUpMeter meter = new SpeedUpMeter();
+    private final TurnMeter turns = new TurnMeter();
     private Progress reported = Progress.NONE;
     private Progress known;
     private int heldCores;
@@ -48,6 +49,11 @@ public final class RunHistory {
 
     /** Notes that it holds this many cores from now on: 0 once its attempt has ended. */
     public void hold(int cores, long nowMillis) {
+        if (heldCores == 0 && cores > 0) {
+            turns.beginAttempt();
+        } else if (heldCores > 0 && cores == 0) {
+            turns.endAttempt();
+        }
         if (heldCores == 0 || cores == 0) {
             stateSinceMillis = nowMillis;
             widestAtMillis = nowMillis;
@@ -67,13 +73,24 @@ public final class RunHistory {
         lostCores = heldCores;
     }
 
+    /** Notes that its attempt is told to suspend. If that saves no checkpoint, its next turn is longer. */
+    public void suspend() {
+        turns.suspend();
+    }
+
+    public void checkpointed() {
+        turns.checkpointed();
+    }
+
     /** Takes the latest progress of its attempt. Until that has caught up with the former one, the former's counts. */
     public void observe(Progress progress, long nowMillis) {
+        long gapMillis = Math.min(LONGEST_GAP_MILLIS, nowMillis - observedAtMillis);
+        turns.spend(progress.phase(), gapMillis);
         if (advanced(progress)) {
             unchangedMillis = 0;
             advancedCpuMillis = progress.cpuMillis();
         } else {
-            unchangedMillis += Math.min(LONGEST_GAP_MILLIS, nowMillis - observedAtMillis);
+            unchangedMillis += gapMillis;
         }
         observedAtMillis = nowMillis;
         reported = progress;
@@ -136,7 +153,8 @@ public final class RunHistory {
                 heldCores,
                 lostCores <= mostCores ? lostCores : 0,
                 stateMillis(nowMillis),
-                nowMillis - steadySinceMillis);
+                nowMillis - steadySinceMillis,
+                turns.turn());
     }
 
     private long allowedMillis() {

@@ -191,7 +191,7 @@ class AllocatorTest {
             long stateMillis,
             long steadyMillis) {
         Outlook outlook = new Outlook(expectedMillis, progress.cpuMillis(), new SpeedUp(1e-6));
-        return new Demand(owner, needed, outlook, progress, 1, heldCores, 0, stateMillis, steadyMillis);
+        return new Demand(owner, needed, outlook, progress, 1, heldCores, 0, stateMillis, steadyMillis, Turn.FIRST);
     }
 
     private static Demand waitingPerPeer(double waiting, Demand linear) {
@@ -206,12 +206,12 @@ class AllocatorTest {
                 linear.heldCores(),
                 0,
                 linear.stateMillis(),
-                linear.steadyMillis());
+                linear.steadyMillis(), Turn.FIRST);
     }
 
     private static Demand lost(Demand running) {
         return new Demand(
-                running.owner(), true, running.outlook(), running.progress(), 1, 0, running.heldCores(), 0, 0);
+                running.owner(), true, running.outlook(), running.progress(), 1, 0, running.heldCores(), 0, 0, Turn.FIRST);
     }
 
     private static Demand waiting(String owner, double cpuSeconds) {

@@ -1,6 +1,7 @@
 package org.reachline.cluster.schedule;
 
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalLong;
 import org.reachline.cluster.protocol.Order;
 import org.reachline.task.Progress;
@@ -27,7 +28,16 @@ final class Attempt {
     private final Host coordinator;
     private List<Seat> seats = List.of();
     private int cores;
+    private Optional<Occupancy> beforeTracing = Optional.empty();
     private OptionalLong suspendedMillis = OptionalLong.empty();
+
+    /**
+     * The nodes of a search.
+     *
+     * @param holders those that hold memory: the first, and others unless they have said that they are empty
+     * @param shared whether another attempt is on one of them
+     */
+    record Occupancy(List<Host> hosts, List<Host> holders, boolean shared) {}
 
     Attempt(Run run, long number, Job payer, Host coordinator, long startedMillis) {
         this.run = run;
@@ -61,8 +71,20 @@ final class Attempt {
         return suspendedMillis.isPresent();
     }
 
-    boolean sharesNodes() {
-        return seats.stream().anyMatch(seat -> seat.host().attempts.size() > 1);
+    /**
+     * Returns the nodes that its search has had. One that runs out of memory says so only after it has traced what it met, and
+     * its group may shrink meanwhile.
+     */
+    Occupancy occupancy() {
+        List<Host> hosts = hosts();
+        return beforeTracing
+                .filter(former -> former.hosts().size() >= hosts.size())
+                .orElseGet(() -> new Occupancy(
+                        hosts,
+                        hosts.stream()
+                                .filter(host -> host.equals(coordinator) || host.vitals.usedMemoryBytes() > 0)
+                                .toList(),
+                        hosts.stream().anyMatch(host -> host.attempts.size() > 1)));
     }
 
     /** Whether another attempt holds a good part of the memory of one of its nodes. */
@@ -74,16 +96,11 @@ final class Attempt {
                                         > host.memoryBytes() / SLIGHT_DIVISOR));
     }
 
-    /** Returns the members that hold memory: the first, and others unless they have said that they are empty. */
-    List<Host> holders() {
-        return seats.stream()
-                .map(Seat::host)
-                .filter(host -> host.equals(coordinator) || host.vitals.usedMemoryBytes() > 0)
-                .toList();
-    }
-
     /** Takes these seats in place of those that it has. */
     void moveTo(List<Seat> group, long nowMillis) {
+        if (run.history.progress().phase() == Progress.Phase.TRACING) {
+            beforeTracing = Optional.of(occupancy());
+        }
         if (!suspended()) {
             holdCores(-1);
         }
@@ -100,6 +117,7 @@ final class Attempt {
     void suspend(long nowMillis) {
         suspendedMillis = OptionalLong.of(nowMillis);
         holdCores(-1);
+        run.history.suspend();
         coordinator().send(new Order.Suspend(number));
     }
 

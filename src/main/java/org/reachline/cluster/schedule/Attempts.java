@@ -255,7 +255,7 @@ final class Attempts {
     /** A run fails only once it has had all the present nodes that it may have, and no others are expected back. */
     private void ranOutOfMemory(Attempt attempt, TaskEnding ending) {
         Run run = attempt.run;
-        int nodes = attempt.seats().size();
+        int nodes = attempt.occupancy().hosts().size();
         boolean nodesMissing = fleet.awaitsNodes(environment.nowMillis());
         boolean moreNodes = run.mayTakeMoreNodes()
                 ? nodesMissing || nodes < run.roomyAmong(fleet.largestGroup()).size()

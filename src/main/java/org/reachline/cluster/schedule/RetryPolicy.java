@@ -87,14 +87,15 @@ final class RetryPolicy {
      * It needs more than the nodes that held its states, or if that has failed before, than all that it had.
      */
     boolean runOutOfMemory(Attempt attempt, boolean moreNodesToBeHad) {
-        List<Host> filled = coresForMemory == 0 ? attempt.holders() : attempt.hosts();
+        Attempt.Occupancy occupancy = attempt.occupancy();
+        List<Host> filled = coresForMemory == 0 ? occupancy.holders() : occupancy.hosts();
         int filledCores = Host.coresOf(filled);
         if (attempt.run.spread() > 0 && keepsBreaking()) {
             // It was left one node. It tries its links again, and goes to disk if they still break.
             sinceCheckpoint = 0;
             maySpill = true;
         }
-        if (coresForMemory < filledCores && attempt.sharesNodes()) {
+        if (coresForMemory < filledCores && occupancy.shared()) {
             coresForMemory = filledCores;
             return true;
         }

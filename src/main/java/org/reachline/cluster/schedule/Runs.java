@@ -53,6 +53,7 @@ final class Runs {
     /** Makes a checkpoint durable, and before it which jobs want it. */
     CompletableFuture<Void> commit(Run run, CheckpointLedger.Mark mark, byte[] entry) {
         run.waiters.forEach(job -> notes.claim(job.id(), run.name()));
+        run.history.checkpointed();
         return checkpoints.commit(run.name(), mark, entry);
     }
 

@@ -16,6 +16,7 @@ import org.reachline.explore.Assignment;
 import org.reachline.schedule.Estimate;
 import org.reachline.task.CheckOptions;
 import org.reachline.task.NoVerdictException;
+import org.reachline.task.Progress;
 import org.reachline.task.Task;
 import org.reachline.testing.Models;
 import org.reachline.testing.PlainExplorer;
@@ -57,6 +58,16 @@ class PlannedAttemptTest {
 
         attempt.suspend();
         assertThat(attempt.ending()).isDone();
+    }
+
+    @Test
+    void compositionAlsoGoesOnIfTheGroupHasShrunkWhileItsFailedSearchTraced() {
+        attempt.resize(List.of(MEMBER, MEMBER));
+        run.shown().set(new Progress(7, 0, Progress.Phase.TRACING, 1, 1, 0));
+        attempt.resize(List.of(MEMBER));
+        exploration.outcome().completeExceptionally(full);
+
+        assertThat(attempt.ending()).isNotDone();
     }
 
     @ParameterizedTest

@@ -26,8 +26,9 @@ import org.reachline.task.Progress.Phase;
 final class SimulatedAttempt implements Engine.Coordinator {
     private static final long STEP_MILLIS = 100;
     private static final long MOST_PREPARING_MILLIS = 400;
-    private static final long RESTORING_MILLIS = 1_000;
     private static final long MOST_TRACING_MILLIS = 1_000;
+    private static final TaskEnding OUT_OF_MEMORY =
+            new TaskEnding.NoVerdict(NoVerdictException.Reason.OUT_OF_MEMORY, "out of memory");
 
     /** New owners of the states of a timed line repeat this part of the work that led to them, to fill their memos. It is fitted to a real night. */
     private static final double REPEATED_PART = 0.2;
@@ -60,6 +61,7 @@ final class SimulatedAttempt implements Engine.Coordinator {
     private long stepMillis;
     private long checkpointedMillis;
     private boolean traced;
+    private boolean full;
     private boolean committing;
     private boolean holding;
     private boolean suspending;
@@ -86,7 +88,7 @@ final class SimulatedAttempt implements Engine.Coordinator {
         prelude.put(Phase.COMPOSING, (double) task.composeMillis());
         prelude.put(
                 Phase.RESTORING,
-                resumedStates > 0 ? RESTORING_MILLIS + group.wireMillis(states * task.bytesPerState()) : 0.0);
+                resumedStates > 0 ? simulation.restoringMillis + group.wireMillis(states * task.bytesPerState()) : 0.0);
         scheduleStep();
     }
 
@@ -172,7 +174,7 @@ final class SimulatedAttempt implements Engine.Coordinator {
             return;
         }
         if (traced && prelude.isEmpty()) {
-            ending.complete(new TaskEnding.Answered(states, Packed.ofValue(count())));
+            ending.complete(full ? OUT_OF_MEMORY : new TaskEnding.Answered(states, Packed.ofValue(count())));
             return;
         }
         Set<SimulatedNode.Life> members = traced ? Set.of(coordinator) : group.members();
@@ -217,16 +219,28 @@ final class SimulatedAttempt implements Engine.Coordinator {
         if (found > 0
                 && group.members().stream()
                         .anyMatch(member -> member.usedBytes() > member.node().memoryBytes())) {
-            ending.complete(new TaskEnding.NoVerdict(NoVerdictException.Reason.OUT_OF_MEMORY, "out of memory"));
+            runOutOfMemory();
         } else if (states == task.states()) {
             traced = true;
             prelude.put(Phase.TRACING, Math.min(MOST_TRACING_MILLIS, task.cpuMillis() / 100.0));
+        } else if (suspending && !simulation.handingOver) {
+            ending.complete(new TaskEnding.Interrupted("suspended"));
         } else if (!committing
                 && (suspending
                         || nowMillis - checkpointedMillis
                                 >= spec.task().options().checkpointMillis())) {
             checkpointedMillis = nowMillis;
             checkpoint(suspending);
+        }
+    }
+
+    void runOutOfMemory() {
+        if (simulation.tracingAfterFailureMillis == 0) {
+            ending.complete(OUT_OF_MEMORY);
+        } else {
+            full = true;
+            traced = true;
+            prelude.put(Phase.TRACING, (double) simulation.tracingAfterFailureMillis);
         }
     }
 

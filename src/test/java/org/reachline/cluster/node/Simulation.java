@@ -51,6 +51,15 @@ final class Simulation {
     /** Whether drivers ask for tasks that they will not need. One that finds other answers in the store knows better. */
     boolean speculating = true;
 
+    /** The time that an attempt takes to restore a checkpoint, apart from that of its states on the wire. */
+    long restoringMillis = 1_000;
+
+    /** For how long an attempt that has run out of memory traces what it has met, before it says so. */
+    long tracingAfterFailureMillis;
+
+    /** Whether an attempt that is suspended gets its last checkpoint saved. */
+    boolean handingOver = true;
+
     boolean fenced = true;
     long packets;
 

@@ -42,7 +42,9 @@ final class Preemption {
     /** One whose turns are far longer than usual leaves the others at least as much time as it takes. */
     private static boolean hasLasted(Grant grant) {
         return grant.demand.stateMillis()
-                > Math.max(TURNS_TO_GIVE_WAY * grant.turnMillis, grant.demand.turn().millis(grant.turnMillis));
+                > Math.max(
+                        TURNS_TO_GIVE_WAY * grant.turnMillis,
+                        grant.demand.turn().millis(grant.turnMillis));
     }
 
     /**

@@ -206,12 +206,22 @@ class AllocatorTest {
                 linear.heldCores(),
                 0,
                 linear.stateMillis(),
-                linear.steadyMillis(), Turn.FIRST);
+                linear.steadyMillis(),
+                Turn.FIRST);
     }
 
     private static Demand lost(Demand running) {
         return new Demand(
-                running.owner(), true, running.outlook(), running.progress(), 1, 0, running.heldCores(), 0, 0, Turn.FIRST);
+                running.owner(),
+                true,
+                running.outlook(),
+                running.progress(),
+                1,
+                0,
+                running.heldCores(),
+                0,
+                0,
+                Turn.FIRST);
     }
 
     private static Demand waiting(String owner, double cpuSeconds) {

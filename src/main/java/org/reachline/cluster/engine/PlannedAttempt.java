@@ -82,7 +82,8 @@ final class PlannedAttempt implements Engine.Coordinator {
 
     @Override
     public void resize(List<Assignment.Member> members) {
-        // A search that has failed on all nodes may lose some while it traces, and would gain nothing by getting them back.
+        // A search that has failed on all nodes may lose some while it traces, and would gain nothing by getting them
+        // back.
         nodes = run.progress().phase() == Progress.Phase.TRACING ? Math.max(nodes, members.size()) : members.size();
         run.resize(members);
     }

@@ -145,6 +145,9 @@ public record Survey(Standing own, List<Standing> others, Set<String> withoutCop
                         && other.term() <= leader.term()
                         && leader.group().contains(other.member())
                         && !other.wentOnWithout(leader.roster()))
+                // A node that is known under two machines answers twice.
+                .map(other -> other.member().name())
+                .distinct()
                 .count();
         return confirmations > leader.group().members().size() / 2;
     }

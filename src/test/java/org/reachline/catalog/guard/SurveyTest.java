@@ -31,6 +31,11 @@ class SurveyTest {
     }
 
     @Test
+    void aNodeThatAnswersTwiceConfirmsOnce() {
+        assertThat(survey(leader("b", 3, 50), follower("c", 3, 40), follower("c", 3, 41)).floor()).isEmpty();
+    }
+
+    @Test
     void aDeposedLeaderWillNotDo() {
         assertThat(survey(leader("b", 3, 50), follower("c", 3, 40), follower("d", 4, 60))
                         .floor())

@@ -160,6 +160,23 @@ class LocalClusterTest {
         assertThat(log).content().containsOnlyOnce("listens on");
     }
 
+    /** The restored catalog has a retention of its own, so even the default would be a change. */
+    @Test
+    void theRunningNodesOfARestoredClusterRefuseAnyRetention() throws Exception {
+        Object[] withDefault = {"cluster", "up", "--data", "cluster", "--retention-days", 30};
+        up(1).expect(0);
+        reachline(withDefault).expect(0);
+        stop();
+        Files.delete(folder.resolve("cluster/nodes.json"));
+        up(1).expect(0);
+
+        assertThat(reachline(withDefault).expect(2).err()).contains("running nodes keep their retention");
+
+        stop();
+        reachline(withDefault).expect(0);
+        reachline(withDefault).expect(0);
+    }
+
     @Test
     void aClusterWhoseFolderIsLostStartsFromTheConnectionFileAndOneCatalog() throws Exception {
         up(2).expect(0);

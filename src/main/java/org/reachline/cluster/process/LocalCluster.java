@@ -55,7 +55,7 @@ public final class LocalCluster {
             Layout before = prepare(nodes == 0 ? DEFAULT_NODES : nodes, port, processes);
             Layout layout = before.with(nodes, threads, memoryBytes, retentionDays);
             checkArgument(
-                    layout.keptDays() == before.keptDays()
+                    keepsRetention(before, layout)
                             || before.peers().stream()
                                     .allMatch(node -> processes.find(node).isEmpty()),
                     "running nodes keep their retention; stop them with 'cluster down' before you change it");
@@ -136,7 +136,15 @@ public final class LocalCluster {
                 restored.isPresent() && holdsCatalog(members, processes),
                 "%s belongs to another cluster, or none of its members has a catalog here",
                 processes.clusterFile());
+        DurableFiles.write(restoredFile(), new byte[0]);
         return restored.get();
+    }
+
+    /** Nodes that were given no retention keep their catalog's, which in a restored one need not be the default. */
+    private boolean keepsRetention(Layout before, Layout after) {
+        return Files.exists(restoredFile())
+                ? before.retentionDays() == after.retentionDays()
+                : before.keptDays() == after.keptDays();
     }
 
     /** Nodes find the leader only through the connection file, which may name none of a restored backup's members. */
@@ -221,6 +229,10 @@ public final class LocalCluster {
     private Layout layout() throws IOException {
         checkArgument(Files.exists(layoutFile()), "%s holds no cluster; start one with 'cluster up'", data);
         return JSON.readValue(layoutFile().toFile(), Layout.class);
+    }
+
+    private Path restoredFile() {
+        return data.resolve("restored");
     }
 
     private Path draftFile() {

@@ -9,6 +9,7 @@ import static net.bytebuddy.matcher.ElementMatchers.takesArgument;
 import com.google.common.collect.Range;
 import com.google.common.collect.RangeSet;
 import com.google.common.collect.TreeRangeSet;
+import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.ByteBuffer;
@@ -17,6 +18,7 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.attribute.BasicFileAttributes;
+import java.time.Duration;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.Locale;
@@ -24,6 +26,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.WeakHashMap;
+import java.util.function.BiPredicate;
 import java.util.function.Function;
 import net.bytebuddy.agent.ByteBuddyAgent;
 import net.bytebuddy.agent.builder.AgentBuilder;
@@ -81,6 +84,7 @@ final class FaultyDisks implements AutoCloseable {
     private final Map<String, Integer> syncsLeft = new HashMap<>();
     private final Map<FileChannel, Object> fileKeys = new WeakHashMap<>();
     private final Map<Object, Unsynced> unsynced = new HashMap<>();
+    private volatile BiPredicate<Operation, Path> hangs = (_, _) -> false;
     private int errors;
 
     FaultyDisks(Path root, SplittableRandom random) {
@@ -109,7 +113,13 @@ final class FaultyDisks implements AutoCloseable {
         syncsLeft.put(disk, syncs);
     }
 
+    /** Holds each operation on a file up for as long as this says so. */
+    void hang(BiPredicate<Operation, Path> condition) {
+        hangs = condition;
+    }
+
     synchronized void mend() {
+        hang((_, _) -> false);
         faults.clear();
     }
 
@@ -126,6 +136,7 @@ final class FaultyDisks implements AutoCloseable {
 
     @Override
     public synchronized void close() throws IOException {
+        mend();
         System.getProperties().remove(HOOK);
         transformer.reset(ByteBuddyAgent.getInstrumentation(), AgentBuilder.RedefinitionStrategy.RETRANSFORMATION);
         for (Unsynced bytes : unsynced.values()) {
@@ -156,6 +167,9 @@ final class FaultyDisks implements AutoCloseable {
         try {
             if (((String) call[1]).startsWith(root + "/")) {
                 Operation operation = Operation.valueOf(((String) call[2]).toUpperCase(Locale.ROOT));
+                while (hangs.test(operation, Path.of((String) call[1]))) {
+                    Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(10));
+                }
                 carryOut(operation, (FileChannel) call[0], Path.of((String) call[1]), (Object[]) call[3]);
             }
             return null;

@@ -146,6 +146,7 @@ final class RaftLinks implements RaftServerRpc {
         }
         String name = header.getReplyId().toStringUtf8();
         Votes.floor(guard);
+        replica.requireLiveDisk();
         Standing own = replica.glance();
         Peer peer = own.invited().member(name).orElseThrow(() -> new IOException(name + " is no member"));
         boolean isNewcomer = !own.group().contains(peer);

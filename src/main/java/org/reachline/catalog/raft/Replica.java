@@ -18,9 +18,11 @@ import org.apache.ratis.protocol.RaftPeerId;
 import org.apache.ratis.server.DivisionInfo;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.server.raftlog.RaftLog;
 import org.apache.ratis.server.raftlog.RaftLogBase;
 import org.jspecify.annotations.Nullable;
 import org.reachline.catalog.disk.Copy;
+import org.reachline.catalog.disk.DiskProbe;
 import org.reachline.catalog.disk.Table;
 import org.reachline.catalog.guard.Floor;
 import org.reachline.catalog.guard.Guard;
@@ -57,6 +59,7 @@ public final class Replica implements AutoCloseable {
     private final RaftLinks links;
     private final RaftGate gate;
     private final RaftClient client;
+    private final HangWatch hangWatch;
 
     /** Keeps the calls of other members apart, so that no vote falls between a survey's ticket and its standing. */
     private final Object calls = new Object();
@@ -76,6 +79,7 @@ public final class Replica implements AutoCloseable {
         self = transport.self();
         generation = group.generation();
         machine = new TableMachine(self.name(), copy, roster, this::fail);
+        hangWatch = new HangWatch(tuning.diskPatience(), new DiskProbe(copy.folder())::start, System.nanoTime());
         links = new RaftLinks(transport, guard, this, machine);
         RaftServer server = RaftServers.build(self, copy, group, tuning, machine, links, this::fail);
         division = server.getDivision(RaftTypes.groupId(generation));
@@ -320,6 +324,18 @@ public final class Replica implements AutoCloseable {
                 acknowledged,
                 floor.isPresent(),
                 info.isLeader() && term == info.getCurrentTerm());
+    }
+
+    /** Throws while this member's disk hangs. */
+    void requireLiveDisk() throws IOException {
+        RaftLog log = division.getRaftLog();
+        hangWatch.requireAlive(
+                new HangWatch.Progress(
+                        log.getNextIndex() - 1,
+                        log.getFlushIndex(),
+                        log.getLastCommittedIndex(),
+                        division.getInfo().getLastAppliedIndex()),
+                System.nanoTime());
     }
 
     void noteDivergence() {

@@ -1,0 +1,90 @@
+package org.reachline.catalog;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.reachline.catalog.TestGroup.await;
+import static org.reachline.catalog.TestGroup.awaitTrue;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Optional;
+import java.util.SplittableRandom;
+import java.util.concurrent.atomic.AtomicReference;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.reachline.catalog.FaultyDisks.Operation;
+import org.reachline.catalog.guard.Survey;
+import org.reachline.catalog.raft.Tuning;
+
+/** One member of three has a disk that neither works nor fails. */
+class HungDiskTest {
+    private static final Tuning IMPATIENT = new Tuning(
+            TestGroup.QUICK.electionTimeout(),
+            TestGroup.QUICK.snapshotAfterBytes(),
+            TestGroup.QUICK.checkEvery(),
+            Duration.ofSeconds(3));
+
+    @TempDir
+    Path root;
+
+    @Test
+    void aLeaderThatCannotSyncItsFirstEntryIsReplaced() throws IOException {
+        try (FaultyDisks disks = new FaultyDisks(root, new SplittableRandom(1));
+                TestGroup group = new TestGroup(root, 3, IMPATIENT, Survey::floor)) {
+            group.put("early", "kept");
+            group.awaitAllCaughtUp();
+            String former = group.leader();
+            AtomicReference<@Nullable String> winner = new AtomicReference<>();
+            disks.hang((operation, file) -> {
+                String disk = diskOf(file);
+                if (operation == Operation.FORCE && !disk.equals(former) && isLogOfAWinner(file)) {
+                    winner.compareAndSet(null, disk);
+                }
+                return operation == Operation.FORCE && disk.equals(winner.get());
+            });
+            group.stop(former);
+            String hung = await(() -> Optional.ofNullable(winner.get()));
+            group.start(former);
+
+            group.put("late", "written");
+
+            assertThat(group.leader()).isNotEqualTo(hung);
+            assertThat(group.get("early")).isEqualTo("kept");
+            disks.mend();
+            group.awaitCaughtUp(hung);
+        }
+    }
+
+    /** A leader whose reads hang gets to no write that could time out. */
+    @Test
+    void aLeaderThatWritesNothingIsReplacedToo() throws IOException {
+        try (FaultyDisks disks = new FaultyDisks(root, new SplittableRandom(1));
+                TestGroup group = new TestGroup(root, 3, IMPATIENT, Survey::floor)) {
+            group.put("job", "kept");
+            group.awaitAllCaughtUp();
+            String hung = group.leader();
+
+            disks.hang((_, file) -> diskOf(file).equals(hung));
+
+            awaitTrue(() -> group.except(hung).stream().anyMatch(group.leads()::containsKey));
+            assertThat(group.get("job")).isEqualTo("kept");
+            disks.mend();
+            group.awaitCaughtUp(hung);
+        }
+    }
+
+    private String diskOf(Path file) {
+        return root.relativize(file).getName(0).toString();
+    }
+
+    private boolean isLogOfAWinner(Path file) {
+        try {
+            return file.getFileName().toString().startsWith("log_")
+                    && Files.readAllLines(file.resolveSibling("raft-meta")).contains("votedFor=" + diskOf(file));
+        } catch (IOException beingReplaced) {
+            return false;
+        }
+    }
+}

@@ -8,11 +8,18 @@ import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.reachline.catalog.protocol.Group;
 import org.reachline.catalog.protocol.Request;
@@ -29,6 +36,8 @@ public final class CatalogAdmin {
     private static final Duration CHANGE_TIMEOUT = Duration.ofMinutes(2);
     private static final Duration STEP_TIMEOUT = Duration.ofSeconds(30);
     private static final Duration ADMISSION_TIMEOUT = Duration.ofSeconds(5);
+    private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(10);
+    private static final Duration RESTART_TIMEOUT = Duration.ofDays(1);
     private static final Duration PAUSE = Duration.ofMillis(200);
 
     private static final int LOOKS_BEFORE_RECOVERY = 4;
@@ -83,8 +92,8 @@ public final class CatalogAdmin {
     }
 
     /**
-     * Starts the catalog anew from the most complete copy that survives, on those of its members that answer and on the
-     * given further nodes. Refuses while a majority of the members counts, unless that is the outcome of a recovery that the known
+     * Starts the catalog anew from the most complete copy that survives, on those of its members that answer and can
+     * write, and on the given further nodes. Refuses while a majority of the members counts, unless that is the outcome of a recovery that the known
      * members do not show yet. Former members that return set their copies
      * aside.
      *
@@ -102,12 +111,18 @@ public final class CatalogAdmin {
             if (isUnrecordedRecovery(group, additions)) {
                 List<Peer> absent =
                         known.stream().filter(node -> !group.contains(node)).toList();
-                return new Recovery(Optional.empty(), Optional.empty(), absent, group.members(), true);
+                return new Recovery(Optional.empty(), Optional.empty(), absent, List.of(), group.members(), true);
             }
             throw new IOException(
                     "a majority of the catalog's members is alive, so it needs no recovery; replace its dead members instead");
         }
-        Optional<Standing> best = census.mostComplete();
+        Predicate<Peer> canWrite = probe(census.replies().keySet());
+        for (Peer node : additions) {
+            if (!canWrite.test(node)) {
+                throw new IOException(node.name() + " cannot write to its disk; name another node");
+            }
+        }
+        Optional<Standing> best = census.mostComplete(canWrite);
         if (best.isEmpty() && !mayStartEmpty) {
             throw census.failure(
                     "no node that answers has a copy of the catalog",
@@ -116,13 +131,14 @@ public final class CatalogAdmin {
         List<Peer> former = best.map(
                         standing -> standing.group().with(standing.member()).members())
                 .orElse(known);
-        List<Peer> members =
-                new ArrayList<>(former.stream().filter(census::answers).toList());
+        List<Peer> answering = former.stream().filter(census::answers).toList();
+        List<Peer> unwritable = answering.stream().filter(canWrite.negate()).toList();
+        List<Peer> members = new ArrayList<>(answering.stream().filter(canWrite).toList());
         additions.stream()
                 .filter(node -> members.stream().map(Peer::name).noneMatch(node.name()::equals))
                 .forEachOrdered(members::add);
         if (members.isEmpty()) {
-            throw census.failure("none of the catalog's members answers", "; name running nodes to take their place");
+            throw census.failure("none of the catalog's members answers" + (unwritable.isEmpty() ? "" : " and can write to its disk"), "; name running nodes to take their place");
         }
         // The clock orders this generation after one of which no trace is left here.
         Group successors = new Group(Math.max(census.lastTerm(), Instant.now().getEpochSecond()) + TERM_LEAP, members);
@@ -130,13 +146,15 @@ public final class CatalogAdmin {
                 .filter(node -> !successors.contains(node))
                 .toList();
         long changedAtMillis = restart(
-                best.map(Standing::member).orElse(members.getFirst()),
-                new Request.Restart(successors, absent, census.certificates()));
+                best.map(Standing::member).filter(canWrite).orElse(members.getFirst()),
+                new Request.Restart(successors, absent, census.certificates(),
+                        best.filter(copy -> !canWrite.test(copy.member())).orElse(null)));
         awaitLeader(members, leader -> leader.group().generation() == successors.generation());
         return new Recovery(
                 best.map(Standing::member),
                 Optional.of(changedAtMillis).filter(millis -> millis > 0).map(Instant::ofEpochMilli),
                 former.stream().filter(member -> !census.holdsCopy(member)).toList(),
+                unwritable,
                 successors.members(),
                 false);
     }
@@ -164,14 +182,28 @@ public final class CatalogAdmin {
         return census;
     }
 
-    private long restart(Peer source, Request.Restart request) throws IOException, InterruptedException {
-        try {
-            return request.send(transport, source, CHANGE_TIMEOUT).get();
-        } catch (ExecutionException e) {
-            throw new IOException(
-                    "the catalog was not recovered: "
-                            + Throwables.getRootCause(e).getMessage(),
-                    e);
+    /** Finds out which of some nodes can write to their disks. A new generation would wait for any other for ever. */
+    private Predicate<Peer> probe(Collection<Peer> nodes) {
+        Set<String> writable = new Request.Probe().sendToAll(transport, nodes, PROBE_TIMEOUT).entrySet().stream()
+                .filter(Map.Entry::getValue)
+                .map(reply -> reply.getKey().name())
+                .collect(Collectors.toSet());
+        return node -> writable.contains(node.name());
+    }
+
+    /** A large catalog may take any time to be copied and checked, so this waits for as long as the node and its disk answer. */
+    private long restart(Peer node, Request.Restart request) throws IOException, InterruptedException {
+        Future<Long> reply = request.send(transport, node, RESTART_TIMEOUT);
+        while (true) {
+            try {
+                return reply.get(CHANGE_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
+            } catch (ExecutionException e) {
+                throw new IOException("the catalog was not recovered: " + Throwables.getRootCause(e).getMessage(), e);
+            } catch (TimeoutException e) {
+                if (new Request.Probe().sendToAll(transport, List.of(node), STEP_TIMEOUT).isEmpty() && !reply.isDone()) {
+                    throw new IOException("the catalog was not recovered: " + node.name() + " or its disk does not answer", e);
+                }
+            }
         }
     }
 

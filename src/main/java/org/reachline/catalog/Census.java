@@ -172,7 +172,11 @@ record Census(Map<Peer, Request.Look.Reply> replies, Set<Peer> ofOtherRelease, O
     }
 
     Optional<Standing> mostComplete() {
-        return copies().best().filter(Standing::holdsLog);
+        return mostComplete(_ -> true);
+    }
+
+    Optional<Standing> mostComplete(Predicate<Peer> preferred) {
+        return copies().best(copy -> preferred.test(copy.member())).filter(Standing::holdsLog);
     }
 
     /** Tells whether a sound copy reaches a generation and a position, and no better one can be waited for. */

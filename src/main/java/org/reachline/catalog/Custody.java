@@ -1,10 +1,13 @@
 package org.reachline.catalog;
 
+import java.io.Closeable;
 import java.io.IOException;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import org.reachline.catalog.disk.CatalogFolder;
 import org.reachline.catalog.disk.Copy;
 import org.reachline.catalog.disk.DamageException;
+import org.reachline.catalog.disk.DiskProbe;
 import org.reachline.catalog.disk.ReadFailure;
 import org.reachline.catalog.disk.Table;
 import org.reachline.catalog.protocol.Departure;
@@ -31,12 +34,14 @@ final class Custody {
     private final Transport transport;
     private final CatalogFolder folder;
     private final Listing listing;
+    private final DiskProbe probe;
     private volatile boolean hasCopy;
 
     Custody(Transport transport, CatalogFolder folder, Listing listing) throws IOException {
         this.listing = listing;
         this.transport = transport;
         this.folder = folder;
+        probe = new DiskProbe(folder.folder());
         folder.makePrivate();
         hasCopy = folder.current().isPresent();
     }
@@ -52,6 +57,20 @@ final class Custody {
     /** Finds the copy, for any thread that only reads. */
     Copy current() throws IOException {
         return folder.current().orElseThrow(() -> new IOException("this node has just given up its copy"));
+    }
+
+    /** Tells any thread whether the disk takes a write. */
+    CompletableFuture<Boolean> probe() {
+        return probe.start();
+    }
+
+    /** Finds the current or the superseded copy, for any thread that only reads. */
+    StoredCopy toLend(long generation) throws IOException {
+        return folder.generation() == generation
+                ? stored(current())
+                : superseded()
+                        .filter(stored -> stored.copy().generation() == generation)
+                        .orElseThrow(() -> new IOException("this node has no copy of generation " + generation));
     }
 
     /** Returns the copy to run on. Having one makes this node a member, also if the operator has put it back. */
@@ -136,14 +155,22 @@ final class Custody {
     }
 
     void seed(Request.Restart request, Table contents) throws IOException {
-        Group successors = request.successors();
-        Roster first = Roster.first(successors, listing)
-                .knownBy(request.certificates())
-                .having(request.absent())
-                .recoveredFrom(contents.position());
-        folder.seed(roster().map(old -> old.followedBy(first)).orElse(first), contents);
-        hasCopy = true;
-        LOG.warn("Recovered the catalog from this node's copy, with the members {}", successors.names());
+        seed(firstRoster(request, contents), contents, "this node");
+    }
+
+    /** Starts a generation from another node's copy, and tells when that last changed. */
+    long seedFrom(Standing lender, Request.Restart request) throws IOException {
+        folder.deleteBorrowed();
+        try (Closeable _ = folder::deleteBorrowed) {
+            StoredCopy borrowed = new StoredCopy(
+                    transport.self(), folder.borrowed(lender.group().generation()), lender.roster(), listing);
+            Loan.fetch(transport, lender, borrowed);
+            Table contents = borrowed.salvage();
+            Roster first = lender.roster().followedBy(firstRoster(request, contents));
+            noteWritesLeftOut(first);
+            seed(first, contents, lender.member().name());
+            return contents.changedAtMillis();
+        }
     }
 
     void depart(Departure departure, Roster present) throws IOException {
@@ -165,6 +192,19 @@ final class Custody {
                 "This node's copy holds acknowledged writes that the catalog has gone on without, so jobs and results "
                         + "may be lost. It will be kept in {} until it is deleted by hand",
                 folder.asideFolder());
+    }
+
+    private Roster firstRoster(Request.Restart request, Table contents) {
+        return Roster.first(request.successors(), listing)
+                .knownBy(request.certificates())
+                .having(request.absent())
+                .recoveredFrom(contents.position());
+    }
+
+    private void seed(Roster first, Table contents, String source) throws IOException {
+        folder.seed(roster().map(old -> old.followedBy(first)).orElse(first), contents);
+        hasCopy = true;
+        LOG.warn("Recovered the catalog from {}'s copy, with the members {}", source, first.group().names());
     }
 
     private StoredCopy stored(Copy copy) throws IOException {

@@ -93,6 +93,15 @@ final class Keeper implements AutoCloseable {
         return custody.tailAfter(end);
     }
 
+    /** Tells whether this node could run on a new copy. */
+    CompletableFuture<Boolean> probe() {
+        return idleStanding().isPresent() ? CompletableFuture.completedFuture(false) : custody.probe();
+    }
+
+    StoredCopy toLend(long generation) throws IOException {
+        return custody.toLend(generation);
+    }
+
     /** Tells where this node stands, also between two runs. */
     Request.Look.Reply look() throws IOException {
         Optional<Replica> running =
@@ -127,7 +136,7 @@ final class Keeper implements AutoCloseable {
         }
     }
 
-    /** Starts a new generation from all that this node holds, and tells when that last changed. */
+    /** Starts a new generation from all that a copy holds, and tells when that last changed, once it runs. */
     CompletableFuture<Long> restart(Request.Restart request) {
         return CompletableFuture.supplyAsync(
                 () -> {
@@ -256,14 +265,33 @@ final class Keeper implements AutoCloseable {
     private long startGeneration(Request.Restart request) throws IOException {
         Optional<Replica> replica = replica();
         checkState(
-                replica.isPresent() || !hasCopy() || idle.isUnusable(),
-                "this member cannot read its copy: %s",
+                replica.isPresent() || !hasCopy() || idle.isUnusable() || request.lender() != null,
+                "this member cannot start on its copy: %s",
                 lastTrouble);
         checkState(
                 replica.stream()
                         .allMatch(old ->
                                 old.group().generation() < request.successors().generation()),
                 "the catalog has been recovered since");
+        Standing lender = request.lender();
+        long changedAtMillis = lender == null ? seedFromOwnCopy(request) : seedFrom(lender, request);
+        idle.forget();
+        wake();
+        try {
+            startRun();
+        } catch (IOException e) {
+            LOG.debug("The next step starts the recovered copy again", e);
+        }
+        return changedAtMillis;
+    }
+
+    private long seedFrom(Standing lender, Request.Restart request) throws IOException {
+        stop();
+        return custody.seedFrom(lender, request);
+    }
+
+    private long seedFromOwnCopy(Request.Restart request) throws IOException {
+        Optional<Replica> replica = replica();
         Table table = replica.isPresent()
                 ? replica.get().stopWithWholeLog()
                 : idle.salvage().orElseGet(custody::emptyTable);
@@ -272,8 +300,6 @@ final class Keeper implements AutoCloseable {
             table = custody.superseded().orElseThrow().salvage();
         }
         custody.seed(request, table);
-        idle.forget();
-        wake();
         return table.changedAtMillis();
     }
 

@@ -53,6 +53,11 @@ final class Reception implements AutoCloseable {
                             replica().group(),
                             former,
                             successor);
+                case Request.Probe _ -> keeper.probe();
+                case Request.ListFiles(long generation) ->
+                    CompletableFuture.completedFuture(Loan.list(keeper.toLend(generation)));
+                case Request.ReadFile part ->
+                    CompletableFuture.completedFuture(Loan.read(keeper.toLend(part.generation()).copy(), part));
                 case Request.Restart restart -> keeper.restart(restart);
             };
             return reply.thenApply(Cbor::write);

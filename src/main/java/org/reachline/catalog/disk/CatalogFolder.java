@@ -69,6 +69,15 @@ public record CatalogFolder(Path folder) {
         supersede(earlier);
     }
 
+    /** Returns the place for the files of another node's copy, while a recovery starts from them. */
+    public Copy borrowed(long generation) {
+        return new Copy(borrowedFolder().resolve(Long.toString(generation)));
+    }
+
+    public void deleteBorrowed() throws IOException {
+        Folders.deleteIfExists(borrowedFolder());
+    }
+
     /** Leaves this node without a copy. */
     public void setAside() throws IOException {
         setAside(copies());
@@ -86,6 +95,7 @@ public record CatalogFolder(Path folder) {
     /** Deletes any draft, and the earliest copies that were set aside. Only for a member that has caught up, and so needs none. */
     public void prune() throws IOException {
         Folders.deleteIfExists(draftFolder());
+        deleteBorrowed();
         for (Path shelf : Iterables.skip(shelves(), MOST_SET_ASIDE)) {
             List<Copy> copies = copiesIn(shelf);
             if (copies.isEmpty() || !copies.getFirst().isUnique()) {
@@ -127,6 +137,10 @@ public record CatalogFolder(Path folder) {
     /** Holds a new generation until it is whole. */
     private Path draftFolder() {
         return folder.resolve("draft");
+    }
+
+    private Path borrowedFolder() {
+        return folder.resolve("borrowed");
     }
 
     private Path departureFile() {

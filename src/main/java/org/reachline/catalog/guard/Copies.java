@@ -4,6 +4,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
 import org.reachline.catalog.protocol.Roster;
 import org.reachline.catalog.protocol.Standing;
 
@@ -16,11 +17,17 @@ import org.reachline.catalog.protocol.Standing;
 public record Copies(List<Standing> standings, Set<String> withoutCopy) {
     /** Returns the copy to go on from. It has an empty log only if all have. */
     public Optional<Standing> best() {
+        return best(_ -> true);
+    }
+
+    /** Of equally good copies, returns one that is preferred. */
+    public Optional<Standing> best(Predicate<Standing> preferred) {
         return standings.stream()
                 .max(Comparator.comparing(Standing::holdsLog)
                         .thenComparingLong(standing -> standing.group().generation())
                         .thenComparing(standing -> !isStale(standing))
-                        .thenComparing(Standing::last));
+                        .thenComparing(Standing::last)
+                        .thenComparing(preferred::test));
     }
 
     /** Tells whether a copy lacks a change of members that another one holds. */

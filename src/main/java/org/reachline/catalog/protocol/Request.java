@@ -120,13 +120,38 @@ public sealed interface Request<R> {
         }
     }
 
+    /** The operator's question whether a node can keep a copy. One whose disk hangs does not answer. */
+    record Probe() implements Request<Boolean> {
+        @Override
+        public Class<Boolean> replyType() {
+            return Boolean.class;
+        }
+    }
+
+    /** Asks for the names of the files that hold the snapshot and the log of a node's copy. */
+    record ListFiles(long generation) implements Request<String[]> {
+        @Override
+        public Class<String[]> replyType() {
+            return String[].class;
+        }
+    }
+
+    /** Asks for the next bytes of such a file. None are its end. */
+    record ReadFile(long generation, String name, long offset) implements Request<byte[]> {
+        @Override
+        public Class<byte[]> replyType() {
+            return byte[].class;
+        }
+    }
+
     /**
-     * Asks a node to start a new generation from its own copy. The reply is the time of that copy's last change, or 0.
+     * Asks a node to start a new generation. The reply is the time of that copy's last change, or 0.
      *
      * @param absent the former members that are not among the successors
      * @param certificates those by which the successors' copies know the catalog
+     * @param lender the node whose copy to start from, if not from its own
      */
-    record Restart(Group successors, List<Peer> absent, Set<String> certificates) implements Request<Long> {
+    record Restart(Group successors, List<Peer> absent, Set<String> certificates, @Nullable Standing lender) implements Request<Long> {
         @Override
         public Class<Long> replyType() {
             return Long.class;

@@ -3,6 +3,7 @@ package org.reachline.catalog.raft;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.stream.Stream;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.reachline.catalog.disk.Copy;
 import org.reachline.catalog.disk.Table;
@@ -11,6 +12,7 @@ import org.reachline.catalog.protocol.Listing;
 import org.reachline.catalog.protocol.Position;
 import org.reachline.catalog.protocol.Roster;
 import org.reachline.catalog.protocol.Standing;
+import org.reachline.store.Folders;
 import org.reachline.transport.Peer;
 
 /** Reads a copy without Ratis. */
@@ -39,6 +41,14 @@ public record StoredCopy(Peer self, Copy copy, Roster roster, Listing listing) {
             }
         }
         return replay.table();
+    }
+
+    /** Lists the files of the snapshot and of the log, which are all that {@link #salvage} needs. */
+    public List<Path> contentFiles() throws IOException {
+        return Stream.concat(
+                        Folders.list(copy.snapshots().folder()).stream(),
+                        LogFiles.listPresent(files()).stream().map(SegmentFile::path))
+                .toList();
     }
 
     private Standing standing(Position snapshot, LogFiles.Reader reader) throws IOException {

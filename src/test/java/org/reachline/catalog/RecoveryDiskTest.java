@@ -1,0 +1,151 @@
+package org.reachline.catalog;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.reachline.catalog.TestGroup.await;
+import static org.reachline.catalog.TestGroup.awaitTrue;
+import static org.reachline.testing.MemoryNetwork.peer;
+
+import com.google.common.base.Stopwatch;
+import com.google.common.base.Suppliers;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.function.Supplier;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.reachline.catalog.FaultyDisks.Operation;
+
+/** Recoveries beside a node that answers, and whose disk fails all writes or is slow. */
+class RecoveryDiskTest {
+    @TempDir
+    Path root;
+
+    private FaultyDisks disks;
+
+    @BeforeEach
+    void hookDisks() {
+        disks = new FaultyDisks(root, new SplittableRandom(1));
+    }
+
+    @AfterEach
+    void releaseDisks() throws IOException {
+        disks.close();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"a", "b"})
+    void aRecoveryLeavesOutAMemberThatCannotWrite(String failing) throws Exception {
+        try (TestGroup group = new TestGroup(root, 3)) {
+            group.put("job", "kept");
+            group.awaitAllCaughtUp();
+            group.stop(group.names);
+            String sound = group.except("c", failing).getFirst();
+            startUnwritable(group, failing);
+            group.start(sound);
+
+            Recovery recovery = group.admin().recover(List.of(), false);
+
+            assertThat(recovery.members()).containsExactly(peer(sound));
+            assertThat(recovery.unwritable()).containsExactly(peer(failing));
+            assertThat(recovery.unheard()).containsExactly(peer("c"));
+            assertThat(group.get("job")).isEqualTo("kept");
+            disks.mend();
+            awaitTrue(() -> !group.member(failing).isMember());
+        }
+    }
+
+    /** With many writes, the other member's log ends before the snapshot of the best one. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 30})
+    void whatOnlyAMemberThatCannotWriteHoldsIsRecovered(int writes) throws Exception {
+        String value = "x".repeat(50_000);
+        try (TestGroup group = new TestGroup(root, 3)) {
+            group.put("early", "kept");
+            group.awaitAllCaughtUp();
+            group.stop("b");
+            for (int i = 0; i < writes; i++) {
+                group.put("late-" + i, value);
+            }
+            group.stop(group.names);
+            startUnwritable(group, "a");
+            group.start("b");
+
+            Recovery recovery = group.admin().recover(List.of(), false);
+
+            assertThat(recovery.source()).contains(peer("a"));
+            assertThat(recovery.members()).containsExactly(peer("b"));
+            assertThat(group.get("early")).isEqualTo("kept");
+            for (int i = 0; i < writes; i++) {
+                assertThat(group.get("late-" + i)).isEqualTo(value);
+            }
+            assertThat(group.folder("b").resolve("borrowed")).doesNotExist();
+        }
+    }
+
+    @Test
+    void theOnlyMemberHandsItsCopyToANamedNode() throws Exception {
+        try (TestGroup group = new TestGroup(root, 1)) {
+            group.put("job", "kept");
+            group.stop("a");
+            startUnwritable(group, "a");
+            group.start("new");
+            assertThatThrownBy(() -> group.admin().recover(List.of(), true))
+                    .hasMessageContaining("can write to its disk; name running nodes");
+
+            assertThat(group.admin().recover(List.of(peer("new")), false).members())
+                    .containsExactly(peer("new"));
+
+            assertThat(group.get("job")).isEqualTo("kept");
+        }
+    }
+
+    @Test
+    void aNamedNodeThatCannotWriteIsRefusedBeforeAnythingChanges() throws Exception {
+        try (TestGroup group = new TestGroup(root, 3)) {
+            group.put("job", "kept");
+            group.stop(group.names);
+            group.start(List.of("a", "new"));
+            Files.createDirectories(group.folder("new"));
+            disks.fail(List.of("new"), Set.of(Operation.WRITE, Operation.FORCE), 1);
+
+            assertThatThrownBy(() -> group.admin().recover(List.of(peer("new")), false))
+                    .hasMessageContaining("new cannot write");
+
+            assertThat(CopyFiles.aside(group, "a")).doesNotExist();
+        }
+    }
+
+    /** The delay is longer than the wait for a leader. */
+    @Test
+    void aRecoveryWaitsForACopyThatIsSlowToStart() throws Exception {
+        try (TestGroup group = new TestGroup(root, 3)) {
+            group.put("job", "kept");
+            group.awaitAllCaughtUp();
+            group.stop(group.names);
+            group.start("a");
+            awaitTrue(() -> !group.member("a").members().isEmpty());
+            Supplier<Stopwatch> sinceStart = Suppliers.memoize(Stopwatch::createStarted);
+            disks.hang((_, file) -> file.toString().contains("spare-snapshot")
+                    && sinceStart.get().elapsed().toSeconds() < 22);
+
+            group.admin().recover(List.of(), false);
+
+            assertThat(sinceStart.get().elapsed().toSeconds()).isGreaterThanOrEqualTo(22);
+            assertThat(group.get("job")).isEqualTo("kept");
+        }
+    }
+
+    private void startUnwritable(TestGroup group, String name) throws IOException {
+        disks.fail(List.of(name), Set.of(Operation.WRITE, Operation.FORCE), 1);
+        group.start(name);
+        await(() -> group.standing(name));
+    }
+}

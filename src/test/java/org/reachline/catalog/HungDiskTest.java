@@ -44,9 +44,9 @@ class HungDiskTest {
                 }
                 return operation == Operation.FORCE && disk.equals(winner.get());
             });
-            group.stop(former);
+            group.network.isolate(former);
             String hung = await(() -> Optional.ofNullable(winner.get()));
-            group.start(former);
+            group.network.heal();
 
             group.put("late", "written");
 

@@ -138,7 +138,10 @@ public final class CatalogAdmin {
                 .filter(node -> members.stream().map(Peer::name).noneMatch(node.name()::equals))
                 .forEachOrdered(members::add);
         if (members.isEmpty()) {
-            throw census.failure("none of the catalog's members answers" + (unwritable.isEmpty() ? "" : " and can write to its disk"), "; name running nodes to take their place");
+            throw census.failure(
+                    "none of the catalog's members answers"
+                            + (unwritable.isEmpty() ? "" : " and can write to its disk"),
+                    "; name running nodes to take their place");
         }
         // The clock orders this generation after one of which no trace is left here.
         Group successors = new Group(Math.max(census.lastTerm(), Instant.now().getEpochSecond()) + TERM_LEAP, members);
@@ -147,7 +150,10 @@ public final class CatalogAdmin {
                 .toList();
         long changedAtMillis = restart(
                 best.map(Standing::member).filter(canWrite).orElse(members.getFirst()),
-                new Request.Restart(successors, absent, census.certificates(),
+                new Request.Restart(
+                        successors,
+                        absent,
+                        census.certificates(),
                         best.filter(copy -> !canWrite.test(copy.member())).orElse(null)));
         awaitLeader(members, leader -> leader.group().generation() == successors.generation());
         return new Recovery(
@@ -184,10 +190,11 @@ public final class CatalogAdmin {
 
     /** Finds out which of some nodes can write to their disks. A new generation would wait for any other for ever. */
     private Predicate<Peer> probe(Collection<Peer> nodes) {
-        Set<String> writable = new Request.Probe().sendToAll(transport, nodes, PROBE_TIMEOUT).entrySet().stream()
-                .filter(Map.Entry::getValue)
-                .map(reply -> reply.getKey().name())
-                .collect(Collectors.toSet());
+        Set<String> writable = new Request.Probe()
+                .sendToAll(transport, nodes, PROBE_TIMEOUT).entrySet().stream()
+                        .filter(Map.Entry::getValue)
+                        .map(reply -> reply.getKey().name())
+                        .collect(Collectors.toSet());
         return node -> writable.contains(node.name());
     }
 
@@ -198,10 +205,17 @@ public final class CatalogAdmin {
             try {
                 return reply.get(CHANGE_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
             } catch (ExecutionException e) {
-                throw new IOException("the catalog was not recovered: " + Throwables.getRootCause(e).getMessage(), e);
+                throw new IOException(
+                        "the catalog was not recovered: "
+                                + Throwables.getRootCause(e).getMessage(),
+                        e);
             } catch (TimeoutException e) {
-                if (new Request.Probe().sendToAll(transport, List.of(node), STEP_TIMEOUT).isEmpty() && !reply.isDone()) {
-                    throw new IOException("the catalog was not recovered: " + node.name() + " or its disk does not answer", e);
+                if (new Request.Probe()
+                                .sendToAll(transport, List.of(node), STEP_TIMEOUT)
+                                .isEmpty()
+                        && !reply.isDone()) {
+                    throw new IOException(
+                            "the catalog was not recovered: " + node.name() + " or its disk does not answer", e);
                 }
             }
         }

@@ -204,7 +204,10 @@ final class Custody {
     private void seed(Roster first, Table contents, String source) throws IOException {
         folder.seed(roster().map(old -> old.followedBy(first)).orElse(first), contents);
         hasCopy = true;
-        LOG.warn("Recovered the catalog from {}'s copy, with the members {}", source, first.group().names());
+        LOG.warn(
+                "Recovered the catalog from {}'s copy, with the members {}",
+                source,
+                first.group().names());
     }
 
     private StoredCopy stored(Copy copy) throws IOException {

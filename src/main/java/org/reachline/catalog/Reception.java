@@ -57,7 +57,8 @@ final class Reception implements AutoCloseable {
                 case Request.ListFiles(long generation) ->
                     CompletableFuture.completedFuture(Loan.list(keeper.toLend(generation)));
                 case Request.ReadFile part ->
-                    CompletableFuture.completedFuture(Loan.read(keeper.toLend(part.generation()).copy(), part));
+                    CompletableFuture.completedFuture(
+                            Loan.read(keeper.toLend(part.generation()).copy(), part));
                 case Request.Restart restart -> keeper.restart(restart);
             };
             return reply.thenApply(Cbor::write);

@@ -16,4 +16,9 @@ import org.reachline.transport.Peer;
  * @param earlier whether an earlier call has done the work. Which copy that kept is then not known.
  */
 public record Recovery(
-        Optional<Peer> source, Optional<Instant> lastChange, List<Peer> unheard, List<Peer> unwritable, List<Peer> members, boolean earlier) {}
+        Optional<Peer> source,
+        Optional<Instant> lastChange,
+        List<Peer> unheard,
+        List<Peer> unwritable,
+        List<Peer> members,
+        boolean earlier) {}

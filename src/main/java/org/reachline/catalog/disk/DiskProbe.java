@@ -31,7 +31,8 @@ public final class DiskProbe {
     }
 
     private boolean write() {
-        try (FileChannel file = FileChannel.open(nearestFolder().resolve("catalog-probe"), CREATE, WRITE, DELETE_ON_CLOSE)) {
+        try (FileChannel file =
+                FileChannel.open(nearestFolder().resolve("catalog-probe"), CREATE, WRITE, DELETE_ON_CLOSE)) {
             file.write(ByteBuffer.allocate(1));
             file.force(true);
             return true;

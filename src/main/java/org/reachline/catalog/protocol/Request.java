@@ -151,7 +151,11 @@ public sealed interface Request<R> {
      * @param certificates those by which the successors' copies know the catalog
      * @param lender the node whose copy to start from, if not from its own
      */
-    record Restart(Group successors, List<Peer> absent, Set<String> certificates, @Nullable Standing lender) implements Request<Long> {
+    record Restart(
+            Group successors,
+            List<Peer> absent,
+            Set<String> certificates,
+            @Nullable Standing lender) implements Request<Long> {
         @Override
         public Class<Long> replyType() {
             return Long.class;

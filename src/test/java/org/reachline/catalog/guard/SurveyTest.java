@@ -32,7 +32,9 @@ class SurveyTest {
 
     @Test
     void aNodeThatAnswersTwiceConfirmsOnce() {
-        assertThat(survey(leader("b", 3, 50), follower("c", 3, 40), follower("c", 3, 41)).floor()).isEmpty();
+        assertThat(survey(leader("b", 3, 50), follower("c", 3, 40), follower("c", 3, 41))
+                        .floor())
+                .isEmpty();
     }
 
     @Test

@@ -38,6 +38,9 @@ final class MethodRace {
 
     private static final long WAIT_MILLIS = 20;
 
+    /** A search that is silent for this long loses its forecast's right to work alone, well before it counts as stuck. */
+    private static final long MOST_SILENT_MILLIS_ALONE = 10_000;
+
     /** A search starts narrow, so the forecast's cores count for this part of the forecast's time. */
     private static final double WIDENING_PART = 0.25;
 
@@ -60,6 +63,7 @@ final class MethodRace {
             Reason.STATE_LIMIT, Reason.OUT_OF_MEMORY, Reason.DISK_FULL, Reason.OVER_BUDGET, Reason.TOO_MANY_PATHS);
 
     private final PlannedRun run;
+    private final boolean timed;
     private final Optional<Forecast> searchForecast;
     private final LongSupplier lapNanos;
     private final long maxStates;
@@ -67,6 +71,7 @@ final class MethodRace {
     private final Map<String, ComponentUse> components = new LinkedHashMap<>();
     private final CompletableFuture<Void> memoryReturned = new CompletableFuture<>();
     private boolean hasSearchMemory;
+    private boolean searchPaused;
     private MethodPolicy policy;
     private long allComposedNanos;
     private Optional<Forecast> compositionForecast = Optional.empty();
@@ -77,6 +82,7 @@ final class MethodRace {
      */
     MethodRace(PlannedRun run, boolean timed, Optional<Forecast> forecast, LongSupplier lapNanos, long maxStates) {
         this.run = run;
+        this.timed = timed;
         this.lapNanos = lapNanos;
         this.maxStates = maxStates;
         searchForecast = forecast.filter(past -> !past.composed());
@@ -175,7 +181,7 @@ final class MethodRace {
                 boolean maySearch = tracing || policy.maySearch(standing, cores);
                 if (maySearch || run.exploring()) {
                     run.explore();
-                    run.pauseSearch(!maySearch);
+                    pauseSearch(!maySearch);
                 }
                 if (!tracing && policy.mayCompose(standing, cores)) {
                     return;
@@ -213,6 +219,7 @@ final class MethodRace {
             long lap = lapNanos.getAsLong();
             nanos += lap;
             allComposedNanos += lap;
+            passSearchTime(lap);
         }
 
         long millis() {
@@ -268,6 +275,9 @@ final class MethodRace {
             searchAloneBriefly();
             if (searchEnded()) {
                 return lackOfRoom().isPresent();
+            }
+            if (allComposedNanos == 0 && searchCost.silentMillis() >= MOST_SILENT_MILLIS_ALONE) {
+                policy = MethodPolicy.first(timed, Optional.empty());
             }
         }
         return true;
@@ -326,10 +336,21 @@ final class MethodRace {
     private void searchAloneBriefly() {
         showComposition(false);
         run.spare(SpareCore.FOR_PATHS);
-        run.pauseSearch(false);
+        pauseSearch(false);
         observeSearch();
         awaitSearchBriefly();
         observeSearch();
+    }
+
+    private void pauseSearch(boolean pause) {
+        searchPaused = pause;
+        run.pauseSearch(pause);
+    }
+
+    private void passSearchTime(long nanos) {
+        if (run.exploring() && !searchPaused && !hasSearchMemory && !searchEnded()) {
+            searchCost.pass(nanos);
+        }
     }
 
     private Progress observeSearch() {
@@ -368,6 +389,7 @@ final class MethodRace {
             run.explore().outcome().get(WAIT_MILLIS, TimeUnit.MILLISECONDS);
         } catch (TimeoutException | ExecutionException runningOrFailed) {
             // The caller looks at the search next.
+            passSearchTime(TimeUnit.MILLISECONDS.toNanos(WAIT_MILLIS));
         } catch (InterruptedException e) {
             Thread.currentThread().interrupt();
             throw Failures.cancelled();

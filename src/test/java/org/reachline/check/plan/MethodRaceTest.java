@@ -11,6 +11,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -210,6 +211,15 @@ final class MethodRaceTest {
         exploration.progress = Progress.NONE;
         exploration.outcome().completeExceptionally(new NoVerdictException(Reason.OUT_OF_MEMORY, "full"));
         assertThat(race(forecast).decide(budget -> pollThenAnswer(budget, 0))).isEqualTo(COMPOSED);
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {0, 3_600_000})
+    @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+    void aSearchThatReportsNothingHoldsNoCompositionBackEvenOnOneCore(long forecastMillis) {
+        Answer answer = race(Optional.of(new Forecast(false, forecastMillis, 1))).decide(budget -> pollThenAnswer(budget, 0));
+
+        assertThat(answer).isEqualTo(COMPOSED);
     }
 
     @Test

@@ -5,7 +5,9 @@ import java.util.BitSet;
 import java.util.Deque;
 import java.util.List;
 import java.util.OptionalInt;
+import java.util.function.IntPredicate;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import org.reachline.model.Rules;
 
 /**
@@ -57,7 +59,7 @@ record StepSearch(Moment moment, Rules.Firing firing, Runnable onTry, Predicate<
             }
             TransitionSet set =
                     chosen.closure(forced -> possible.contains(forced) && moment.tokensSuffice(possible, forced));
-            OptionalInt contested = set.triggered(possible::contains);
+            OptionalInt contested = nextChoice(set, possible, leftOut);
             if (contested.isPresent()) {
                 branches.push(new Branch(set.members(), with(leftOut, contested.getAsInt())));
                 branches.push(new Branch(with(set.members(), contested.getAsInt()), leftOut));
@@ -66,6 +68,40 @@ record StepSearch(Moment moment, Rules.Firing firing, Runnable onTry, Predicate<
             }
         }
         return false;
+    }
+
+    /**
+     * Picks the transition to branch on. It first settles who takes the tokens of one that is left out, since a dead
+     * end would else be met again for every choice among the others.
+     */
+    private OptionalInt nextChoice(TransitionSet set, TransitionSet possible, BitSet leftOut) {
+        OptionalInt waiting = leftOut.stream()
+                .filter(forced -> moment.tokensSuffice(set, forced))
+                .findFirst();
+        if (waiting.isEmpty()) {
+            return set.triggered(possible::contains);
+        }
+        IntPredicate undecided = transition -> possible.contains(transition) && !set.contains(transition);
+        int[] marking = moment.state().marking();
+        int place = possible.lackingPlaces(waiting.getAsInt(), marking).findFirst().orElseThrow();
+        int[] rivals = possible.members().stream()
+                .filter(undecided)
+                .filter(rival -> moment.net().transition(rival).takes().stream().anyMatch(take -> take.place() == place))
+                .toArray();
+        // Those that something else may keep from firing come first, since they overstate what the place can lose.
+        int choice = IntStream.of(rivals)
+                .filter(rival -> !set.triggers(rival) || possible.lackingPlaces(rival, marking).anyMatch(other -> other != place))
+                .findFirst()
+                .orElse(rivals[0]);
+        while (!set.triggers(choice)) {
+            choice = moment.net().transition(choice).neededTriggers().stream()
+                    .filter(drivers -> drivers.stream().noneMatch(set::contains))
+                    .flatMap(List::stream)
+                    .filter(undecided::test)
+                    .findFirst()
+                    .orElseThrow();
+        }
+        return OptionalInt.of(choice);
     }
 
     private boolean admits(BitSet start, int spontaneous) {

@@ -7,6 +7,7 @@ import java.util.Deque;
 import java.util.List;
 import java.util.OptionalInt;
 import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
 import org.reachline.model.Transition;
 
 /** A set of transitions that grows, with the tokens that they take from each place between them. Not thread-safe. */
@@ -43,11 +44,22 @@ final class TransitionSet {
     /** Whether the places of a transition hold what it takes together with the other members. */
     boolean leavesTokensFor(int transition, int[] marking) {
         for (Transition.Take take : net.takes(transition)) {
-            if (taken[take.place()] + (contains(transition) ? 0 : take.weight()) > marking[take.place()]) {
+            if (lacks(transition, take, marking)) {
                 return false;
             }
         }
         return true;
+    }
+
+    /** Returns those of its places that do not. */
+    IntStream lackingPlaces(int transition, int[] marking) {
+        return net.transition(transition).takes().stream()
+                .filter(take -> lacks(transition, take, marking))
+                .mapToInt(Transition.Take::place);
+    }
+
+    private boolean lacks(int transition, Transition.Take take, int[] marking) {
+        return taken[take.place()] + (contains(transition) ? 0 : take.weight()) > marking[take.place()];
     }
 
     /** Whether the members send the events that a forced transition waits for. */

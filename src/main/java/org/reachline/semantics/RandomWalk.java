@@ -29,6 +29,7 @@ public final class RandomWalk {
     private final State[] history = new State[REMEMBERED_STEPS];
     private int position;
     private int stepsInVain;
+    private long wastedTries;
 
     private record Step(long delay, int[] transitions) {}
 
@@ -68,16 +69,23 @@ public final class RandomWalk {
         return stepsInVain == 0;
     }
 
+    /** See {@link Successors#wastedTries}. */
+    public long wastedTries() {
+        return successors.wastedTries() + wastedTries;
+    }
+
     /** Returns null if there is none. Firing is the larger cost, so it fires only until a step finds a new marking. */
     private @Nullable State takeOrdinaryStep(State source) {
         int configuration = source.configuration();
         Stepper stepper = steppers[configuration];
         steps.clear();
         boolean urgent = nets.isUrgent(configuration, source.marking());
+        long wastedBefore = stepper.wastedTries();
         stepper.visitSteps(source, urgent, Stepper.Selection.WITHOUT_ANYTIME, (wait, transitions, count) -> {
             steps.add(new Step(wait, Arrays.copyOf(transitions, count)));
             return steps.size() < MOST_EDGES;
         });
+        wastedTries += stepper.wastedTries() - wastedBefore;
         if (steps.isEmpty()) {
             return null;
         }

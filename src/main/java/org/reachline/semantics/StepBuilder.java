@@ -1,7 +1,9 @@
 package org.reachline.semantics;
 
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.reachline.concurrent.Interruption;
 import org.reachline.model.Transition;
@@ -10,9 +12,17 @@ import org.reachline.model.Transition.Take;
 /**
  * A feasible set of transitions that grows and shrinks like a stack, and finds each of its maximal completions by
  * forced transitions once. One thread uses it at a time.
+ *
+ * <p>Most starts lead into few dead ends, or none. One that leads into many goes on with a {@link CrowdingSearch} before
+ * each branch. That changes neither the completions nor their order.
  */
 final class StepBuilder {
     private static final int DECISIONS_PER_POLL = 16;
+
+    /** A start may lead into so many dead ends, and some more for each step, before it looks ahead. */
+    private static final int FREE_DEAD_ENDS = 32;
+
+    private static final int FREE_DEAD_ENDS_PER_STEP = 4;
 
     private final Net net;
     private final int[] members;
@@ -28,6 +38,12 @@ final class StepBuilder {
     private final BitSet pendingRanks = new BitSet();
     private int candidateCount;
     private int decisions;
+
+    /** Once this is negative, it stays so for the present start. */
+    private long freeDeadEnds;
+
+    private long wastedTries;
+    private @Nullable CrowdingSearch crowding;
 
     private int[] marking = {};
     private final Predicate<Take> inWindow;
@@ -55,6 +71,11 @@ final class StepBuilder {
     /** Sets the marking in which the set must be feasible. The set is empty. */
     void moveTo(int[] marking) {
         this.marking = marking;
+    }
+
+    /** Returns how often it has met or looked for a dead end. Each time is work of up to about the size of the net. */
+    long wastedTries() {
+        return wastedTries;
     }
 
     /** Whether the tokens suffice for the set and this transition. */
@@ -94,6 +115,7 @@ final class StepBuilder {
     /** Visits the steps that start with the set, and returns whether the visitor wants more. */
     boolean complete(Completion visitor) {
         findCandidates();
+        freeDeadEnds = FREE_DEAD_ENDS;
         boolean more = decide(0, visitor);
         for (int index = 0; index < candidateCount; index++) {
             addTakes(candidates[index], undecidedDemand, -1);
@@ -139,7 +161,7 @@ final class StepBuilder {
             int transition = candidates[index];
             addTakes(transition, undecidedDemand, -1);
             if (canJoin(transition)) {
-                more = !isContested(transition) || decide(index + 1, visitor);
+                more = !isContested(transition) || (freeDeadEnds < 0 && isDeadEnd(index + 1)) || decide(index + 1, visitor);
                 push(transition);
             }
         }
@@ -147,7 +169,11 @@ final class StepBuilder {
             Interruption.poll();
         }
         if (more && isMaximal(from)) {
+            freeDeadEnds += freeDeadEnds < 0 ? 0 : FREE_DEAD_ENDS_PER_STEP;
             more = visitor.accept(members, size);
+        } else if (more) {
+            freeDeadEnds--;
+            wastedTries++;
         }
         while (index > from) {
             addTakes(candidates[--index], undecidedDemand, 1);
@@ -156,6 +182,31 @@ final class StepBuilder {
             pop();
         }
         return more;
+    }
+
+    /** Whether no step adds to the set only candidates from an index on. */
+    private boolean isDeadEnd(int from) {
+        if (crowding == null) {
+            crowding = new CrowdingSearch(
+                    net.configuration().transitions().stream()
+                            .map(transition -> new CrowdingSearch.Contender(transition.takes(), transition.neededTriggers()))
+                            .toList(),
+                    net.placeCount(),
+                    this::holds,
+                    this::countTry);
+        }
+        int[] leftOut = IntStream.range(0, from)
+                .map(index -> candidates[index])
+                .filter(transition -> !isMember[transition] && canJoin(transition))
+                .toArray();
+        return crowding.isDeadEnd(
+                Arrays.copyOf(members, size), leftOut, Arrays.copyOfRange(candidates, from, candidateCount));
+    }
+
+    private boolean countTry() {
+        wastedTries++;
+        Interruption.poll();
+        return true;
     }
 
     private boolean isMaximal(int decidedBefore) {

@@ -74,6 +74,11 @@ public final class Stepper {
         return horizon;
     }
 
+    /** See {@link StepBuilder#wastedTries}. */
+    long wastedTries() {
+        return builder.wastedTries();
+    }
+
     /** Visits the steps that take no wait and start with some of these transitions, which are feasible. */
     public void visitStepsOf(int[] feasible, State state, StepVisitor visitor) {
         starterCount = feasible.length;

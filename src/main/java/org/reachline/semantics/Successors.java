@@ -10,6 +10,7 @@ import org.reachline.model.Switch;
 public final class Successors {
     private final Nets nets;
     private final Stepper[] steppers;
+    private long wastedTries;
 
     /** An edge. {@code via} is a switch's index, or {@link #STEP}; {@code starter} is a step's first transition. */
     public record Edge(int via, int starter, State target) {
@@ -35,10 +36,16 @@ public final class Successors {
         return list(state, state.mostAtOnce(limit), Stepper.Selection.AT_BOUNDS);
     }
 
+    /** Returns the work on dead ends so far, in tries that each cost about as much as an edge. */
+    public long wastedTries() {
+        return wastedTries;
+    }
+
     private List<Edge> list(State state, int limit, Stepper.Selection selection) {
         List<Edge> edges = new ArrayList<>();
         Stepper stepper = steppers[state.configuration()];
         int places = state.marking().length;
+        long wastedBefore = stepper.wastedTries();
         long horizon = stepper.visitSteps(
                 state, nets.isUrgent(state.configuration(), state.marking()), selection, (wait, transitions, count) -> {
                     State target = new State(state.configuration(), new int[places], new long[places]);
@@ -46,6 +53,7 @@ public final class Successors {
                     edges.add(new Edge(Edge.STEP, transitions[0], target));
                     return edges.size() < limit;
                 });
+        wastedTries += stepper.wastedTries() - wastedBefore;
         for (int index : nets.switchesFrom(state.configuration())) {
             Switch declaration = nets.switchAt(index);
             if (declaration.target() != Switch.OUTSIDE && declaration.guard().holds(state.marking())) {

@@ -1,14 +1,17 @@
 package org.reachline.space;
 
+import com.google.common.primitives.Ints;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 import org.reachline.concurrent.Interruption;
 import org.reachline.model.Rules;
 import org.reachline.model.State;
 import org.reachline.model.Transition;
+import org.reachline.semantics.CrowdingSearch;
 import org.reachline.space.LocalTransition.Trigger;
 
 /**
@@ -18,8 +21,14 @@ import org.reachline.space.LocalTransition.Trigger;
 final class ActionSearch {
     private static final int MAX_DECISIONS = 50_000;
 
+    /** Most states need fewer decisions. After these it looks for dead ends before each, for some tries in all. */
+    private static final int DECISIONS_WITHOUT_LOOKING = 256;
+
+    private static final int MAX_TRIES = 4 * MAX_DECISIONS;
+
     private final LocalNet net;
     private final List<Integer> candidates;
+    private final int[] marking;
     private final int[] tokensLeft;
     private final List<Integer> fired = new ArrayList<>();
     private final List<Literal> needs = new ArrayList<>();
@@ -31,15 +40,18 @@ final class ActionSearch {
 
     private int starters;
     private int decisions;
+    private int tries;
+    private @Nullable CrowdingSearch crowding;
 
     /** A forced transition left out of the step: it must lack tokens, or one of its literals. */
-    private record Rival(LocalTransition transition, List<Literal> literals, boolean contested) {}
+    private record Rival(int index, LocalTransition transition, List<Literal> literals, boolean contested) {}
 
     /** The candidates are enabled, and each stands after its drivers. */
     ActionSearch(LocalNet net, State state, List<Integer> candidates) {
         this.net = net;
         this.candidates = candidates;
-        this.tokensLeft = state.marking().clone();
+        this.marking = state.marking();
+        this.tokensLeft = marking.clone();
         BitSet takenLater = new BitSet();
         for (int position = candidates.size() - 1; position >= 0; position--) {
             for (Transition.Take take :
@@ -64,13 +76,11 @@ final class ActionSearch {
         Interruption.poll();
         for (int next = position; next < candidates.size(); next++) {
             LocalTransition transition = net.transitions().get(candidates.get(next));
-            boolean barred =
-                    transition.spontaneous() && starters > 0 && net.rules().firing() == Rules.Firing.SINGLE;
-            Optional<List<Literal>> literals = barred || !fits(transition) ? Optional.empty() : literals(transition);
+            Optional<List<Literal>> literals = isBarred(transition) || !fits(transition) ? Optional.empty() : literals(transition);
             if (literals.isPresent()) {
                 include(next, transition, literals.get());
                 if (!transition.spontaneous()) {
-                    rivals.add(new Rival(transition, literals.get(), contested.get(next)));
+                    rivals.add(new Rival(candidates.get(next), transition, literals.get(), contested.get(next)));
                     decideIfViable(next + 1);
                     rivals.removeLast();
                     return;
@@ -106,7 +116,49 @@ final class ActionSearch {
                 return;
             }
         }
-        decide(position);
+        if (decisions < DECISIONS_WITHOUT_LOOKING || tries >= MAX_TRIES || !isDeadEnd(position)) {
+            decide(position);
+        }
+    }
+
+    /** Whether a rival that has all its literals keeps its tokens, whichever candidates from a position on fire. */
+    private boolean isDeadEnd(int position) {
+        int[] leftOut = rivals.stream()
+                .filter(rival -> fits(rival.transition()) && needs.containsAll(rival.literals()))
+                .mapToInt(Rival::index)
+                .toArray();
+        if (leftOut.length == 0) {
+            return false;
+        }
+        if (crowding == null) {
+            crowding = new CrowdingSearch(
+                    net.transitions().stream().map(ActionSearch::contender).toList(),
+                    marking.length,
+                    (place, count) -> marking[place] >= count,
+                    () -> {
+                        Interruption.poll();
+                        return ++tries <= MAX_TRIES;
+                    });
+        }
+        int[] undecided = candidates.subList(position, candidates.size()).stream()
+                .filter(index -> !isBarred(net.transitions().get(index)))
+                .mapToInt(Integer::intValue)
+                .toArray();
+        return crowding.isDeadEnd(Ints.toArray(fired), leftOut, undecided);
+    }
+
+    /** The environment may supply any input. */
+    private static CrowdingSearch.Contender contender(LocalTransition transition) {
+        return new CrowdingSearch.Contender(
+                transition.takes(),
+                transition.triggers().stream()
+                        .filter(trigger -> trigger.input() == Trigger.NO_INPUT)
+                        .map(Trigger::drivers)
+                        .toList());
+    }
+
+    private boolean isBarred(LocalTransition transition) {
+        return transition.spontaneous() && starters > 0 && net.rules().firing() == Rules.Firing.SINGLE;
     }
 
     /** Returns what the environment must supply for the transition to join, or nothing if it cannot. */

@@ -66,6 +66,7 @@ public final class Probe {
         while (!pending.isEmpty() && workLeft > 0) {
             State state = pending.remove();
             int limit = Ints.saturatedCast(workLeft / cost(state) + 1);
+            long wastedBefore = successors.wastedTries();
             for (Successors.Edge edge : successors.of(state, limit)) {
                 workLeft -= cost(state);
                 if (seen.add(edge.target())) {
@@ -73,6 +74,7 @@ public final class Probe {
                     pending.add(edge.target());
                 }
             }
+            workLeft -= (successors.wastedTries() - wastedBefore) * cost(state);
         }
         return workLeft > 0;
     }
@@ -135,8 +137,9 @@ public final class Probe {
         long taste = random.nextLong();
         long spent = 0;
         for (int taken = 0; taken < length && spent < work; taken++) {
+            long wastedBefore = successors.wastedTries();
             List<Successors.Edge> edges = successors.some(walk.end(), MAX_EDGES_IN_WALK);
-            spent += (edges.size() + 1L) * cost(walk.end());
+            spent += (edges.size() + 1L + successors.wastedTries() - wastedBefore) * cost(walk.end());
             if (edges.isEmpty()) {
                 break;
             }

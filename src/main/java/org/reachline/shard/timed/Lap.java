@@ -24,6 +24,10 @@ final class Lap {
     private static final int MOST_OLD_MARKS = 2;
 
     private static final int MOST_STEPS_PER_MARKING = 16;
+
+    /** A leg holds up its thread, so the lap ends where listing steps meets so many dead ends. */
+    private static final int MOST_WASTED_TRIES_PER_LEG = 1 << 18;
+
     private static final int FIRST_SAMPLES_PER_LEG = 64;
     private static final int MOST_SAMPLES = 1 << 13;
     private static final int MOST_SAMPLED_PLACES = 1 << 19;
@@ -39,6 +43,7 @@ final class Lap {
     private int stepsPerSample;
     private int steps;
     private int oldLegsInARow;
+    private boolean tooCostly;
 
     Lap(Nets nets, int legSteps) {
         this.legSteps = legSteps;
@@ -47,7 +52,7 @@ final class Lap {
     }
 
     boolean hasEnded() {
-        return oldLegsInARow == MOST_OLD_LEGS_IN_A_ROW || steps / legSteps == MOST_LEGS;
+        return tooCostly || oldLegsInARow == MOST_OLD_LEGS_IN_A_ROW || steps / legSteps == MOST_LEGS;
     }
 
     /** Walks one leg, and tells {@code moves} the source and target of each step. */
@@ -56,13 +61,15 @@ final class Lap {
         int stepsPerMark = Math.ceilDiv(legSteps, MARKS_PER_LEG);
         int newMarkings = 0;
         int oldMarks = 0;
-        for (int step = 0; step < legSteps; step++) {
+        long wastedBefore = walk.wastedTries();
+        for (int step = 0; step < legSteps && !tooCostly; step++) {
             State source = walk.state();
             if (walk.step()) {
                 newMarkings++;
                 long hash = RandomWalk.hashOfMarking(walk.state());
                 oldMarks += (int) hash % stepsPerMark == 0 && !marks.add(hash) ? 1 : 0;
             }
+            tooCostly = walk.wastedTries() - wastedBefore > MOST_WASTED_TRIES_PER_LEG;
             moves.accept(source, walk.state());
             if (++steps % stepsPerSample == 0) {
                 ofLeg.add(walk.state());

@@ -1,0 +1,217 @@
+package org.reachline;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+import java.util.SplittableRandom;
+import org.reachline.task.CheckOptions;
+import org.reachline.task.MemoryPool;
+import org.reachline.model.Model;
+import org.reachline.model.Configuration;
+import org.reachline.space.Component;
+import org.reachline.space.Spaces;
+import org.reachline.store.Store;
+import org.reachline.semantics.Nets;
+import org.reachline.task.Task;
+import org.reachline.encoding.probe.Probe;
+import org.reachline.semantics.Successors;
+import org.reachline.semantics.Stepper;
+import org.reachline.explore.node.LocalExplorer;
+import org.reachline.check.TaskSpaces;
+import org.reachline.task.Outcome;
+import org.reachline.testing.PlainExplorer;
+import org.reachline.canonical.CanonicalTask;
+import org.reachline.compose.Compositions;
+import org.reachline.testing.Outcomes;
+import org.reachline.testing.Models;
+import org.reachline.interpreter.Interpreter;
+import org.reachline.model.Move;
+
+/** Forced transitions that compete for tokens: every method lists their steps, and does not get lost in dead ends. */
+@Timeout(value = 300, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+final class RivalTransitionsTest {
+    private static final int SEEDS = Integer.getInteger("reachline.seeds", 400);
+    private static final int PARTS = 40;
+    private static final String KEEP = "place part# = 1 transition keep# : part# -> part# on scan";
+    private static final CheckOptions EXPLORE =
+            new CheckOptions(false, CheckOptions.Method.EXPLORE, 0, Long.MAX_VALUE, false, 5_000);
+
+    private final MemoryPool memory = new MemoryPool(1 << 30);
+
+    /** A model of one state, in which each of the {@code parts} is declared once for each number. */
+    record Line(String name, int steps, String shared, List<String> parts) {
+        List<Model> inSeveralOrders() {
+            List<String> byKind = parts.stream()
+                    .flatMap(part -> IntStream.range(0, PARTS).mapToObj(index -> part.replace("#", "" + index)))
+                    .toList();
+            List<String> shuffled = new ArrayList<>(byKind);
+            Collections.shuffle(shuffled, new Random(0));
+            return Stream.of(byKind, byKind.reversed(), shuffled)
+                    .map(order -> scanned(shared + "\n" + String.join("\n", order)))
+                    .toList();
+        }
+
+        @Override
+        public String toString() {
+            return name;
+        }
+    }
+
+    static Stream<Line> lines() {
+        String lift = "transition lift# : part# + crane -> part# + crane on scan";
+        String heavy = "transition lift# : part# + 2 * crane -> part# + 2 * crane on scan";
+        String grab = "transition grab# : crane -> crane on scan";
+        String draw = "place own# = 1 transition draw# : own# + pool -> own# + pool on scan";
+        return Stream.of(
+                new Line("one crane", PARTS + 1, "place crane = 1", List.of(KEEP, lift)),
+                new Line("two cranes", 1 + PARTS + PARTS * (PARTS - 1) / 2, "place crane = 2", List.of(KEEP, lift)),
+                new Line("weights", PARTS + 1, "place crane = 3", List.of(KEEP, heavy)),
+                new Line("one crane too few", PARTS, "place crane = " + (PARTS - 1), List.of(grab)),
+                new Line(
+                        "chains of events",
+                        2 * PARTS,
+                        "place crane = 1",
+                        List.of(
+                                KEEP,
+                                grab,
+                                "transition left# : -> on grab# transition right# : -> on grab#",
+                                "transition lift# : part# -> part# on left# or right#")),
+                new Line(
+                        "a pool that never runs out",
+                        PARTS,
+                        "place machine = 1, pool = " + (PARTS + 1),
+                        List.of(draw, "transition mode# : machine + pool -> machine + pool on scan")));
+    }
+
+    @ParameterizedTest
+    @MethodSource("lines")
+    void theStepperListsFewStepsAmongVeryManyDeadEnds(Line line) {
+        for (Model model : line.inSeveralOrders()) {
+            assertThat(steps(model)).hasSize(line.steps()).doesNotHaveDuplicates();
+        }
+    }
+
+    @ParameterizedTest
+    @MethodSource("lines")
+    void soDoesTheInterpreter(Line line) {
+        for (Model model : line.inSeveralOrders()) {
+            assertThat(interpretedSteps(model)).hasSize(line.steps()).doesNotHaveDuplicates();
+        }
+    }
+
+    @ParameterizedTest
+    @MethodSource("lines")
+    void soDoesAComponent(Line line) {
+        for (Model model : line.inSeveralOrders()) {
+            Configuration configuration = model.configurations().getFirst();
+            Component component = Component.of(configuration, configuration.instances(), model.rules());
+            assertThat(new Spaces(Store.NONE).find(component, 1_000)).isPresent();
+        }
+    }
+
+    @Test
+    void aProbePaysForDeadEnds() {
+        Nets nets = new Nets(Task.of(lines().findFirst().orElseThrow().inSeveralOrders().getFirst()));
+        long workOfTheEdges = (PARTS + 1L) * (PARTS + 100);
+
+        assertThat(new Probe(nets).exhaust(List.of(nets.declared(0)), workOfTheEdges)).isFalse();
+        assertThat(new Probe(nets).exhaust(List.of(nets.declared(0)), Long.MAX_VALUE / 2)).isTrue();
+    }
+
+    @Test
+    void theStepsOfRandomRivalsAreTheMaximalSets() {
+        int wasteful = 0;
+        for (int seed = 0; seed < SEEDS; seed++) {
+            Model model = randomRivals(seed, false);
+            List<List<Integer>> steps = steps(model);
+            assertThat(steps.stream().map(Object::toString).sorted().toList())
+                    .as("seed %d", seed)
+                    .isEqualTo(interpretedSteps(model).stream().map(Object::toString).sorted().toList());
+            Nets nets = new Nets(Task.of(model));
+            Successors successors = new Successors(nets);
+            assertThat(successors.of(nets.declared(0), Integer.MAX_VALUE)).hasSameSizeAs(steps);
+            wasteful += successors.wastedTries() > 40 + 4 * steps.size() ? 1 : 0;
+        }
+        assertThat(wasteful).as("nets that make the stepper look ahead").isGreaterThan(SEEDS / 10);
+    }
+
+    /** The tokens move here, so what was learnt of one marking is used for others. */
+    @Test
+    void everyMethodCountsRandomRivalsLikeTheInterpreter(@TempDir Path folder) {
+        try (LocalExplorer explorer = new LocalExplorer(folder, memory, new TaskSpaces())) {
+            for (int seed = 0; seed < SEEDS / 10; seed++) {
+                Task task = Task.of(randomRivals(seed, true));
+                Outcome expected = PlainExplorer.explore(task.model());
+                CanonicalTask canonical = CanonicalTask.of(task);
+                Map<String, Outcome> outcomes = new Compositions(memory).of(CanonicalTask.decode(canonical.bytes()));
+                outcomes.put("explored", explorer.start(canonical.bytes(), EXPLORE, 1).outcome().join());
+                String where = " with seed " + seed;
+                outcomes.forEach((method, outcome) ->
+                        Outcomes.assertAgree(task, expected, canonical.restore(outcome), method + where));
+            }
+        }
+    }
+
+    /** Each transition takes a part and some cranes. With {@code moving}, a few put a crane somewhere else. */
+    private static Model randomRivals(long seed, boolean moving) {
+        Random random = new Random(new SplittableRandom(seed).nextLong());
+        int parts = random.nextInt(5, moving ? 8 : 11);
+        List<String> lines = new ArrayList<>();
+        IntStream.range(0, 2).forEach(crane -> lines.add("place c%d = %d".formatted(crane, random.nextInt(1, 4))));
+        IntStream.range(0, parts).forEach(part -> lines.add("place p%d = 1".formatted(part)));
+        for (int index = 0; index < 2 * parts + 3; index++) {
+            String takes = "p" + index % parts;
+            String puts = takes;
+            if (index >= parts || random.nextInt(6) == 0) {
+                int crane = random.nextInt(2);
+                String weight = random.nextInt(4) == 0 ? "2 * " : "";
+                boolean craneOnly = random.nextInt(6) == 0;
+                String part = craneOnly ? "" : takes + " + ";
+                takes = part + weight + "c" + crane;
+                puts = part + weight + "c" + (moving && random.nextInt(4) == 0 ? 1 - crane : crane);
+            }
+            String event = index < 2 || random.nextInt(4) > 0
+                    ? "scan"
+                    : "t" + random.nextInt(index - 1)
+                            + List.of("", " or t" + (index - 1), " and t" + (index - 1)).get(random.nextInt(3));
+            lines.add("transition t%d : %s -> %s on %s".formatted(index, takes, puts, event));
+        }
+        Collections.shuffle(lines, random);
+        return scanned(String.join("\n", lines));
+    }
+
+    private static Model scanned(String declarations) {
+        return Models.parse("module Line { place clock = 1 transition scan : clock[1, inf] -> clock\n" + declarations
+                + "\n} configuration C { instance line : Line }");
+    }
+
+    private static List<List<Integer>> steps(Model model) {
+        Nets nets = new Nets(Task.of(model));
+        List<List<Integer>> steps = new ArrayList<>();
+        new Stepper(nets.get(0))
+                .visitSteps(
+                        nets.declared(0),
+                        (_, transitions, count) -> steps.add(Arrays.stream(transitions, 0, count).sorted().boxed().toList()));
+        return steps;
+    }
+
+    private static List<List<Integer>> interpretedSteps(Model model) {
+        Interpreter interpreter = new Interpreter(model);
+        return interpreter.edges(interpreter.initial()).stream()
+                .map(edge -> ((Move.Fire) edge.move()).transitions())
+                .toList();
+    }
+}

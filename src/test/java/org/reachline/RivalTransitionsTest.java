@@ -9,6 +9,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -16,29 +17,28 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
-import java.util.SplittableRandom;
-import org.reachline.task.CheckOptions;
-import org.reachline.task.MemoryPool;
-import org.reachline.model.Model;
+import org.reachline.canonical.CanonicalTask;
+import org.reachline.check.TaskSpaces;
+import org.reachline.compose.Compositions;
+import org.reachline.encoding.probe.Probe;
+import org.reachline.explore.node.LocalExplorer;
+import org.reachline.interpreter.Interpreter;
 import org.reachline.model.Configuration;
+import org.reachline.model.Model;
+import org.reachline.model.Move;
+import org.reachline.semantics.Nets;
+import org.reachline.semantics.Stepper;
+import org.reachline.semantics.Successors;
 import org.reachline.space.Component;
 import org.reachline.space.Spaces;
 import org.reachline.store.Store;
-import org.reachline.semantics.Nets;
-import org.reachline.task.Task;
-import org.reachline.encoding.probe.Probe;
-import org.reachline.semantics.Successors;
-import org.reachline.semantics.Stepper;
-import org.reachline.explore.node.LocalExplorer;
-import org.reachline.check.TaskSpaces;
+import org.reachline.task.CheckOptions;
+import org.reachline.task.MemoryPool;
 import org.reachline.task.Outcome;
-import org.reachline.testing.PlainExplorer;
-import org.reachline.canonical.CanonicalTask;
-import org.reachline.compose.Compositions;
-import org.reachline.testing.Outcomes;
+import org.reachline.task.Task;
 import org.reachline.testing.Models;
-import org.reachline.interpreter.Interpreter;
-import org.reachline.model.Move;
+import org.reachline.testing.Outcomes;
+import org.reachline.testing.PlainExplorer;
 
 /** Forced transitions that compete for tokens: every method lists their steps, and does not get lost in dead ends. */
 @Timeout(value = 300, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
@@ -124,11 +124,14 @@ final class RivalTransitionsTest {
 
     @Test
     void aProbePaysForDeadEnds() {
-        Nets nets = new Nets(Task.of(lines().findFirst().orElseThrow().inSeveralOrders().getFirst()));
+        Nets nets = new Nets(
+                Task.of(lines().findFirst().orElseThrow().inSeveralOrders().getFirst()));
         long workOfTheEdges = (PARTS + 1L) * (PARTS + 100);
 
-        assertThat(new Probe(nets).exhaust(List.of(nets.declared(0)), workOfTheEdges)).isFalse();
-        assertThat(new Probe(nets).exhaust(List.of(nets.declared(0)), Long.MAX_VALUE / 2)).isTrue();
+        assertThat(new Probe(nets).exhaust(List.of(nets.declared(0)), workOfTheEdges))
+                .isFalse();
+        assertThat(new Probe(nets).exhaust(List.of(nets.declared(0)), Long.MAX_VALUE / 2))
+                .isTrue();
     }
 
     @Test
@@ -139,7 +142,10 @@ final class RivalTransitionsTest {
             List<List<Integer>> steps = steps(model);
             assertThat(steps.stream().map(Object::toString).sorted().toList())
                     .as("seed %d", seed)
-                    .isEqualTo(interpretedSteps(model).stream().map(Object::toString).sorted().toList());
+                    .isEqualTo(interpretedSteps(model).stream()
+                            .map(Object::toString)
+                            .sorted()
+                            .toList());
             Nets nets = new Nets(Task.of(model));
             Successors successors = new Successors(nets);
             assertThat(successors.of(nets.declared(0), Integer.MAX_VALUE)).hasSameSizeAs(steps);
@@ -157,7 +163,9 @@ final class RivalTransitionsTest {
                 Outcome expected = PlainExplorer.explore(task.model());
                 CanonicalTask canonical = CanonicalTask.of(task);
                 Map<String, Outcome> outcomes = new Compositions(memory).of(CanonicalTask.decode(canonical.bytes()));
-                outcomes.put("explored", explorer.start(canonical.bytes(), EXPLORE, 1).outcome().join());
+                outcomes.put(
+                        "explored",
+                        explorer.start(canonical.bytes(), EXPLORE, 1).outcome().join());
                 String where = " with seed " + seed;
                 outcomes.forEach((method, outcome) ->
                         Outcomes.assertAgree(task, expected, canonical.restore(outcome), method + where));
@@ -186,7 +194,8 @@ final class RivalTransitionsTest {
             String event = index < 2 || random.nextInt(4) > 0
                     ? "scan"
                     : "t" + random.nextInt(index - 1)
-                            + List.of("", " or t" + (index - 1), " and t" + (index - 1)).get(random.nextInt(3));
+                            + List.of("", " or t" + (index - 1), " and t" + (index - 1))
+                                    .get(random.nextInt(3));
             lines.add("transition t%d : %s -> %s on %s".formatted(index, takes, puts, event));
         }
         Collections.shuffle(lines, random);
@@ -204,7 +213,10 @@ final class RivalTransitionsTest {
         new Stepper(nets.get(0))
                 .visitSteps(
                         nets.declared(0),
-                        (_, transitions, count) -> steps.add(Arrays.stream(transitions, 0, count).sorted().boxed().toList()));
+                        (_, transitions, count) -> steps.add(Arrays.stream(transitions, 0, count)
+                                .sorted()
+                                .boxed()
+                                .toList()));
         return steps;
     }
 

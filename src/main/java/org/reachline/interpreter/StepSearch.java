@@ -83,14 +83,17 @@ record StepSearch(Moment moment, Rules.Firing firing, Runnable onTry, Predicate<
         }
         IntPredicate undecided = transition -> possible.contains(transition) && !set.contains(transition);
         int[] marking = moment.state().marking();
-        int place = possible.lackingPlaces(waiting.getAsInt(), marking).findFirst().orElseThrow();
+        int place =
+                possible.lackingPlaces(waiting.getAsInt(), marking).findFirst().orElseThrow();
         int[] rivals = possible.members().stream()
                 .filter(undecided)
-                .filter(rival -> moment.net().transition(rival).takes().stream().anyMatch(take -> take.place() == place))
+                .filter(rival ->
+                        moment.net().transition(rival).takes().stream().anyMatch(take -> take.place() == place))
                 .toArray();
         // Those that something else may keep from firing come first, since they overstate what the place can lose.
         int choice = IntStream.of(rivals)
-                .filter(rival -> !set.triggers(rival) || possible.lackingPlaces(rival, marking).anyMatch(other -> other != place))
+                .filter(rival -> !set.triggers(rival)
+                        || possible.lackingPlaces(rival, marking).anyMatch(other -> other != place))
                 .findFirst()
                 .orElse(rivals[0]);
         while (!set.triggers(choice)) {

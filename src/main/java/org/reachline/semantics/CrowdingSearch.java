@@ -53,9 +53,8 @@ public final class CrowdingSearch {
                 .map(transition -> transition.takes().toArray(Take[]::new))
                 .toArray(Take[][]::new);
         needs = transitions.stream()
-                .map(transition -> transition.needs().stream()
-                        .map(Ints::toArray)
-                        .toArray(int[][]::new))
+                .map(transition ->
+                        transition.needs().stream().map(Ints::toArray).toArray(int[][]::new))
                 .toArray(int[][][]::new);
         taken = new long[placeCount];
         demand = new long[placeCount];

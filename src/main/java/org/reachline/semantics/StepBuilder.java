@@ -161,7 +161,9 @@ final class StepBuilder {
             int transition = candidates[index];
             addTakes(transition, undecidedDemand, -1);
             if (canJoin(transition)) {
-                more = !isContested(transition) || (freeDeadEnds < 0 && isDeadEnd(index + 1)) || decide(index + 1, visitor);
+                more = !isContested(transition)
+                        || (freeDeadEnds < 0 && isDeadEnd(index + 1))
+                        || decide(index + 1, visitor);
                 push(transition);
             }
         }
@@ -189,7 +191,8 @@ final class StepBuilder {
         if (crowding == null) {
             crowding = new CrowdingSearch(
                     net.configuration().transitions().stream()
-                            .map(transition -> new CrowdingSearch.Contender(transition.takes(), transition.neededTriggers()))
+                            .map(transition ->
+                                    new CrowdingSearch.Contender(transition.takes(), transition.neededTriggers()))
                             .toList(),
                     net.placeCount(),
                     this::holds,

@@ -76,7 +76,8 @@ final class ActionSearch {
         Interruption.poll();
         for (int next = position; next < candidates.size(); next++) {
             LocalTransition transition = net.transitions().get(candidates.get(next));
-            Optional<List<Literal>> literals = isBarred(transition) || !fits(transition) ? Optional.empty() : literals(transition);
+            Optional<List<Literal>> literals =
+                    isBarred(transition) || !fits(transition) ? Optional.empty() : literals(transition);
             if (literals.isPresent()) {
                 include(next, transition, literals.get());
                 if (!transition.spontaneous()) {

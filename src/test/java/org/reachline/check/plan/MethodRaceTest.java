@@ -217,7 +217,8 @@ final class MethodRaceTest {
     @ValueSource(longs = {0, 3_600_000})
     @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
     void aSearchThatReportsNothingHoldsNoCompositionBackEvenOnOneCore(long forecastMillis) {
-        Answer answer = race(Optional.of(new Forecast(false, forecastMillis, 1))).decide(budget -> pollThenAnswer(budget, 0));
+        Answer answer =
+                race(Optional.of(new Forecast(false, forecastMillis, 1))).decide(budget -> pollThenAnswer(budget, 0));
 
         assertThat(answer).isEqualTo(COMPOSED);
     }

@@ -4,7 +4,7 @@ Case `desk-new-mode-drops-invariant-nothing-new`, found by a tester that is a mo
 
 - **How it showed:** A revision added a configuration that extends an old one, and removed or loosened the inherited invariant that it broke. `--against --new-only` exited 0.
 - **Cause:** `Weakenings` compared invariants only in the old model's configurations.
-- **Fix:** A new configuration that is entered is compared with the nearest base that the old model has. Invariants whose places it lacks are left out, so removing an instance stays harmless.
+- **Fix:** A new configuration that is entered is compared with its bases in the revision, up to the first that is not new. Invariants whose places it lacks are left out, so removing an instance stays harmless.
 - **Test:** `ComparisonTest.aNewModeThatWaivesAnInvariantOfItsBaseChecksLess`. The case passes.
 - **Cost:** A new mode that rightly restates an invariant is `UNSURE` once.
 

@@ -10,8 +10,6 @@ import com.google.common.collect.Sets;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
-import java.util.Optional;
 import java.util.Set;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
@@ -65,10 +63,11 @@ final class Weakenings {
                         before.name());
             }
         }
-        Map<String, Configuration> oldNets = Maps.uniqueIndex(old.model().configurations(), Configuration::name);
+        Set<String> oldNames = names(old);
         for (Configuration added : revised.model().configurations()) {
-            if (entered.contains(added.name()) && !oldNets.containsKey(added.name())) {
-                weakenings.nearestBase(added, oldNets).ifPresent(base -> weakenings.compareWithBase(base, added));
+            if (entered.contains(added.name())) {
+                weakenings.basesOfNew(added.name(), oldNames)
+                        .forEach(base -> weakenings.compareWithBase(requireNonNull(nets.get(base)), added));
             }
         }
         Sets.difference(nets.keySet(), Sets.difference(oldEntered, entered)).forEach(weakenings::compareRules);
@@ -76,17 +75,17 @@ final class Weakenings {
     }
 
     private static Set<String> mayEnter(ParsedModel parsed, Result result) {
-        return result instanceof Result.Complete complete
-                ? complete.entered()
-                : parsed.model().configurations().stream()
-                        .map(Configuration::name)
-                        .collect(Collectors.toSet());
+        return result instanceof Result.Complete complete ? complete.entered() : names(parsed);
     }
 
-    private Optional<Configuration> nearestBase(Configuration added, Map<String, Configuration> oldNets) {
-        return Stream.iterate(added.name(), Objects::nonNull, revised.bases()::get)
-                .flatMap(name -> Stream.ofNullable(oldNets.get(name)))
-                .findFirst();
+    private static Set<String> names(ParsedModel parsed) {
+        return parsed.model().configurations().stream().map(Configuration::name).collect(Collectors.toSet());
+    }
+
+    /** Returns the bases of a new configuration, up to the first that is not new. What that one waives is no news. */
+    private Stream<String> basesOfNew(String configuration, Set<String> oldNames) {
+        return Stream.iterate(configuration, name -> name != null && !oldNames.contains(name), revised.bases()::get)
+                .flatMap(name -> Stream.ofNullable(revised.bases().get(name)));
     }
 
     /** A new configuration is held to those invariants of its base whose places it has. */

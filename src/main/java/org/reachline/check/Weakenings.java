@@ -66,7 +66,8 @@ final class Weakenings {
         Set<String> oldNames = names(old);
         for (Configuration added : revised.model().configurations()) {
             if (entered.contains(added.name())) {
-                weakenings.basesOfNew(added.name(), oldNames)
+                weakenings
+                        .basesOfNew(added.name(), oldNames)
                         .forEach(base -> weakenings.compareWithBase(requireNonNull(nets.get(base)), added));
             }
         }

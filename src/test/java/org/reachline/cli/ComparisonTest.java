@@ -211,10 +211,12 @@ final class ComparisonTest {
         }
         String waived = revised.formatted("remove invariant one");
         check(old, waived.replaceAll("\\bb\\b", "c"), "--new-only").expect(3);
-        String factored = waived.replace("configuration A {", "configuration A extends Common { }  configuration Common {")
+        String factored = waived.replace(
+                        "configuration A {", "configuration A extends Common { }  configuration Common {")
                 .replace("Between extends A", "Between extends Common");
         check(old, factored, "--new-only").expect(3);
-        check(waived, waived + "configuration C extends B { }  switch toC : B -> C when m.a", "--new-only").expect(0);
+        check(waived, waived + "configuration C extends B { }  switch toC : B -> C when m.a", "--new-only")
+                .expect(0);
         for (String harmless : List.of("", "remove m", "remove n", "invariant one : m.b + m.a <= 1")) {
             check(old, revised.formatted(harmless), "--new-only").expect(0);
         }

@@ -16,7 +16,7 @@ import org.reachline.task.Progress;
  * @param endedMillis is 0 until the job has ended
  * @param verdicts is empty unless the job is complete
  * @param findings those that the verdicts do not show: failed properties, or all that a job found before it ended early
- * @param undecided what a complete job has left undecided, named as findings are
+ * @param undecided what a complete job has left undecided, named as findings are; a query has its entry whatever its status
  * @param error the start of the result's
  */
 public record JobSummary(
@@ -36,7 +36,7 @@ public record JobSummary(
         undecided = Objects.requireNonNullElse(undecided, List.of());
     }
 
-    /** Whether the job has answered a query, and so is no check of its model. */
+    /** Whether the job is a query, and so no check of its model. It need not have its answer. */
     public boolean answersQuery() {
         return undecided.contains(Undecided.OF_QUERY);
     }

@@ -71,6 +71,10 @@ public record Sources(
         return new Sources(main, files, links, null, new Questions(null, formula));
     }
 
+    public boolean holdQuery() {
+        return questions != null && questions.query() != null;
+    }
+
     /**
      * Reads the files as far as the first fault, which reading the model from them then meets again. Throws {@link
      * ModelException} only if the main file cannot be read.

@@ -2,6 +2,7 @@ package org.reachline.web;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import java.util.List;
 import java.util.Objects;
@@ -25,18 +26,18 @@ final class BulkMessages {
     private BulkMessages() {}
 
     /** An upload is an array of these. A job may leave out a part that an earlier one carries. */
-    record Job(String key, String owner, String model, JobOptions options, PackedSources sources) {
+    record Job(String key, String owner, String model, JobOptions options, PackedSources sources, @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean query) {
         Job {
             checkArgument(
                     Stream.of(key, owner, model, options, sources).allMatch(Objects::nonNull), "a field is missing");
         }
 
         static Job of(JobSpec job, PackedSources sources) {
-            return new Job(job.key(), job.owner(), job.model(), JobOptions.of(job.options()), sources);
+            return new Job(job.key(), job.owner(), job.model(), JobOptions.of(job.options()), sources, job.query());
         }
 
         JobSpec resolve() {
-            return JobSpec.of(key, owner, model, options.resolve(), sources);
+            return JobSpec.of(key, owner, model, options.resolve(), sources).asQuery(query);
         }
     }
 

@@ -69,7 +69,7 @@ function status(job) {
     case "unanswered":
       return badge("violated", job.status);
     case "query":
-      return badge("unentered", "query");
+      return badge("unentered", job.status === "complete" ? "query" : `query, ${job.status}`);
     case "cancelled":
       return badge("violated", "cancelled");
     case "undecided":

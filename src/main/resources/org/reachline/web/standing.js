@@ -2,14 +2,14 @@
 import { count } from "./dom.js";
 import { findingsIn, isPending } from "./verdicts.js";
 
-// What the job of a query leaves undecided.
+// What the job of a query leaves undecided, whatever its status.
 const OF_QUERY = "properties (the job is a query)";
 
 // Every job has exactly one of these.
 export function standing(job) {
   const { status, against } = job;
-  if (isPending(job) || status === "cancelled") return status;
   if (job.undecided?.includes(OF_QUERY)) return "query";
+  if (isPending(job) || status === "cancelled") return status;
   if (status !== "complete" && status !== "stopped") return "unanswered";
   if (!against && (status === "stopped" || hasFindings(job))) return "uncompared";
   if (job.undecided?.length && !against?.new.length) return "undecided";

@@ -8,6 +8,9 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
+import java.util.Set;
+import org.reachline.cluster.leader.JobView;
+import org.reachline.cluster.jobs.EndRecord;
 import org.reachline.check.Result;
 import org.reachline.check.Status;
 import org.reachline.cluster.ClusterStatus;
@@ -40,6 +43,7 @@ final class FakeJobs implements JobService {
     final Map<String, Submission> submissions = new ConcurrentHashMap<>();
     final Map<String, Result> results = new ConcurrentHashMap<>();
     final Map<String, SourcePart> parts = new ConcurrentHashMap<>();
+    final Set<String> declaredQueries = ConcurrentHashMap.newKeySet();
     long receivedBytes;
     int pagesLeft = Integer.MAX_VALUE;
 
@@ -51,6 +55,9 @@ final class FakeJobs implements JobService {
     @Override
     public synchronized CompletableFuture<String> submit(JobSpec job) {
         receivedBytes += job.size();
+        if (job.query()) {
+            declaredQueries.add(job.key());
+        }
         job.sources().parts().stream()
                 .filter(part -> part.content() != null)
                 .forEach(part -> parts.put(part.digest(), part));
@@ -119,20 +126,9 @@ final class FakeJobs implements JobService {
     private JobSummary summary(String job) {
         Result result = results.get(job);
         String owner = submissions.containsKey(job) ? submissions.get(job).owner() : "ada";
-        JobOutline outline = JobOutline.of(result);
-        return new JobSummary(
-                job,
-                result.model(),
-                owner,
-                result.status(),
-                0,
-                1500,
-                Progress.NONE,
-                outline.verdicts(),
-                outline.findings(),
-                outline.undecided(),
-                outline.against(),
-                outline.error());
+        boolean query = submissions.containsKey(job) && submissions.get(job).sources().holdQuery();
+        EndRecord end = new EndRecord(result.status(), 1500, 0, Packed.ofValue(JobOutline.of(result)), 0);
+        return new JobView(job, result.model(), owner, 0, query, result.status(), Progress.NONE, end).summary();
     }
 
     @Override

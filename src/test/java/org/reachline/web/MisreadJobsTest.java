@@ -18,6 +18,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import java.nio.file.Files;
 import org.reachline.check.Against;
 import org.reachline.check.PropertyResult;
 import org.reachline.check.Result;
@@ -80,6 +81,19 @@ class MisreadJobsTest {
         assertThat(junit).content().contains("clean").doesNotContain("asked");
         assertThat(run("result", "asked", "--junit=" + junit)).isEqualTo(3);
         assertThat(junit).content().contains("errors=\"1\"", "the job is a query");
+    }
+
+    @Test
+    void aQueryWithNoAnswerIsNoCheckEither() throws IOException {
+        Path model = Files.writeString(folder.resolve("lamp.tnces"), LAMP);
+        jobs.acknowledge = job -> jobs.cancel(job).thenApply(_ -> job);
+
+        assertThat(run("query", model.toString(), "lamp.lit")).isEqualTo(3);
+        assertThat(jobs.declaredQueries).hasSize(1);
+        assertThat(run("status")).isZero();
+        assertThat(output.toString()).contains("cancelled, a query");
+        assertThat(run("result", "--status=complete,cancelled")).isZero();
+        assertThat(output.toString()).contains("left out 1 query job");
     }
 
     @Test

@@ -467,6 +467,16 @@ class WebPageTest {
         assertThat(find(".tiles").getText()).contains("0\nok", "1\nfrom a query");
     }
 
+    @Test
+    void aCancelledQueryIsNotCountedAsARevisionInTrouble() {
+        addJob(Models.sources(LAMP).withQuery("lamp.lit"));
+        JOBS.results.put("job", Result.Unanswered.cancelled("job.tnces", "job"));
+
+        open("/#/?model=job.tnces");
+
+        assertThat(find(".tiles").getText()).contains("1\nfrom a query").doesNotContain("cancelled");
+    }
+
     private void addCompared(String old, String revised) {
         Sources sources = Models.sources(revised).withAgainst(Models.sources(old));
         addJob(sources);

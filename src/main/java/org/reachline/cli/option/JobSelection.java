@@ -56,7 +56,7 @@ public final class JobSelection {
         return selects(named) ? ids(selected(client)) : named;
     }
 
-    /** Like {@link #resolve}, but a selection leaves out the jobs that have answered a query, and says so. */
+    /** Like {@link #resolve}, but a selection leaves out the jobs of queries, and says so. */
     public List<String> resolveChecks(List<String> named, ClusterClient client, PrintWriter err) {
         if (!selects(named)) {
             return named;

@@ -111,7 +111,8 @@ public final class JobLedger {
                 spec.sources().fingerprint(),
                 nextSequence,
                 environment.wallMillis(),
-                uptime.nowMillis());
+                uptime.nowMillis(),
+                spec.query());
         Map<String, byte[]> puts = new HashMap<>();
         parts.store(spec.sources().parts(), puts);
         byte[] record = Records.write(new StoredJob.Current(job, spec.sources().digests()));
@@ -173,7 +174,7 @@ public final class JobLedger {
     public JobSpec spec(JobRecord job) {
         PackedSources sources =
                 StoredJob.read(Records.get(lead, JOB + job.id())).sources(parts::read);
-        return new JobSpec(job.id(), job.key(), job.owner(), job.model(), job.options(), sources);
+        return new JobSpec(job.id(), job.key(), job.owner(), job.model(), job.options(), sources, job.query());
     }
 
     /** Reads how a job has ended. */

@@ -1,5 +1,6 @@
 package org.reachline.cluster.jobs;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import org.reachline.task.CheckOptions;
 
 /**
@@ -8,6 +9,7 @@ import org.reachline.task.CheckOptions;
  * @param fingerprint of its sources; empty for a job of an earlier version, whose fingerprint was made in another way
  * @param submittedMillis a date, which is only shown
  * @param submittedUptimeMillis by the {@link UptimeClock}
+ * @param query false for all that earlier releases submitted, whose queries are known only by their results
  */
 public record JobRecord(
         String id,
@@ -18,8 +20,9 @@ public record JobRecord(
         String fingerprint,
         long sequence,
         long submittedMillis,
-        long submittedUptimeMillis) {
+        long submittedUptimeMillis,
+        @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean query) {
     JobRecord withoutFingerprint() {
-        return new JobRecord(id, key, owner, model, options, "", sequence, submittedMillis, submittedUptimeMillis);
+        return new JobRecord(id, key, owner, model, options, "", sequence, submittedMillis, submittedUptimeMillis, query);
     }
 }

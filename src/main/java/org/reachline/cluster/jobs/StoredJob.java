@@ -80,7 +80,7 @@ sealed interface StoredJob {
             implements StoredJob {
         @Override
         public JobRecord job() {
-            return new JobRecord(id, key, owner, model, options, "", sequence, submittedMillis, 0);
+            return new JobRecord(id, key, owner, model, options, "", sequence, submittedMillis, 0, false);
         }
 
         @Override

@@ -230,6 +230,7 @@ public final class Desk {
                 job.model(),
                 job.owner(),
                 job.submittedMillis(),
+                job.query(),
                 end == null ? open : end.status(),
                 progress.orElse(Progress.NONE),
                 end);

@@ -1,6 +1,8 @@
 package org.reachline.cluster.leader;
 
+import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.reachline.check.Undecided;
 import org.reachline.check.Status;
 import org.reachline.cluster.JobSummary;
 import org.reachline.cluster.jobs.EndRecord;
@@ -17,6 +19,7 @@ public record JobView(
         String model,
         String owner,
         long submittedMillis,
+        boolean query,
         Status status,
         Progress progress,
         @Nullable EndRecord end) {
@@ -41,7 +44,7 @@ public record JobView(
                 progress,
                 outline.verdicts(),
                 outline.findings(),
-                outline.undecided(),
+                query && outline.undecided().isEmpty() ? List.of(Undecided.OF_QUERY) : outline.undecided(),
                 outline.against(),
                 outline.error());
     }

@@ -11,8 +11,12 @@ import org.reachline.cluster.TooLargeException;
 import org.reachline.store.Cbor;
 import org.reachline.task.CheckOptions;
 
-/** A submission with its id, and with its files compressed. */
-public record JobSpec(String id, String key, String owner, String model, CheckOptions options, PackedSources sources) {
+/**
+ * A submission with its id, and with its files compressed.
+ *
+ * @param query whether whoever packed the sources says that they hold a query, since the leader does not open them
+ */
+public record JobSpec(String id, String key, String owner, String model, CheckOptions options, PackedSources sources, boolean query) {
     private static final int ID_CHARACTERS = 20;
     private static final int LONGEST_LABEL = 4_096;
 
@@ -22,7 +26,7 @@ public record JobSpec(String id, String key, String owner, String model, CheckOp
                 submission.owner(),
                 submission.model(),
                 submission.options(),
-                PackedSources.of(submission.sources()));
+                PackedSources.of(submission.sources())).asQuery(submission.sources().holdQuery());
     }
 
     /**
@@ -35,7 +39,11 @@ public record JobSpec(String id, String key, String owner, String model, CheckOp
             SourcePacker.putText(hasher, text);
         }
         String id = hasher.putBytes(Cbor.write(options)).hash().toString().substring(0, ID_CHARACTERS);
-        return new JobSpec(id, key, owner, model, options, sources);
+        return new JobSpec(id, key, owner, model, options, sources, false);
+    }
+
+    public JobSpec asQuery(boolean isQuery) {
+        return new JobSpec(id, key, owner, model, options, sources, isQuery);
     }
 
     /** Throws {@link TooLargeException} or {@link IllegalArgumentException} if no cluster could ever take this job. */

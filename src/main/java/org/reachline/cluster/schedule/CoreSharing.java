@@ -95,7 +95,10 @@ final class CoreSharing {
         return allowed.size() == usable.size() ? Integer.MAX_VALUE : Math.max(1, Host.coresOf(allowed));
     }
 
-    /** Counts what the demands hold and what usable nodes have beyond their load, so that a quiet node moves no group. */
+    /**
+     * Counts what the demands hold and what usable nodes have beyond their load, so that a quiet node moves no group. Spread
+     * runs take no core from a group that needs several for its memory, but share them with it.
+     */
     private static Capacity capacity(List<Host> usable, List<Demand> demands) {
         int cores = demands.stream().mapToInt(Demand::heldCores).sum();
         long bytesPerCore = Long.MAX_VALUE;
@@ -104,7 +107,16 @@ final class CoreSharing {
             cores += Math.max(host.cores(), host.spreadCores()) - host.heldCores;
             bytesPerCore = Math.min(bytesPerCore, host.memoryBytes() / host.cores());
         }
-        return new Capacity(Math.max(1, cores), Math.max(1, bytesPerCore), MOVE_MILLIS);
+        int spreadCores = usable.stream()
+                .mapToInt(host -> Math.min(host.cores(), host.spreadCores()))
+                .sum();
+        Capacity whole = new Capacity(Math.max(1, cores + spreadCores), Math.max(1, bytesPerCore), MOVE_MILLIS);
+        int heldForMemory = demands.stream()
+                .filter(demand -> demand.coresForMemory(whole) > 1)
+                .mapToInt(Demand::heldCores)
+                .sum();
+        return new Capacity(
+                Math.clamp(Math.max(cores, heldForMemory), 1, whole.cores()), whole.bytesPerCore(), MOVE_MILLIS);
     }
 
     private void apply(Change change, List<Host> usable, Capacity capacity, long nowMillis) {

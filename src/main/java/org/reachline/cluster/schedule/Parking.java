@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.ToLongFunction;
+import org.reachline.check.plan.Planner;
 
 /**
  * The jobs that have given their drivers' seats to others while they only wait. Their tasks run on, and they are read
@@ -48,13 +49,13 @@ final class Parking {
 
     /** Chooses a job on one of these nodes that can give its seat to a waiting one. */
     Optional<Job> yielder(Job waiter, List<Host> hosts, long nowMillis) {
-        if (nowMillis < searchAtMillis || !replies.hasRoom()) {
+        if (nowMillis < searchAtMillis) {
             return Optional.empty();
         }
         int started = waiter.owner.startedJobs();
         Optional<Job> best = hosts.stream()
                 .flatMap(host -> host.driven.stream())
-                .filter(job -> onlyWaits(job, nowMillis))
+                .filter(job -> onlyWaits(job, nowMillis) && keepsItsAnswers(job))
                 .filter(job ->
                         waiter.drives > 0 || started == 0 || job.owner.startedJobs() > started + 1 || onlyShares(job))
                 .max(BEST_LAST);
@@ -93,6 +94,11 @@ final class Parking {
                 && nowMillis - job.activeAtMillis >= Math.min(MOST_QUIET_MILLIS, QUIET_MILLIS * job.drives)
                 && job.awaited.stream().anyMatch(run -> run.confirmed)
                 && millisToTimeLimit.applyAsLong(job) > QUIET_MILLIS;
+    }
+
+    /** What the leader has no room for, a job's next driver finds in the store, if its options let it look there. */
+    private boolean keepsItsAnswers(Job job) {
+        return replies.hasRoom() || Planner.mayShareResults(job.entry.job().options());
     }
 
     private static boolean onlyShares(Job job) {

@@ -217,17 +217,21 @@ final class SpreadRuns {
                 .toList();
     }
 
-    /** Returns the cores of a node that the allocator cannot take back: a spread run's, and one of each coordinator. */
+    /**
+     * Returns the cores of a node that the allocator cannot take back: a spread run's, and one of each coordinator. The short
+     * tasks that the allocator starts beyond the node's cores do not count, since a backlog keeps those places filled.
+     */
     private static int fixedCores(Host host) {
-        int cores = 0;
+        int spread = 0;
+        int coordinators = 0;
         for (Map.Entry<Attempt, Integer> part : host.attempts.entrySet()) {
             Attempt attempt = part.getKey();
             if (attempt.run.spread() > 0) {
-                cores += part.getValue();
+                spread += part.getValue();
             } else if (attempt.coordinator().equals(host)) {
-                cores++;
+                coordinators++;
             }
         }
-        return cores;
+        return spread + Math.min(coordinators, host.cores());
     }
 }

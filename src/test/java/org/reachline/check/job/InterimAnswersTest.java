@@ -1,6 +1,7 @@
 package org.reachline.check.job;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
 
 import java.math.BigInteger;
 import java.nio.file.Path;
@@ -77,6 +78,20 @@ final class InterimAnswersTest {
         assertThat(result.counterexamples())
                 .extracting(found -> found.trace().size())
                 .containsExactly(3, 9);
+    }
+
+    @Test
+    void aJobWhoseCountsAreKnownAtItsTimeLimitIsCompleteWithoutItsFarTrace() {
+        String farEnd = LINE.replace("Order(5)", "Order(" + Witness.MAX_MOVES + ")");
+
+        Result.Complete result = (Result.Complete) checkUntilLimit(farEnd, InterimAnswersTest::untraced);
+
+        assertThat(result.states()).isEqualTo(4 + Witness.MAX_MOVES + 1);
+        assertThat(result.undecided()).isEmpty();
+        assertThat(result.counterexamples())
+                .extracting(Counterexample::kind, found -> found.trace().size(), found -> found.traceLeftOut() != null)
+                .containsExactly(
+                        tuple(Counterexample.Kind.INVARIANT, 3, false), tuple(Counterexample.Kind.DEADLOCK, 0, true));
     }
 
     @Test

@@ -9,6 +9,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
+import org.reachline.task.Progress;
 import org.reachline.check.Status;
 import org.reachline.cluster.protocol.TaskEnding;
 import org.reachline.task.CheckOptions;
@@ -111,6 +112,30 @@ class LackOfMemoryTest {
 
         assertThat(cluster.time.runUntil(client::done, 60_000)).isTrue();
         assertThat(client.result().status()).isEqualTo(Status.COMPLETE);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"3, 1e3", "4, 1e3", "4, 1e10"})
+    void aSpreadTaskTakesNoNodeWhoseMemoryAnotherTaskNeeds(int nodes, double states) {
+        Simulation cluster = Simulation.settled(4);
+        SimulatedClient client = cluster.submit("ann", spread(0), List.of(small(0, 2e8).withBytesPerState((int)
+                (2.5 * (double) cluster.nodes.getFirst().memoryBytes() / 2e8))));
+        awaitGroupOf(cluster, 4);
+        SimulatedAttempt large = cluster.attempts.getLast();
+        assertThat(cluster.time.runUntil(() -> large.progress().states() > 1.6e8, HOUR_MILLIS))
+                .isTrue();
+        cluster.submit("bob", spread(nodes), List.of(small(1, states)));
+        for (int look = 0; look < 20_000 && large.running(); look++) {
+            assertThat(large.progress().phase() == Progress.Phase.TRACING
+                            || large.group.members().size() == 4)
+                    .as("it searches on all its nodes")
+                    .isTrue();
+            cluster.time.pass(10);
+        }
+
+        assertThat(cluster.time.runUntil(client::done, 10_000)).isTrue();
+        assertThat(client.result().status()).isEqualTo(Status.COMPLETE);
+        assertThat(cluster.attempts).hasSize(2).noneMatch(SimulatedAttempt::ranOutOfMemory);
     }
 
     @Test

@@ -26,6 +26,8 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import java.util.function.Supplier;
+import org.reachline.cluster.JobSummary;
 import org.reachline.check.ConfigurationResult;
 import org.reachline.check.Result;
 import org.reachline.check.Status;
@@ -183,6 +185,25 @@ class NodeTest {
                 .isInstanceOfSatisfying(
                         Result.Unanswered.class,
                         failed -> assertThat(failed.error()).contains("states"));
+    }
+
+    @Test
+    void aQueryWithNoAnswerIsListedAsAQuery() {
+        Sources model = Models.sources(
+                "module C { place a = 20, b  transition t : a -> b } configuration A { instance x : C }");
+        CheckOptions twoStates = new CheckOptions(false, CheckOptions.Method.EXPLORE, 0, 2, false, 5_000);
+        Supplier<List<String>> queries =
+                () -> call(1, jobs -> jobs.jobs(new JobQuery("quinn", Set.of(), null, null, null, 10))).jobs().stream()
+                        .filter(JobSummary::answersQuery)
+                        .map(JobSummary::job)
+                        .toList();
+        String check = call(0, jobs -> jobs.submit(new Submission("check", "quinn", "m", model, twoStates)));
+        String query = call(
+                0, jobs -> jobs.submit(new Submission("query", "quinn", "m", model.withQuery("EF x.b"), twoStates)));
+
+        assertThat(queries.get()).containsExactly(query);
+        assertThat(List.of(check, query)).allMatch(job -> result(job).status() == Status.FAILED);
+        assertThat(queries.get()).containsExactly(query);
     }
 
     @Test

@@ -8,6 +8,12 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import java.util.SplittableRandom;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import com.google.common.primitives.Bytes;
+import org.reachline.store.Cbor;
+import org.reachline.cluster.protocol.Packed;
+import org.reachline.cluster.jobs.LedgerLimits;
 import org.reachline.check.Status;
 import org.reachline.cluster.protocol.TaskEnding;
 import org.reachline.schedule.Estimate;
@@ -84,6 +90,25 @@ class StarvationTest {
         SimulatedClient small = cluster.submit("ada", options(2), List.of(SimulatedTask.of(9, 1e3)));
 
         assertThat(cluster.time.runUntil(small::done, 300_000)).isTrue();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {8, 24, 64})
+    void aSpreadTaskStartsOnWideNodesBesideABacklogOfShortTasks(int threads) {
+        Simulation cluster = new Simulation(1, 3, threads, LedgerLimits.DEFAULT);
+        cluster.time.pass(3_000);
+        for (int job = 0; job < threads; job++) {
+            cluster.submit(
+                    "bob",
+                    options(0),
+                    IntStream.range(0, 40)
+                            .mapToObj(id -> SimulatedTask.composition(id, 1.5 + id / 100.0))
+                            .toList());
+        }
+        cluster.time.pass(4_000);
+        SimulatedClient small = cluster.submit("ada", options(3), List.of(SimulatedTask.of(100, 1e3)));
+
+        assertThat(cluster.time.runUntil(small::done, 10_000)).isTrue();
     }
 
     @Test
@@ -169,6 +194,41 @@ class StarvationTest {
         SimulatedClient tiny = cluster.submit("ada", options(0), List.of(SimulatedTask.of(51, 1)));
 
         assertThat(cluster.time.runUntil(tiny::done, 20_000)).isTrue();
+    }
+
+    @Test
+    void largeAnswersThatTheLeaderKeepsDoNotKeepANewOwnerOut() {
+        assertThat(aNewOwnerIsServedBesideLargeAnswers(CheckOptions.DEFAULT)).isTrue();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "a job whose answers are in no store keeps its seat while the leader could not keep them",
+            withExceptions = AssertionError.class)
+    void largeAnswersKeepNoNewOwnerOutAmongJobsWithoutReuseEither() {
+        assertThat(aNewOwnerIsServedBesideLargeAnswers(options(0))).isTrue();
+    }
+
+    private static boolean aNewOwnerIsServedBesideLargeAnswers(CheckOptions others) {
+        Simulation cluster = Simulation.settled(1);
+        byte[] noise = new byte[6 << 20];
+        new SplittableRandom(1).nextBytes(noise);
+        for (int id = 100; id < 103; id++) {
+            cluster.submit("bob", others, List.of(endless(id), SimulatedTask.search(id + 100, 1e4, 1).forecast(1)));
+            int large = id;
+            cluster.time.runUntil(() -> attemptsAt(cluster, large).stream().anyMatch(SimulatedAttempt::running), 600_000);
+            SimulatedAttempt attempt = attemptsAt(cluster, large).getLast();
+            byte[] count = Cbor.write(new SimulatedAttempt.Count(attempt.spec.number(), 1, 0));
+            attempt.ending().complete(new TaskEnding.Answered(1, Packed.of(Bytes.concat(count, noise))));
+        }
+        IntStream.range(0, 40)
+                .forEach(id -> cluster.submit(
+                        "owner-" + id,
+                        others,
+                        List.of(SimulatedTask.search(id, 1e4, 1).forecast(1))));
+        cluster.time.pass(1_000);
+        SimulatedClient tiny = cluster.submit("ada", others, List.of(SimulatedTask.of(51, 1)));
+        return cluster.time.runUntil(tiny::done, 60_000);
     }
 
     @Test

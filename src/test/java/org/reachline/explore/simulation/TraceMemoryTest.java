@@ -6,6 +6,11 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.reachline.task.Verdict;
+import org.reachline.language.ParsedModel;
+import org.reachline.language.ModelReader;
 import org.reachline.check.Failures;
 import org.reachline.explore.Assignment;
 import org.reachline.explore.Exploration;
@@ -79,6 +84,38 @@ class TraceMemoryTest {
 
         assertThat(outcome.missingPaths()).isZero();
         Outcomes.assertRight(grid, outcome);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void nodesThatJoinDuringTheCountAreTriedBeforeTheMemoryIsTooSmall(boolean join) {
+        ParsedModel parsed = ModelReader.parse(Models.sources("""
+                module Plant {
+                  place lead = 400, ready, a, b, c
+                  transition follow : lead -> ready
+                  transition turn : 400 * ready -> 17 * a + 17 * b + 17 * c
+                  transition countA : a ->  transition countB : b ->  transition countC : c -> }
+                configuration Line { instance plant : Plant }
+                property drains : AG EF not plant.a
+                """));
+        Task grid = new Task(
+                parsed.model(), List.of(0), false, List.of(parsed.properties().getFirst().claim()));
+        long states = PlainExplorer.explore(Task.of(parsed.model())).work().exploredStates();
+        Simulation world = new Simulation(3, grid, SimulatedNode.MEMORY_BYTES * 3 / 40 / states, 6);
+        world.peers.forEach(peer -> world.node(peer).memory().reserve(SimulatedNode.MEMORY_BYTES * 9 / 10));
+        Exploration exploration = world.startCalmly(world.peers.subList(0, 1), List.of());
+        world.timeline.runUntil(() -> exploration.progress().phase() == Progress.Phase.COUNTING, Duration.ofHours(1));
+        assertThat(exploration.outcome()).isNotDone();
+        if (join) {
+            exploration.resize(world.peers.stream().map(peer -> new Assignment.Member(peer, 1)).toList());
+        }
+        world.timeline.runUntil(exploration.outcome()::isDone, Duration.ofDays(1));
+
+        if (join) {
+            assertThat(exploration.outcome().getNow(null).verdicts()).extracting(Verdict::holds).containsExactly(true);
+        } else {
+            assertThat(exploration.outcome().exceptionNow()).matches(Failures::isOutOfMemory);
+        }
     }
 
     private CompletableFuture<Outcome> outcome(boolean coordinatorFull, boolean lastResort) {

@@ -26,7 +26,13 @@ final class BulkMessages {
     private BulkMessages() {}
 
     /** An upload is an array of these. A job may leave out a part that an earlier one carries. */
-    record Job(String key, String owner, String model, JobOptions options, PackedSources sources, @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean query) {
+    record Job(
+            String key,
+            String owner,
+            String model,
+            JobOptions options,
+            PackedSources sources,
+            @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean query) {
         Job {
             checkArgument(
                     Stream.of(key, owner, model, options, sources).allMatch(Objects::nonNull), "a field is missing");

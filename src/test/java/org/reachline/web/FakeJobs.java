@@ -5,12 +5,10 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
-import java.util.Set;
-import org.reachline.cluster.leader.JobView;
-import org.reachline.cluster.jobs.EndRecord;
 import org.reachline.check.Result;
 import org.reachline.check.Status;
 import org.reachline.cluster.ClusterStatus;
@@ -22,6 +20,8 @@ import org.reachline.cluster.MissingPartsException;
 import org.reachline.cluster.Submission;
 import org.reachline.cluster.UnavailableException;
 import org.reachline.cluster.UnknownJobException;
+import org.reachline.cluster.jobs.EndRecord;
+import org.reachline.cluster.leader.JobView;
 import org.reachline.cluster.protocol.JobOutline;
 import org.reachline.cluster.protocol.JobService;
 import org.reachline.cluster.protocol.JobSpec;
@@ -126,7 +126,8 @@ final class FakeJobs implements JobService {
     private JobSummary summary(String job) {
         Result result = results.get(job);
         String owner = submissions.containsKey(job) ? submissions.get(job).owner() : "ada";
-        boolean query = submissions.containsKey(job) && submissions.get(job).sources().holdQuery();
+        boolean query =
+                submissions.containsKey(job) && submissions.get(job).sources().holdQuery();
         EndRecord end = new EndRecord(result.status(), 1500, 0, Packed.ofValue(JobOutline.of(result)), 0);
         return new JobView(job, result.model(), owner, 0, query, result.status(), Progress.NONE, end).summary();
     }

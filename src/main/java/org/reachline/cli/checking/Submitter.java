@@ -51,7 +51,8 @@ public final class Submitter implements AutoCloseable {
 
     private CompletableFuture<Submitted> packAndUpload(String model, Sources files) {
         PackedSources sources = packer.pack(files.withAgainst(old));
-        return client.submit(JobSpec.of(UUID.randomUUID().toString(), owner(), model, options, sources).asQuery(files.holdQuery()))
+        return client.submit(JobSpec.of(UUID.randomUUID().toString(), owner(), model, options, sources)
+                        .asQuery(files.holdQuery()))
                 .thenApply(job -> new Submitted(job, sources));
     }
 

@@ -23,6 +23,7 @@ public record JobRecord(
         long submittedUptimeMillis,
         @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean query) {
     JobRecord withoutFingerprint() {
-        return new JobRecord(id, key, owner, model, options, "", sequence, submittedMillis, submittedUptimeMillis, query);
+        return new JobRecord(
+                id, key, owner, model, options, "", sequence, submittedMillis, submittedUptimeMillis, query);
     }
 }

@@ -2,8 +2,8 @@ package org.reachline.cluster.leader;
 
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import org.reachline.check.Undecided;
 import org.reachline.check.Status;
+import org.reachline.check.Undecided;
 import org.reachline.cluster.JobSummary;
 import org.reachline.cluster.jobs.EndRecord;
 import org.reachline.cluster.protocol.JobOutline;

@@ -16,17 +16,19 @@ import org.reachline.task.CheckOptions;
  *
  * @param query whether whoever packed the sources says that they hold a query, since the leader does not open them
  */
-public record JobSpec(String id, String key, String owner, String model, CheckOptions options, PackedSources sources, boolean query) {
+public record JobSpec(
+        String id, String key, String owner, String model, CheckOptions options, PackedSources sources, boolean query) {
     private static final int ID_CHARACTERS = 20;
     private static final int LONGEST_LABEL = 4_096;
 
     public static JobSpec of(Submission submission) {
         return of(
-                submission.key(),
-                submission.owner(),
-                submission.model(),
-                submission.options(),
-                PackedSources.of(submission.sources())).asQuery(submission.sources().holdQuery());
+                        submission.key(),
+                        submission.owner(),
+                        submission.model(),
+                        submission.options(),
+                        PackedSources.of(submission.sources()))
+                .asQuery(submission.sources().holdQuery());
     }
 
     /**

@@ -9,11 +9,11 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
-import org.reachline.task.Progress;
 import org.reachline.check.Status;
 import org.reachline.cluster.protocol.TaskEnding;
 import org.reachline.task.CheckOptions;
 import org.reachline.task.NoVerdictException;
+import org.reachline.task.Progress;
 
 /** A lack of memory is final only for a task that has had all its nodes to itself, and no retry is made in vain. */
 class LackOfMemoryTest {
@@ -118,8 +118,9 @@ class LackOfMemoryTest {
     @CsvSource({"3, 1e3", "4, 1e3", "4, 1e10"})
     void aSpreadTaskTakesNoNodeWhoseMemoryAnotherTaskNeeds(int nodes, double states) {
         Simulation cluster = Simulation.settled(4);
-        SimulatedClient client = cluster.submit("ann", spread(0), List.of(small(0, 2e8).withBytesPerState((int)
-                (2.5 * (double) cluster.nodes.getFirst().memoryBytes() / 2e8))));
+        SimulatedClient client =
+                cluster.submit("ann", spread(0), List.of(small(0, 2e8).withBytesPerState((int)
+                        (2.5 * (double) cluster.nodes.getFirst().memoryBytes() / 2e8))));
         awaitGroupOf(cluster, 4);
         SimulatedAttempt large = cluster.attempts.getLast();
         assertThat(cluster.time.runUntil(() -> large.progress().states() > 1.6e8, HOUR_MILLIS))

@@ -2,21 +2,21 @@ package org.reachline.cluster.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.primitives.Bytes;
 import java.util.List;
+import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import java.util.SplittableRandom;
 import org.junitpioneer.jupiter.ExpectedToFail;
-import com.google.common.primitives.Bytes;
-import org.reachline.store.Cbor;
-import org.reachline.cluster.protocol.Packed;
-import org.reachline.cluster.jobs.LedgerLimits;
 import org.reachline.check.Status;
+import org.reachline.cluster.jobs.LedgerLimits;
+import org.reachline.cluster.protocol.Packed;
 import org.reachline.cluster.protocol.TaskEnding;
 import org.reachline.schedule.Estimate;
+import org.reachline.store.Cbor;
 import org.reachline.task.CheckOptions;
 import org.reachline.task.NoVerdictException;
 
@@ -214,9 +214,13 @@ class StarvationTest {
         byte[] noise = new byte[6 << 20];
         new SplittableRandom(1).nextBytes(noise);
         for (int id = 100; id < 103; id++) {
-            cluster.submit("bob", others, List.of(endless(id), SimulatedTask.search(id + 100, 1e4, 1).forecast(1)));
+            cluster.submit(
+                    "bob",
+                    others,
+                    List.of(endless(id), SimulatedTask.search(id + 100, 1e4, 1).forecast(1)));
             int large = id;
-            cluster.time.runUntil(() -> attemptsAt(cluster, large).stream().anyMatch(SimulatedAttempt::running), 600_000);
+            cluster.time.runUntil(
+                    () -> attemptsAt(cluster, large).stream().anyMatch(SimulatedAttempt::running), 600_000);
             SimulatedAttempt attempt = attemptsAt(cluster, large).getLast();
             byte[] count = Cbor.write(new SimulatedAttempt.Count(attempt.spec.number(), 1, 0));
             attempt.ending().complete(new TaskEnding.Answered(1, Packed.of(Bytes.concat(count, noise))));

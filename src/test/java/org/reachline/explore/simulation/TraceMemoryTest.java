@@ -8,16 +8,16 @@ import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.reachline.task.Verdict;
-import org.reachline.language.ParsedModel;
-import org.reachline.language.ModelReader;
 import org.reachline.check.Failures;
 import org.reachline.explore.Assignment;
 import org.reachline.explore.Exploration;
+import org.reachline.language.ModelReader;
+import org.reachline.language.ParsedModel;
 import org.reachline.task.MemoryPool;
 import org.reachline.task.Outcome;
 import org.reachline.task.Progress;
 import org.reachline.task.Task;
+import org.reachline.task.Verdict;
 import org.reachline.testing.Models;
 import org.reachline.testing.Outcomes;
 import org.reachline.testing.PlainExplorer;
@@ -99,7 +99,10 @@ class TraceMemoryTest {
                 property drains : AG EF not plant.a
                 """));
         Task grid = new Task(
-                parsed.model(), List.of(0), false, List.of(parsed.properties().getFirst().claim()));
+                parsed.model(),
+                List.of(0),
+                false,
+                List.of(parsed.properties().getFirst().claim()));
         long states = PlainExplorer.explore(Task.of(parsed.model())).work().exploredStates();
         Simulation world = new Simulation(3, grid, SimulatedNode.MEMORY_BYTES * 3 / 40 / states, 6);
         world.peers.forEach(peer -> world.node(peer).memory().reserve(SimulatedNode.MEMORY_BYTES * 9 / 10));
@@ -107,12 +110,16 @@ class TraceMemoryTest {
         world.timeline.runUntil(() -> exploration.progress().phase() == Progress.Phase.COUNTING, Duration.ofHours(1));
         assertThat(exploration.outcome()).isNotDone();
         if (join) {
-            exploration.resize(world.peers.stream().map(peer -> new Assignment.Member(peer, 1)).toList());
+            exploration.resize(world.peers.stream()
+                    .map(peer -> new Assignment.Member(peer, 1))
+                    .toList());
         }
         world.timeline.runUntil(exploration.outcome()::isDone, Duration.ofDays(1));
 
         if (join) {
-            assertThat(exploration.outcome().getNow(null).verdicts()).extracting(Verdict::holds).containsExactly(true);
+            assertThat(exploration.outcome().getNow(null).verdicts())
+                    .extracting(Verdict::holds)
+                    .containsExactly(true);
         } else {
             assertThat(exploration.outcome().exceptionNow()).matches(Failures::isOutOfMemory);
         }

@@ -1,5 +1,6 @@
 package org.reachline.catalog;
 
+import org.reachline.catalog.protocol.Origin;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.base.Stopwatch;
@@ -144,7 +145,8 @@ public final class CatalogAdmin {
                     "; name running nodes to take their place");
         }
         // The clock orders this generation after one of which no trace is left here.
-        Group successors = new Group(Math.max(census.lastTerm(), Instant.now().getEpochSecond()) + TERM_LEAP, members);
+        long clock = best.map(copy -> copy.roster().origin()).orElse(Origin.NONE).termClock();
+        Group successors = new Group(Math.max(census.lastTerm(), clock) + TERM_LEAP, members);
         List<Peer> absent = knownAnd(former).stream()
                 .filter(node -> !successors.contains(node))
                 .toList();

@@ -1,5 +1,7 @@
 package org.reachline.catalog;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.reachline.catalog.protocol.Standing;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.reachline.catalog.TestGroup.await;
 import static org.reachline.catalog.TestGroup.awaitTrue;
@@ -126,5 +128,41 @@ class SupersededCopyTest {
             folder.join(TestGroup.roster(new Group(1, members)));
             folder.setAside();
         }
+    }
+
+    @Test
+    void aRecoverySupersedesAnEarlierOneFromAnotherCopy() throws Exception {
+        assertTheLastRecoveryPrevails(1);
+    }
+
+    @Test
+    @ExpectedToFail(value = "each recovery puts the terms further ahead of the clock", withExceptions = AssertionError.class)
+    void aRecoverySupersedesTwoRecentOnesThatItsCopyHasMissed() throws Exception {
+        assertTheLastRecoveryPrevails(2);
+    }
+
+    private void assertTheLastRecoveryPrevails(int missed) throws Exception {
+        try (TestGroup group = new TestGroup(root, 3)) {
+            group.stop(group.names);
+            long generation = recoverOnly(group, List.of("a", "b"));
+            for (int recovery = 0; recovery < missed; recovery++) {
+                generation = recoverOnly(group, List.of("a"));
+            }
+
+            assertThat(recoverOnly(group, List.of("b"))).isGreaterThan(generation);
+        }
+    }
+
+    /** Starts some stopped nodes, recovers them, adds a member that is then lost, and returns their generation. */
+    private static long recoverOnly(TestGroup group, List<String> names) throws Exception {
+        group.start(names);
+        names.forEach(name -> TestGroup.await(() -> group.standing(name)));
+        group.admin().recover(List.of(), false);
+        Standing recovered = TestGroup.await(() -> group.standing(names.getFirst()));
+        group.add("spare-of-" + names.getFirst() + recovered.group().generation());
+        long term = TestGroup.await(() -> group.standing(names.getFirst())).term();
+        group.stop(group.runningNames());
+        TestGroup.awaitClock(term - recovered.roster().origin().headStart() + 1);
+        return recovered.group().generation();
     }
 }

@@ -1,6 +1,5 @@
 package org.reachline.catalog.guard;
 
-import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -169,7 +168,7 @@ public record Survey(Standing own, List<Standing> others, Set<String> withoutCop
         if (all().anyMatch(Standing::admitted)) {
             return highest;
         }
-        long clock = Instant.now().getEpochSecond() + best().roster().origin().headStart();
+        long clock = best().roster().origin().termClock();
         if (highest <= clock) {
             return clock;
         }

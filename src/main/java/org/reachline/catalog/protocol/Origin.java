@@ -1,5 +1,7 @@
 package org.reachline.catalog.protocol;
 
+import java.time.Instant;
+
 /**
  * How a generation began.
  *
@@ -9,4 +11,9 @@ package org.reachline.catalog.protocol;
 public record Origin(Position inherited, long headStart) {
     /** A catalog that was formed, or whose origin was not stored. */
     public static final Origin NONE = new Origin(Position.NONE, 0);
+
+    /** Returns the present second, as its terms count it. They seldom get ahead of that. */
+    public long termClock() {
+        return Instant.now().getEpochSecond() + headStart;
+    }
 }

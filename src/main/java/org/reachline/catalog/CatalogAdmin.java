@@ -1,6 +1,5 @@
 package org.reachline.catalog;
 
-import org.reachline.catalog.protocol.Origin;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.base.Stopwatch;
@@ -23,6 +22,7 @@ import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.reachline.catalog.protocol.Group;
+import org.reachline.catalog.protocol.Origin;
 import org.reachline.catalog.protocol.Request;
 import org.reachline.catalog.protocol.Standing;
 import org.reachline.transport.Peer;
@@ -145,7 +145,8 @@ public final class CatalogAdmin {
                     "; name running nodes to take their place");
         }
         // The clock orders this generation after one of which no trace is left here.
-        long clock = best.map(copy -> copy.roster().origin()).orElse(Origin.NONE).termClock();
+        long clock =
+                best.map(copy -> copy.roster().origin()).orElse(Origin.NONE).termClock();
         Group successors = new Group(Math.max(census.lastTerm(), clock) + TERM_LEAP, members);
         List<Peer> absent = knownAnd(former).stream()
                 .filter(node -> !successors.contains(node))

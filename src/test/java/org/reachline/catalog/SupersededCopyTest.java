@@ -1,7 +1,5 @@
 package org.reachline.catalog;
 
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.reachline.catalog.protocol.Standing;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.reachline.catalog.TestGroup.await;
 import static org.reachline.catalog.TestGroup.awaitTrue;
@@ -17,9 +15,11 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.reachline.catalog.disk.CatalogFolder;
 import org.reachline.catalog.protocol.Group;
 import org.reachline.catalog.protocol.Request;
+import org.reachline.catalog.protocol.Standing;
 import org.reachline.transport.Peer;
 
 /** A copy that was set aside may still be the only one that holds a write. */
@@ -136,7 +136,9 @@ class SupersededCopyTest {
     }
 
     @Test
-    @ExpectedToFail(value = "each recovery puts the terms further ahead of the clock", withExceptions = AssertionError.class)
+    @ExpectedToFail(
+            value = "each recovery puts the terms further ahead of the clock",
+            withExceptions = AssertionError.class)
     void aRecoverySupersedesTwoRecentOnesThatItsCopyHasMissed() throws Exception {
         assertTheLastRecoveryPrevails(2);
     }

@@ -67,9 +67,9 @@ public final class MarkingSet {
     }
 
     private Optional<int[]> find(Formula formula, Question question) {
-        Formula open = PartialFormulas.fill(formula, Map.of(), _ -> false);
-        int first = open.places().mapToInt(firstLevels::get).min().orElse(0);
-        Rest whole = question.at(first, open);
+        PartialFormulas.Filled open = PartialFormulas.fill(formula, Map.of(), _ -> false);
+        int first = open.formula().places().mapToInt(firstLevels::get).min().orElse(0);
+        Rest whole = question.at(first, open, 0);
         int[] edges = new int[levels.length];
         for (int node = ROOT; node < levels[first].nodes(); node++) {
             if (whole.find(node, edges)) {
@@ -87,7 +87,7 @@ public final class MarkingSet {
     public BigInteger count(Formula formula) {
         try (Question question = new Question(Byte.SIZE * BYTES_PER_COUNT)) {
             return levels[0].nodes() > ROOT
-                    ? question.at(0, PartialFormulas.fill(formula, Map.of(), _ -> false))
+                    ? question.at(0, PartialFormulas.fill(formula, Map.of(), _ -> false), 0)
                             .count(ROOT)
                     : BigInteger.ZERO;
         }
@@ -136,7 +136,6 @@ public final class MarkingSet {
 
         /** Pays for filling in a formula, where that will not be remembered. */
         void spend(Formula formula) {
-            Interruption.poll();
             workLeft -= 1 + formula.places().count();
             if (workLeft < 0) {
                 throw new NoVerdictException(
@@ -149,18 +148,24 @@ public final class MarkingSet {
             memory.accept(-bytes);
         }
 
-        Rest at(int level, Formula formula) {
+        /** {@code unpaidBytes} is that of the rest which was filled in, and whose parts this one may hold. */
+        Rest at(int level, PartialFormulas.Filled filled, long unpaidBytes) {
+            Interruption.poll();
+            Formula formula = filled.formula();
             Key key = new Key(level, formula);
             Rest rest = rests.get(key);
             if (rest == null) {
+                boolean settled = formula.places().findAny().isEmpty();
+                long formulaBytes = settled ? 0 : unpaidBytes + filled.newBytes();
                 long needed = level == levels.length || formula.equals(PartialFormulas.NEVER)
                         ? 0
                         : BYTES_PER_REST
+ + formulaBytes
                                 + (long) Integer.BYTES * levels[level].valueCount()
                                 + (long) bitsPerNode * levels[level].nodes() / Byte.SIZE;
-                boolean settled = formula.places().findAny().isEmpty();
-                rest = new Rest(this, level, formula, settled || bytes + needed <= MOST_BYTES_PER_QUESTION);
-                if (rest.kept) {
+                boolean kept = settled || bytes + needed <= MOST_BYTES_PER_QUESTION;
+                rest = new Rest(this, level, formula, kept, kept ? 0 : formulaBytes);
+                if (kept) {
                     charge(needed);
                     rests.put(key, rest);
                 }
@@ -181,16 +186,21 @@ public final class MarkingSet {
         private final Formula formula;
         private final boolean kept;
         private final boolean never;
+
+        /** The size of the parts of its formula that no kept rest is charged for. */
+        private final long unpaidBytes;
+
         private final BitSet searched = new BitSet();
         private int @Nullable [] localsRead;
         private @Nullable Rest[] byValue = {};
         private @Nullable BigInteger[] counts = {};
 
-        Rest(Question question, int index, Formula formula, boolean kept) {
+        Rest(Question question, int index, Formula formula, boolean kept, long unpaidBytes) {
             this.question = question;
             this.index = index;
             this.formula = formula;
             this.kept = kept;
+            this.unpaidBytes = unpaidBytes;
             never = formula.equals(PartialFormulas.NEVER);
         }
 
@@ -278,7 +288,7 @@ public final class MarkingSet {
             }
             return question.at(
                     index + 1,
-                    PartialFormulas.fill(formula, given, place -> lastLevels.getOrDefault(place, 0) > index));
+                    PartialFormulas.fill(formula, given, place -> lastLevels.getOrDefault(place, 0) > index), unpaidBytes);
         }
     }
 }

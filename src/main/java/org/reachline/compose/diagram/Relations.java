@@ -192,6 +192,11 @@ public final class Relations implements AutoCloseable {
         bytes += more;
     }
 
+    /** Accounts for the work of those rules, as {@link Meter#spend} does. */
+    public void spend(int units) {
+        forest.meter.spend(units);
+    }
+
     private final class MeteredRule implements IntFunction<Arc> {
         private final IntFunction<Arc> rule;
         private int highestValue;

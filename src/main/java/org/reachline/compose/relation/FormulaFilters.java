@@ -20,6 +20,8 @@ import org.reachline.model.Formula;
  * Makes filters that keep the states in which a formula holds. Each level fills in its places and passes on the rest.
  */
 public final class FormulaFilters {
+    private static final int BYTES_PER_FILTER = 128;
+
     private final List<? extends Level> levels;
     private final Relations relations;
     private final Map<Rest, Relation> filters = new HashMap<>();
@@ -35,10 +37,11 @@ public final class FormulaFilters {
     }
 
     public Relation of(Formula formula) {
-        return at(0, formula);
+        return at(0, formula, 0);
     }
 
-    private Relation at(int level, Formula formula) {
+    /** {@code newBytes} is the size of what the formula does not share with one that is kept already. */
+    private Relation at(int level, Formula formula, long newBytes) {
         if (formula.equals(Formula.always())) {
             return Relation.IDENTITY;
         }
@@ -48,8 +51,13 @@ public final class FormulaFilters {
             int[] locals = IntStream.range(0, owner.places().size())
                     .filter(local -> mentioned.contains(owner.places().get(local)))
                     .toArray();
+            relations.charge(BYTES_PER_FILTER + newBytes + (long) Integer.BYTES * locals.length);
             if (locals.length == 0 && !mentioned.isEmpty()) {
-                return relations.of(value -> Arc.to(value, at(level + 1, formula)));
+                int work = Math.toIntExact(formula.places().count());
+                return relations.of(value -> {
+                    relations.spend(work);
+                    return Arc.to(value, at(level + 1, formula, 0));
+                });
             }
             AlikeValues alike = alikeValues.computeIfAbsent(
                     new Reading(level, Ints.asList(locals)), _ -> new AlikeValues(relations::charge));
@@ -68,8 +76,11 @@ public final class FormulaFilters {
                         for (int local : locals) {
                             tokens.put(owner.places().get(local), marking[local]);
                         }
-                        Formula rest = PartialFormulas.fill(formula, tokens, _ -> false);
-                        return rest.equals(PartialFormulas.NEVER) ? Arc.END : Arc.to(value, at(level + 1, rest));
+                        PartialFormulas.Filled rest = PartialFormulas.fill(formula, tokens, _ -> false);
+                        relations.spend(rest.work());
+                        return rest.formula().equals(PartialFormulas.NEVER)
+                                ? Arc.END
+                                : Arc.to(value, at(level + 1, rest.formula(), rest.newBytes()));
                     });
         });
     }

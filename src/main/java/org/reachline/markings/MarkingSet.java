@@ -160,7 +160,7 @@ public final class MarkingSet {
                 long needed = level == levels.length || formula.equals(PartialFormulas.NEVER)
                         ? 0
                         : BYTES_PER_REST
- + formulaBytes
+                                + formulaBytes
                                 + (long) Integer.BYTES * levels[level].valueCount()
                                 + (long) bitsPerNode * levels[level].nodes() / Byte.SIZE;
                 boolean kept = settled || bytes + needed <= MOST_BYTES_PER_QUESTION;
@@ -288,7 +288,8 @@ public final class MarkingSet {
             }
             return question.at(
                     index + 1,
-                    PartialFormulas.fill(formula, given, place -> lastLevels.getOrDefault(place, 0) > index), unpaidBytes);
+                    PartialFormulas.fill(formula, given, place -> lastLevels.getOrDefault(place, 0) > index),
+                    unpaidBytes);
         }
     }
 }

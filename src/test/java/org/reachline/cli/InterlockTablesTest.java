@@ -40,7 +40,8 @@ final class InterlockTablesTest {
     /** It holds, since each row has a valve that is both open and shut. */
     private static String table() {
         Random random = new Random(1);
-        return Stream.generate(() -> random.ints(0, VALVES).distinct().limit(4).boxed().toArray())
+        return Stream.generate(
+                        () -> random.ints(0, VALVES).distinct().limit(4).boxed().toArray())
                 .limit(ROWS)
                 .map("not (v%d.open and v%d.shut and v%d.open and v%4$d.open and v%4$d.shut)"::formatted)
                 .collect(joining(" and\n", "invariant interlocks : ", ""));

@@ -101,7 +101,8 @@ final class PartClaims {
     private static boolean countsNothing(Claim claim) {
         return claim instanceof Claim.Count(StateFormula.Marking marking)
                 && marking.formulas().stream()
-                        .map(formula -> PartialFormulas.fill(formula, Map.of(), _ -> false).formula())
+                        .map(formula -> PartialFormulas.fill(formula, Map.of(), _ -> false)
+                                .formula())
                         .allMatch(PartialFormulas.NEVER::equals);
     }
 }

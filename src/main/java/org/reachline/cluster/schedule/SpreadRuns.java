@@ -1,5 +1,6 @@
 package org.reachline.cluster.schedule;
 
+import java.util.HashMap;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import com.google.common.collect.Sets;
@@ -35,6 +36,9 @@ final class SpreadRuns {
     /** A turn doubles with each that both runs have had, so that even those which are slow to restore get further. */
     private static final int MOST_DOUBLINGS = 10;
 
+    /** A node with this part of another's memory is as large, since like machines differ by some pages. */
+    private static final double LIKE_SIZE = 0.99;
+
     private final Fleet fleet;
     private final Attempts attempts;
 
@@ -52,6 +56,7 @@ final class SpreadRuns {
     /**
      * Starts needed runs until one finds no room: one that starves first, and then those of the owner who runs the
      * fewest, the longest waiting first. Owners who run fewer pass one that finds no room, until a search gives way to it.
+     * All pass it on nodes that are too small for it.
      * Returns the nodes that are being cleared for the next, and must get no other work.
      */
     Set<Host> start(List<Run> waiting, List<Host> usable, long nowMillis) {
@@ -60,6 +65,7 @@ final class SpreadRuns {
                 .collect(Collectors.toCollection(ArrayList::new));
         favoured = favoured.filter(left::contains);
         widen(usable, nowMillis);
+        Map<Run, Long> passesBelowBytes = new HashMap<>();
         while (!left.isEmpty()) {
             Multiset<Owner> running = HashMultiset.create();
             spreadAttempts().forEach(attempt -> running.add(attempt.payer.owner));
@@ -69,16 +75,23 @@ final class SpreadRuns {
                             .thenComparingInt(one -> running.count(one.payer().owner))
                             .thenComparingLong(one -> -one.history.stateMillis(nowMillis))));
             Offer offer = offerTo(run, usable, nowMillis);
-            List<Host> roomy = withRoom(run, offer.hosts(), nowMillis);
+            long belowBytes = passesBelowBytes.getOrDefault(run, Long.MAX_VALUE);
+            List<Host> roomy = withRoom(run, smallerThan(belowBytes, offer.hosts()), nowMillis);
             if (roomy.size() < offer.nodes()) {
-                if (offer.hosts().size() >= offer.nodes()) {
+                if (offer.hosts().size() >= offer.nodes() && !passesBelowBytes.containsKey(run)) {
                     makeRoom(run, Sets.difference(Set.copyOf(offer.hosts()), Set.copyOf(roomy)), running, nowMillis);
                 }
                 if (favoured.isPresent()) {
                     break;
                 }
                 int ownRuns = running.count(run.payer().owner);
-                left.removeIf(one -> running.count(one.payer().owner) >= ownRuns);
+                Predicate<Run> isBehind = one -> running.count(one.payer().owner) >= ownRuns;
+                long leastBytes = leastNodeBytes(run);
+                left.remove(run);
+                if (smallerThan(leastBytes, usable).isEmpty()) {
+                    left.removeIf(isBehind);
+                }
+                left.stream().filter(isBehind).forEach(one -> passesBelowBytes.merge(one, leastBytes, Math::min));
                 continue;
             }
             List<Host> hosts = roomy.subList(0, offer.nodes());
@@ -162,7 +175,7 @@ final class SpreadRuns {
      */
     private Offer offerTo(Run run, List<Host> usable, long nowMillis) {
         List<Host> hanging = fleet.toRelieve();
-        long leastBytes = needsMemory(run) ? run.bestNodeBytes(fleet) : 0;
+        long leastBytes = leastNodeBytes(run);
         Predicate<Host> tooSmall = host -> host.memoryBytes() < leastBytes;
         int plainNodes = (int) run.roomyAmong(fleet.offCatalog(fleet.withDisk())).stream()
                 .filter(tooSmall.negate())
@@ -187,6 +200,14 @@ final class SpreadRuns {
         hosts.removeAll(hanging);
         hosts.removeIf(tooSmall);
         return new Offer(run.roomyAmong(hosts), nodes);
+    }
+
+    private long leastNodeBytes(Run run) {
+        return needsMemory(run) ? (long) (LIKE_SIZE * (double) run.bestNodeBytes(fleet)) : 0;
+    }
+
+    private static List<Host> smallerThan(long memoryBytes, List<Host> hosts) {
+        return hosts.stream().filter(host -> host.memoryBytes() < memoryBytes).toList();
     }
 
     private static boolean needsMemory(Run run) {

@@ -240,6 +240,24 @@ class LackOfMemoryTest {
         assertThat(cluster.attempts.getLast().spec.maySpill()).isTrue();
     }
 
+    @Test
+    void aSpreadTaskThatWaitsForTheLargestNodeLeavesTheOthersToLaterOnes() {
+        Simulation cluster = Simulation.settled(3);
+        cluster.addNode(2);
+        cluster.time.pass(1_000);
+        for (int task = 0; task < 2; task++) {
+            cluster.submit("ann", spread(1), List.of(small(task, 1e12)));
+            cluster.time.pass(2_000);
+            runOutOfMemory(cluster.attempts.getLast());
+            cluster.time.pass(20_000);
+        }
+        assertThat(cluster.attempts).filteredOn(SimulatedAttempt::running).hasSize(1);
+
+        SimulatedClient later = cluster.submit("ann", spread(1), List.of(small(2, 64)));
+
+        assertThat(cluster.time.runUntil(later::done, 30_000)).isTrue();
+    }
+
     /** Returns a task with as many bytes as so many nodes have. It needs more of them, since they fill unevenly. */
     private static SimulatedTask filling(Simulation cluster, double nodes) {
         return SimulatedTask.of(0, STATES).withBytesPerState((int)

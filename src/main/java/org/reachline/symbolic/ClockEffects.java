@@ -9,6 +9,7 @@ import java.util.List;
 import org.reachline.clocks.ClockSets;
 import org.reachline.clocks.Interval;
 import org.reachline.clocks.Prefetch;
+import org.reachline.concurrent.Interruption;
 import org.reachline.model.Switch;
 import org.reachline.model.Transition.Take;
 import org.reachline.semantics.Net;
@@ -121,6 +122,7 @@ final class ClockEffects {
     }
 
     private Action addAction(int layout, Shape shape, int effect) {
+        Interruption.poll();
         Effect wanted = effects.get(effect);
         Action action = wanted.kind() == Effect.Kind.SWITCH
                 ? ofSwitch(timing(layout, shape), shape, wanted)

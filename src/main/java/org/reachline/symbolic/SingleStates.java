@@ -10,6 +10,7 @@ import java.util.stream.IntStream;
 import org.reachline.clocks.ClockSets;
 import org.reachline.clocks.Members;
 import org.reachline.clocks.Sets;
+import org.reachline.concurrent.Interruption;
 
 /**
  * Takes {@link LabelledSets} apart into single states, and makes them of such. A state is the values of its marking's
@@ -17,6 +18,7 @@ import org.reachline.clocks.Sets;
  */
 public final class SingleStates {
     private static final int NO_LEADER = -1;
+    private static final int CANDIDATES_PER_POLL = 64;
 
     private final LabelledSets sets;
     private final ClockSets diagrams;
@@ -92,6 +94,9 @@ public final class SingleStates {
             int leader = byValues.getOrDefault(hash, clock);
             leader = leader != clock && follows(clock, leader, stops[clock], states, count) ? leader : clock;
             for (int index = 0; stopped && leader == clock && index < candidates.size(); index++) {
+                if ((index + 1) % CANDIDATES_PER_POLL == 0) {
+                    Interruption.poll();
+                }
                 int candidate = candidates.getInt(index);
                 leader = follows(clock, candidate, stops[clock], states, count) ? candidate : clock;
             }

@@ -5,6 +5,7 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import org.jspecify.annotations.Nullable;
 import org.reachline.clocks.ClockSets;
 import org.reachline.clocks.Sets;
+import org.reachline.concurrent.Interruption;
 import org.reachline.semantics.Net;
 import org.reachline.semantics.Nets;
 import org.reachline.task.MemoryAccount;
@@ -89,6 +90,8 @@ final class SmallSets {
         if (shape.clocks.length < LEAST_CLOCKS && shape.widestWindow < LEAST_WINDOW) {
             return null;
         }
+        // Each move of a marking comes by here, and may then cost a pass over all its clocks.
+        Interruption.poll();
         Net net = nets.get(shape.configuration);
         long values = Math.min(diagrams.size(set), Integer.MAX_VALUE) * net.placeCount();
         if (values > Math.min(MOST_VALUES, memory.roomBytes() / (4 * Long.BYTES) + heldValues)) {

@@ -9,6 +9,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -102,12 +103,24 @@ public final class CatalogAdmin {
      */
     public Recovery recover(List<Peer> additions, boolean mayStartEmpty) throws IOException, InterruptedException {
         Census census = settledCensus(knownAnd(additions));
+        Set<Peer> probed = new HashSet<>();
+        Set<String> writable = new HashSet<>();
+        // A probe may take long enough for another recovery to begin to serve, so a census comes last.
+        while (census.needsRecovery() && probed.addAll(census.replies().keySet())) {
+            writable = probe(probed);
+            census = Census.take(transport, knownAnd(additions)).orFuller(census);
+        }
+        return recover(census, writable, additions, mayStartEmpty);
+    }
+
+    private Recovery recover(Census census, Set<String> writable, List<Peer> additions, boolean mayStartEmpty)
+            throws IOException, InterruptedException {
         if (census.leader().isEmpty()) {
             census.requireOneCatalog();
         }
         census.requireAnswers(additions);
         census.requireKnownHolder();
-        if (census.leader().isPresent() || census.majorityCounts()) {
+        if (!census.needsRecovery()) {
             Group group = census.leader().or(census::mostComplete).orElseThrow().group();
             if (isUnrecordedRecovery(group, additions)) {
                 List<Peer> absent =
@@ -117,7 +130,7 @@ public final class CatalogAdmin {
             throw new IOException(
                     "a majority of the catalog's members is alive, so it needs no recovery; replace its dead members instead");
         }
-        Predicate<Peer> canWrite = probe(census.replies().keySet());
+        Predicate<Peer> canWrite = node -> writable.contains(node.name());
         for (Peer node : additions) {
             if (!canWrite.test(node)) {
                 throw new IOException(node.name() + " cannot write to its disk; name another node");
@@ -151,12 +164,14 @@ public final class CatalogAdmin {
         List<Peer> absent = knownAnd(former).stream()
                 .filter(node -> !successors.contains(node))
                 .toList();
+        Peer founder = best.map(Standing::member).filter(canWrite).orElse(members.getFirst());
         long changedAtMillis = restart(
-                best.map(Standing::member).filter(canWrite).orElse(members.getFirst()),
+                founder,
                 new Request.Restart(
                         successors,
                         absent,
                         census.certificates(),
+                        census.toldBy(founder).orElse(null),
                         best.filter(copy -> !canWrite.test(copy.member())).orElse(null)));
         awaitLeader(members, leader -> leader.group().generation() == successors.generation());
         return new Recovery(
@@ -192,13 +207,12 @@ public final class CatalogAdmin {
     }
 
     /** Finds out which of some nodes can write to their disks. A new generation would wait for any other for ever. */
-    private Predicate<Peer> probe(Collection<Peer> nodes) {
-        Set<String> writable = new Request.Probe()
+    private Set<String> probe(Collection<Peer> nodes) {
+        return new Request.Probe()
                 .sendToAll(transport, nodes, PROBE_TIMEOUT).entrySet().stream()
                         .filter(Map.Entry::getValue)
                         .map(reply -> reply.getKey().name())
                         .collect(Collectors.toSet());
-        return node -> writable.contains(node.name());
     }
 
     /** A large catalog may take any time to be copied and checked, so this waits for as long as the node and its disk answer. */

@@ -142,6 +142,26 @@ record Census(Map<Peer, Request.Look.Reply> replies, Set<Peer> ofOtherRelease, O
                 .max(Comparator.comparingLong(Standing::term));
     }
 
+    boolean needsRecovery() {
+        return leader().isEmpty() && !majorityCounts();
+    }
+
+    /** Returns the latest that a node has told of its copy, whoever's that is. */
+    Optional<Standing> toldBy(Peer node) {
+        return ownership.replies().values().stream()
+                .map(Request.Look.Reply::standing)
+                .filter(copy -> copy != null && copy.member().name().equals(node.name()))
+                .max(Comparator.comparingLong((Standing copy) -> copy.group().generation())
+                        .thenComparing(Standing::last));
+    }
+
+    /** Tells whether a recovery has gone on from a copy's generation, or from a later one. */
+    boolean supersedes(Standing copy) {
+        return holders()
+                .anyMatch(other -> other.group().generation() > copy.group().generation()
+                        && other.roster().sharesCatalogWith(copy.roster()));
+    }
+
     boolean majorityAnswers() {
         return isMajority(this::answers);
     }

@@ -2,8 +2,10 @@ package org.reachline.catalog;
 
 import java.io.Closeable;
 import java.io.IOException;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.reachline.catalog.disk.CatalogFolder;
 import org.reachline.catalog.disk.Copy;
 import org.reachline.catalog.disk.DamageException;
@@ -20,6 +22,7 @@ import org.reachline.catalog.protocol.Standing;
 import org.reachline.catalog.raft.LogTail;
 import org.reachline.catalog.raft.StoredCopy;
 import org.reachline.catalog.raft.StoredRoster;
+import org.reachline.transport.Peer;
 import org.reachline.transport.Transport;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -29,6 +32,8 @@ import org.slf4j.LoggerFactory;
  * thread, which changes nothing while Ratis runs on the copy.
  */
 final class Custody {
+    static final String OVERTAKEN = "it has gone on or been recovered since this command looked at it. Run this again";
+
     private static final Logger LOG = LoggerFactory.getLogger(Custody.class);
 
     private final Transport transport;
@@ -166,6 +171,12 @@ final class Custody {
                     transport.self(), folder.borrowed(lender.group().generation()), lender.roster(), listing);
             Loan.fetch(transport, lender, borrowed);
             Table contents = borrowed.salvage();
+            // A large copy takes long enough for another recovery to begin to serve.
+            List<Peer> nodes = Stream.concat(request.successors().members().stream(), request.absent().stream())
+                    .toList();
+            if (Census.take(transport, nodes).supersedes(lender)) {
+                throw new IOException(OVERTAKEN);
+            }
             Roster first = lender.roster().followedBy(firstRoster(request, contents));
             noteWritesLeftOut(first);
             seed(first, contents, lender.member().name());

@@ -273,6 +273,8 @@ final class Keeper implements AutoCloseable {
                         .allMatch(old ->
                                 old.group().generation() < request.successors().generation()),
                 "the catalog has been recovered since");
+        Standing own = look().standing();
+        checkState(own == null || !request.isOvertakenBy(own), Custody.OVERTAKEN);
         Standing lender = request.lender();
         long changedAtMillis = lender == null ? seedFromOwnCopy(request) : seedFrom(lender, request);
         idle.forget();

@@ -4,16 +4,23 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.reachline.catalog.TestGroup.await;
 import static org.reachline.catalog.TestGroup.awaitTrue;
+import static org.reachline.catalog.TestGroup.listing;
 import static org.reachline.testing.MemoryNetwork.peer;
 
 import com.google.common.base.Stopwatch;
 import com.google.common.base.Suppliers;
+import com.google.common.reflect.Reflection;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -22,6 +29,10 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.reachline.catalog.FaultyDisks.Operation;
+import org.reachline.catalog.protocol.Request;
+import org.reachline.store.Cbor;
+import org.reachline.transport.Peer;
+import org.reachline.transport.Transport;
 
 /** Recoveries beside a node that answers, and whose disk fails all writes or is slow. */
 class RecoveryDiskTest {
@@ -141,6 +152,50 @@ class RecoveryDiskTest {
             assertThat(sinceStart.get().elapsed().toSeconds()).isGreaterThanOrEqualTo(22);
             assertThat(group.get("job")).isEqualTo("kept");
         }
+    }
+
+    /** The other recovery runs while this one probes, while its request is on its way, or while the copy is fetched. */
+    @ParameterizedTest
+    @ValueSource(classes = {Request.Probe.class, Request.Restart.class, Request.ListFiles.class})
+    void aRecoveryThatAnotherHasOvertakenChangesNothing(Class<?> heldCall) throws Exception {
+        try (TestGroup group = new TestGroup(root, 1);
+                ExecutorService threads = Executors.newCachedThreadPool()) {
+            group.put("early", "kept");
+            group.stop("a");
+            startUnwritable(group, "a");
+            CompletableFuture<Void> reached = new CompletableFuture<>();
+            CompletableFuture<Void> released = new CompletableFuture<>();
+            group.start("x");
+            group.start(holding(group.network.join("y"), heldCall, reached, released), listing(group.peers()));
+            Peer winner = peer(heldCall == Request.Restart.class ? "y" : "x");
+            Transport link = holding(group.network.join("slow"), heldCall, reached, released);
+            CatalogAdmin slow = new CatalogAdmin(link, List.of(peer("a"), peer("x")));
+            Future<?> overtaken = threads.submit(() -> slow.recover(List.of(peer("y")), false));
+            try {
+                reached.get(1, TimeUnit.MINUTES);
+                group.admin().recover(List.of(winner), false);
+                group.put("late", "kept");
+            } finally {
+                released.complete(null);
+            }
+
+            assertThatThrownBy(overtaken::get).hasMessageFindingMatch("recovered since|needs no recovery");
+            assertThat(group.leader()).isEqualTo(winner.name());
+            assertThat(group.get("early")).isEqualTo("kept");
+            assertThat(group.get("late")).isEqualTo("kept");
+        }
+    }
+
+    /** Holds the calls of one type back. */
+    private static Transport holding(
+            Transport link, Class<?> type, CompletableFuture<Void> reached, CompletableFuture<Void> released) {
+        return Reflection.newProxy(Transport.class, (_, method, arguments) -> {
+            if (method.getName().equals("call") && type.isInstance(Cbor.read((byte[]) arguments[2], Request.class))) {
+                reached.complete(null);
+                released.join();
+            }
+            return method.invoke(link, arguments);
+        });
     }
 
     private void startUnwritable(TestGroup group, String name) throws IOException {

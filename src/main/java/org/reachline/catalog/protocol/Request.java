@@ -149,13 +149,31 @@ public sealed interface Request<R> {
      *
      * @param absent the former members that are not among the successors
      * @param certificates those by which the successors' copies know the catalog
+     * @param seen where the asked node stood when the recovery was planned, if it had a copy
      * @param lender the node whose copy to start from, if not from its own
      */
     record Restart(
             Group successors,
             List<Peer> absent,
             Set<String> certificates,
+            @Nullable Standing seen,
             @Nullable Standing lender) implements Request<Long> {
+        /** Tells whether the asked node's copy has since gained what this recovery would give up. */
+        public boolean isOvertakenBy(Standing own) {
+            if (seen == null || !seen.holdsLog()) {
+                return own.holdsLog() && (lender == null || isAhead(own, lender));
+            }
+            return own.holdsLog()
+                    && (lender == null
+                            ? own.group().generation() > seen.group().generation()
+                            : isAhead(own, seen) && isAhead(own, lender));
+        }
+
+        private static boolean isAhead(Standing own, Standing other) {
+            int order = Long.compare(own.group().generation(), other.group().generation());
+            return order == 0 ? own.last().compareTo(other.last()) > 0 : order > 0;
+        }
+
         @Override
         public Class<Long> replyType() {
             return Long.class;

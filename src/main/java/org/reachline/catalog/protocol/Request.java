@@ -157,7 +157,8 @@ public sealed interface Request<R> {
             List<Peer> absent,
             Set<String> certificates,
             @Nullable Standing seen,
-            @Nullable Standing lender) implements Request<Long> {
+            @Nullable Standing lender)
+            implements Request<Long> {
         /** Tells whether the asked node's copy has since gained what this recovery would give up. */
         public boolean isOvertakenBy(Standing own) {
             if (seen == null || !seen.holdsLog()) {

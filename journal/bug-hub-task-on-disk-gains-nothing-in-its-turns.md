@@ -14,3 +14,6 @@ doubles with each suspension in a row that saved nothing. The task lets others p
 **Cost.** A turn on disk lasts about four times as long as restoring, and so grows with the task. Meanwhile only tasks of about a second, or of unknown length, share its cores.
 
 **Not changed.** Each attempt still tries memory first, since a checkpoint does not say that its search was on disk. That time counts as repeated work.
+
+**Open lead.** A timed model of 1e8 states (`press`, `--method explore`, two nodes of 16 MiB) ran out of memory 13 times in 400 s beside the backlog, and stood at 2.7e7 states.
+Short tasks probably took its nodes' memory. That was seen once, with no control on an idle cluster.

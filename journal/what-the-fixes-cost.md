@@ -16,3 +16,6 @@ Not timed: a night of 300 revisions, many machines, and the special cases that t
 A first benchmark gave no figures for the cluster, since one of its models needed more than the limit on both commits.
 
 The same local night took 5.7 s (5.6 to 9.0) on 22f48e5 and 5.8 s (5.6 to 6.7) on 6016940, timed in the same way. Judging a failing property twice is not timed: the model for it had a mistake.
+
+On 4fefcd4, timed in the same way, that night took 6.3 s (6.0 to 6.7) against 6.1 s (5.9 to 9.1). On one thread `fifo_8` took 4.7 s (4.4 to 4.7) against 4.3 s (4.1 to 4.5),
+and `plc_8` 7.0 s (6.6 to 7.9) against 6.6 s (6.3 to 8.0). The ranges overlap, but the pruning of rival transitions may cost some percent.

@@ -8,4 +8,4 @@ Case `clients-traces-overwritten`, found by the tester `clients`, which is a mod
 - **Test:** `OutputFilesTest.longPathsThatDifferOnlyInTheMiddleKeepTheirTraces`.
 - **Cost:** Names with a part of over 70 bytes change.
 - **Later:** Each file notes its model in an extended attribute, and another model takes the next number, as within one command. A digest in every name would have broken scripts, and a
-  hidden index those that read the whole folder. A file system without such attributes behaves as before. Test: `OutputFilesTest.pathsThatDifferOnlyInSignsKeepTheirTraces`.
+  hidden index those that read the whole folder. A file system without such attributes behaves as before. Test: `OutputFilesTest.pathsThatDifferOnlyInSignsKeepTheirTraces`. That of `TraceFolderTest` has no attributes, and is expected to fail.

@@ -24,4 +24,4 @@ The case has its 39 steps from 32m, and at 30m the verdict itself does not fit. 
 **Later.** The verdict of a formula such as `(AG p) and (AG q)` needs no lists of moves, and its trace does. `DroppedClaims` now takes any such questions that `and`, `or` and `not` join, and follows the operand that
 `CtlCheck` would (`DroppedClaimsTest.aConjunctionHasItsTraceThoughTheMovesDoNotFit`, `questionsOfWhatIsReachableMayBeJoined`). They are also decided if their task ran out of memory.
 
-**Left.** A trace that runs out of memory also ends the search for the other claims' traces. The searches of a composition are unchanged.
+**Left.** Other formulas still lose their traces (`DroppedClaimsTest.anotherPropertyHasItsTraceThoughTheMovesDoNotFit`, expected to fail). A trace that runs out of memory also ends the search for the other claims' traces. The searches of a composition are unchanged.

@@ -16,6 +16,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.reachline.canonical.CanonicalTask;
 import org.reachline.check.Answer;
 import org.reachline.check.Counterexample;
@@ -41,6 +42,7 @@ final class DroppedClaimsTest {
             module M { place a = 3, b  transition move : a[1, inf] -> b }
             configuration A { instance m : M }
             """;
+    private static final String MIXED = "property mixed : a.todo and (AG a.done < 40)";
 
     @TempDir
     Path data;
@@ -109,6 +111,20 @@ final class DroppedClaimsTest {
         assertThat(traceOf("both", checkWithoutRoomForMoves())).isNotEmpty();
     }
 
+    @Test
+    void anotherPropertyHasItsVerdictThoughTheMovesDoNotFit() {
+        Result.Complete result = checkWithoutRoomForMoves(MIXED);
+
+        assertThat(result.undecided()).isEmpty();
+        assertThat(Findings.of(result)).extracting(Finding::name).contains("mixed");
+    }
+
+    @Test
+    @ExpectedToFail(value = "its trace is sought only backwards, along lists of moves", withExceptions = AssertionError.class)
+    void anotherPropertyHasItsTraceThoughTheMovesDoNotFit() {
+        assertThat(traceOf("mixed", checkWithoutRoomForMoves(MIXED))).isNotEmpty();
+    }
+
     @ParameterizedTest
     @CsvSource({
         "(AG m.b < 4) and (AG m.a < 4), true, 0",
@@ -139,13 +155,18 @@ final class DroppedClaimsTest {
     }
 
     private Result.Complete checkWithoutRoomForMoves() {
+        return checkWithoutRoomForMoves("""
+                property safe : AG a.done + b.done + c.done < 120
+                property both : (AG a.done < 40) and (AG b.done < 40)
+                """);
+    }
+
+    private Result.Complete checkWithoutRoomForMoves(String properties) {
         String text = """
                 module Order { place todo = 40, done  anytime transition make : todo -> done }
                 configuration A { instance a : Order  instance b : Order  instance c : Order }
                 allow no_standstill
-                property safe : AG a.done + b.done + c.done < 120
-                property both : (AG a.done < 40) and (AG b.done < 40)
-                """;
+                """ + properties;
         CheckOptions exploring = new CheckOptions(false, CheckOptions.Method.EXPLORE, 0, Long.MAX_VALUE, false, 5_000);
         try (LocalChecker checker = new LocalChecker(data, 1, 7 << 20)) {
             return (Result.Complete) checker.check("model", () -> ModelReader.parse(Models.sources(text)), exploring)

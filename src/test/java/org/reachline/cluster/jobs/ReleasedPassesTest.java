@@ -4,14 +4,24 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.reachline.check.Result;
+import org.reachline.check.Status;
 import org.reachline.check.Undecided;
 import org.reachline.cli.exit.ExitCode;
+import org.reachline.cluster.JobSummary;
+import org.reachline.cluster.leader.JobView;
 import org.reachline.cluster.protocol.JobOutline;
+import org.reachline.cluster.protocol.JobSpec;
 import org.reachline.cluster.protocol.Packed;
+import org.reachline.cluster.protocol.PackedSources;
+import org.reachline.task.CheckOptions;
+import org.reachline.task.Progress;
+import org.reachline.testing.Models;
 import org.reachline.testing.ReleasedFiles;
 import org.reachline.transport.Peer;
 
@@ -53,6 +63,58 @@ class ReleasedPassesTest {
                     .ignoringFields("undecided", "against.undecided")
                     .isEqualTo(stored.unpack(Result.class));
         }
+    }
+
+    @Test
+    @ExpectedToFail(value = "nothing tells that another file was sent", withExceptions = AssertionError.class)
+    void aWrongImportIsNoPass() throws IOException {
+        assertIsNoPass("imported.tnces");
+    }
+
+    @Test
+    @ExpectedToFail(value = "the net is not read again", withExceptions = AssertionError.class)
+    void aMisreadNetIsNoPass() throws IOException {
+        assertIsNoPass("misread.pnml");
+    }
+
+    @Test
+    @ExpectedToFail(value = "the models are not compared again", withExceptions = AssertionError.class)
+    void aFaultyComparisonIsNoPass() throws IOException {
+        assertIsNoPass("compared.tnces");
+    }
+
+    @Test
+    @ExpectedToFail(value = "its record does not say that it is a query", withExceptions = AssertionError.class)
+    void aStoredQueryThatFailedIsNoCheck() throws IOException {
+        try (TestLedger ledger = open("22f48e5-misread.zip", 25400)) {
+            JobRecord job = job(ledger, "asked.tnces");
+
+            assertThat(summary(job, ledger.jobs.endRecord(job)).answersQuery()).isTrue();
+        }
+    }
+
+    @Test
+    @ExpectedToFail(value = "an earlier command does not say that it sends a query", withExceptions = AssertionError.class)
+    void aWaitingQueryOfAnEarlierCommandIsNoCheck() throws IOException {
+        try (TestLedger ledger = TestLedger.form(folder, LedgerLimits.DEFAULT)) {
+            PackedSources query = PackedSources.of(Models.sources(Models.PUSHER).withQuery("deadlock"));
+            LedgerEntry entry = ledger.jobs.submit(JobSpec.of("key", "ada", "pusher.tnces", CheckOptions.DEFAULT, query));
+
+            assertThat(summary(entry.job(), null).answersQuery()).isTrue();
+        }
+    }
+
+    private void assertIsNoPass(String model) throws IOException {
+        try (TestLedger ledger = open("22f48e5-misread.zip", 25400)) {
+            Result result = ledger.jobs.result(job(ledger, model)).unpack(Result.class);
+
+            assertThat(ExitCode.ofNewFindings(result)).isNotEqualTo(ExitCode.CLEAN);
+        }
+    }
+
+    private static JobSummary summary(JobRecord job, @Nullable EndRecord end) {
+        Status status = end == null ? Status.QUEUED : end.status();
+        return new JobView(job.id(), job.model(), job.owner(), 0, job.query(), status, Progress.NONE, end).summary();
     }
 
     private static void assertJudged(TestLedger ledger, String model, int exitCode, String... undecided) {

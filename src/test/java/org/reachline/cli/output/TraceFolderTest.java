@@ -1,0 +1,52 @@
+package org.reachline.cli.output;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.FileSystem;
+import java.nio.file.FileSystems;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.reachline.check.local.LocalChecker;
+import org.reachline.language.ModelReader;
+import org.reachline.task.CheckOptions;
+import org.reachline.testing.Models;
+
+/** Separate commands share a folder in a zip archive, which is a file system without extended attributes. */
+class TraceFolderTest {
+    @TempDir
+    Path folder;
+
+    @Test
+    void aModelOverwritesOnlyItsOwnTrace() throws IOException {
+        assertThat(tracesOf("a/m.tnces", "b/m.tnces", "a/m.tnces")).hasSize(2);
+    }
+
+    @Test
+    @ExpectedToFail(value = "only an attribute tells whose a file is", withExceptions = AssertionError.class)
+    void pathsThatDifferOnlyInSignsKeepTheirTraces() throws IOException {
+        assertThat(tracesOf("a-b/m.tnces", "a/b/m.tnces")).hasSize(2);
+    }
+
+    private List<String> tracesOf(String... models) throws IOException {
+        try (FileSystem archive = FileSystems.newFileSystem(folder.resolve("traces.zip"), Map.of("create", true));
+                LocalChecker checker = new LocalChecker(folder.resolve("data"), 1, 1 << 28)) {
+            Path traces = archive.getPath("traces");
+            for (String model : models) {
+                new TraceFolder(traces)
+                        .write(checker.check(model, () -> ModelReader.parse(Models.sources(Models.PUSHER)), CheckOptions.DEFAULT)
+                                .result()
+                                .join());
+            }
+            try (Stream<Path> files = Files.list(traces)) {
+                return files.map(Path::toString).toList();
+            }
+        }
+    }
+}

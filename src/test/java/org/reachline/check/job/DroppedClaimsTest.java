@@ -120,7 +120,9 @@ final class DroppedClaimsTest {
     }
 
     @Test
-    @ExpectedToFail(value = "its trace is sought only backwards, along lists of moves", withExceptions = AssertionError.class)
+    @ExpectedToFail(
+            value = "its trace is sought only backwards, along lists of moves",
+            withExceptions = AssertionError.class)
     void anotherPropertyHasItsTraceThoughTheMovesDoNotFit() {
         assertThat(traceOf("mixed", checkWithoutRoomForMoves(MIXED))).isNotEmpty();
     }

@@ -40,7 +40,10 @@ class TraceFolderTest {
             Path traces = archive.getPath("traces");
             for (String model : models) {
                 new TraceFolder(traces)
-                        .write(checker.check(model, () -> ModelReader.parse(Models.sources(Models.PUSHER)), CheckOptions.DEFAULT)
+                        .write(checker.check(
+                                        model,
+                                        () -> ModelReader.parse(Models.sources(Models.PUSHER)),
+                                        CheckOptions.DEFAULT)
                                 .result()
                                 .join());
             }

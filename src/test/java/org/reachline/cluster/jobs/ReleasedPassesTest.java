@@ -94,11 +94,14 @@ class ReleasedPassesTest {
     }
 
     @Test
-    @ExpectedToFail(value = "an earlier command does not say that it sends a query", withExceptions = AssertionError.class)
+    @ExpectedToFail(
+            value = "an earlier command does not say that it sends a query",
+            withExceptions = AssertionError.class)
     void aWaitingQueryOfAnEarlierCommandIsNoCheck() throws IOException {
         try (TestLedger ledger = TestLedger.form(folder, LedgerLimits.DEFAULT)) {
             PackedSources query = PackedSources.of(Models.sources(Models.PUSHER).withQuery("deadlock"));
-            LedgerEntry entry = ledger.jobs.submit(JobSpec.of("key", "ada", "pusher.tnces", CheckOptions.DEFAULT, query));
+            LedgerEntry entry =
+                    ledger.jobs.submit(JobSpec.of("key", "ada", "pusher.tnces", CheckOptions.DEFAULT, query));
 
             assertThat(summary(entry.job(), null).answersQuery()).isTrue();
         }

@@ -8,19 +8,14 @@ import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
-import java.util.Collection;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.reachline.catalog.protocol.Group;
 import org.reachline.catalog.protocol.Origin;
@@ -38,7 +33,6 @@ public final class CatalogAdmin {
     private static final Duration CHANGE_TIMEOUT = Duration.ofMinutes(2);
     private static final Duration STEP_TIMEOUT = Duration.ofSeconds(30);
     private static final Duration ADMISSION_TIMEOUT = Duration.ofSeconds(5);
-    private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(10);
     private static final Duration RESTART_TIMEOUT = Duration.ofDays(1);
     private static final Duration PAUSE = Duration.ofMillis(200);
 
@@ -103,17 +97,17 @@ public final class CatalogAdmin {
      */
     public Recovery recover(List<Peer> additions, boolean mayStartEmpty) throws IOException, InterruptedException {
         Census census = settledCensus(knownAnd(additions));
-        Set<Peer> probed = new HashSet<>();
-        Set<String> writable = new HashSet<>();
-        // A probe may take long enough for another recovery to begin to serve, so a census comes last.
-        while (census.needsRecovery() && probed.addAll(census.replies().keySet())) {
-            writable = probe(probed);
+        DiskCheck disks = DiskCheck.NONE;
+        // A check may take long enough for another recovery to begin to serve, so a census comes last.
+        for (int checked = -1; census.needsRecovery() && census.replies().size() > checked; ) {
+            checked = census.replies().size();
+            disks = DiskCheck.take(transport, census, additions);
             census = Census.take(transport, knownAnd(additions)).orFuller(census);
         }
-        return recover(census, writable, additions, mayStartEmpty);
+        return recover(census, disks, additions, mayStartEmpty);
     }
 
-    private Recovery recover(Census census, Set<String> writable, List<Peer> additions, boolean mayStartEmpty)
+    private Recovery recover(Census census, DiskCheck disks, List<Peer> additions, boolean mayStartEmpty)
             throws IOException, InterruptedException {
         if (census.leader().isEmpty()) {
             census.requireOneCatalog();
@@ -130,10 +124,11 @@ public final class CatalogAdmin {
             throw new IOException(
                     "a majority of the catalog's members is alive, so it needs no recovery; replace its dead members instead");
         }
-        Predicate<Peer> canWrite = node -> writable.contains(node.name());
+        disks.requireRepliesIn(census);
+        Predicate<Peer> canWrite = disks::canWrite;
         for (Peer node : additions) {
             if (!canWrite.test(node)) {
-                throw new IOException(node.name() + " cannot write to its disk; name another node");
+                throw new IOException(node.name() + " cannot write to its disk, or has no room for the catalog; name another node");
             }
         }
         Optional<Standing> best = census.mostComplete(canWrite);
@@ -164,7 +159,7 @@ public final class CatalogAdmin {
         List<Peer> absent = knownAnd(former).stream()
                 .filter(node -> !successors.contains(node))
                 .toList();
-        Peer founder = best.map(Standing::member).filter(canWrite).orElse(members.getFirst());
+        Peer founder = best.map(Standing::member).filter(canWrite).orElse(disks.roomiest(members));
         long changedAtMillis = restart(
                 founder,
                 new Request.Restart(
@@ -204,15 +199,6 @@ public final class CatalogAdmin {
             census = Census.take(transport, nodes).orFuller(census);
         }
         return census;
-    }
-
-    /** Finds out which of some nodes can write to their disks. A new generation would wait for any other for ever. */
-    private Set<String> probe(Collection<Peer> nodes) {
-        return new Request.Probe()
-                .sendToAll(transport, nodes, PROBE_TIMEOUT).entrySet().stream()
-                        .filter(Map.Entry::getValue)
-                        .map(reply -> reply.getKey().name())
-                        .collect(Collectors.toSet());
     }
 
     /** A large catalog may take any time to be copied and checked, so this waits for as long as the node and its disk answer. */

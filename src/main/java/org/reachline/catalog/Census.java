@@ -32,7 +32,7 @@ import org.reachline.transport.Transport;
  * @param ofOtherRelease the nodes that refused this version of the node protocol
  */
 record Census(Map<Peer, Request.Look.Reply> replies, Set<Peer> ofOtherRelease, Ownership ownership) {
-    private static final Duration TIMEOUT = Duration.ofSeconds(3);
+    static final Duration TIMEOUT = Duration.ofSeconds(3);
 
     Census(Ownership ownership, Set<Peer> ofOtherRelease) {
         this(ownership.ownReplies(), ofOtherRelease, ownership);
@@ -67,6 +67,15 @@ record Census(Map<Peer, Request.Look.Reply> replies, Set<Peer> ofOtherRelease, O
 
     boolean answers(Peer node) {
         return replies.containsKey(node);
+    }
+
+    /** Returns the nodes that were asked, and gave no reply at all. */
+    List<Peer> silent() {
+        Map<Peer, Request.Look.Reply> all = ownership.replies();
+        return Stream.concat(ownership.nodes().stream(), all.values().stream().flatMap(Census::namedIn))
+                .filter(node -> !all.containsKey(node))
+                .distinct()
+                .toList();
     }
 
     /** Returns this if it shows a leader. Otherwise it adds the nodes that only an earlier one has heard from. */
@@ -118,6 +127,12 @@ record Census(Map<Peer, Request.Look.Reply> replies, Set<Peer> ofOtherRelease, O
 
     void requireAnswers(List<Peer> nodes) throws IOException {
         for (Peer node : nodes) {
+            if (!answers(node) && ownership.replies().containsKey(node)) {
+                throw new IOException(
+                        ("%s answers at %s:%d, but its copy of the catalog may be another cluster's. "
+                                        + "If nobody needs that copy, stop the node, empty its data folder and start it again")
+                                .formatted(node.name(), node.host(), node.port()));
+            }
             if (!answers(node)) {
                 throw failure("%s does not answer at %s:%d".formatted(node.name(), node.host(), node.port()), "");
             }

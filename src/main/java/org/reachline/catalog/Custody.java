@@ -64,8 +64,8 @@ final class Custody {
         return folder.current().orElseThrow(() -> new IOException("this node has just given up its copy"));
     }
 
-    /** Tells any thread whether the disk takes a write. */
-    CompletableFuture<Boolean> probe() {
+    /** Tells any thread how many bytes the disk has left, or 0 if it takes no write. */
+    CompletableFuture<Long> probe() {
         return probe.start();
     }
 

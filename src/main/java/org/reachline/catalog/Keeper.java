@@ -93,9 +93,9 @@ final class Keeper implements AutoCloseable {
         return custody.tailAfter(end);
     }
 
-    /** Tells whether this node could run on a new copy. */
-    CompletableFuture<Boolean> probe() {
-        return idleStanding().isPresent() ? CompletableFuture.completedFuture(false) : custody.probe();
+    /** Tells how many bytes this node has for a new copy, or 0 if it could not run on one. */
+    CompletableFuture<Long> probe() {
+        return idleStanding().isPresent() ? CompletableFuture.completedFuture(0L) : custody.probe();
     }
 
     StoredCopy toLend(long generation) throws IOException {
@@ -107,7 +107,7 @@ final class Keeper implements AutoCloseable {
         Optional<Replica> running =
                 replica().filter(replica -> replica.failure().isEmpty());
         if (running.isPresent() || !hasCopy()) {
-            Optional<Standing> own = running.map(Replica::standing);
+            Optional<Standing> own = running.map(Replica::syncedStanding);
             Optional<Standing> earlier = own.filter(Standing::holdsLog).isPresent() ? Optional.empty() : superseded();
             return new Request.Look.Reply(
                     earlier.or(() -> own).orElse(null),

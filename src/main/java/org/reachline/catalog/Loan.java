@@ -29,6 +29,12 @@ final class Loan {
                 .toArray(String[]::new);
     }
 
+    static long measure(StoredCopy lent) throws IOException {
+        return lent.contentFiles().stream()
+                .mapToLong(file -> file.toFile().length())
+                .sum();
+    }
+
     static byte[] read(Copy lent, Request.ReadFile part) throws IOException {
         try (FileChannel file = FileChannel.open(fileOf(lent, part.name()))) {
             return Channels.newInputStream(file.position(part.offset())).readNBytes(PART_BYTES);

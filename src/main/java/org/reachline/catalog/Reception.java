@@ -5,6 +5,7 @@ import static com.google.common.base.Preconditions.checkState;
 import java.io.IOException;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.function.Supplier;
 import org.reachline.catalog.protocol.Group;
@@ -15,13 +16,18 @@ import org.reachline.catalog.raft.Replica;
 import org.reachline.concurrent.ThreadPools;
 import org.reachline.store.Cbor;
 
-/** Answers the calls to a node's part of the catalog, one at a time and off the I/O thread. */
+/**
+ * Answers the calls to a node's part of the catalog, off the I/O thread. Those of members go one at a time, and may wait
+ * for a write. Those that only read have a thread of their own, so that a recovery can use a copy whose disk hangs.
+ */
 final class Reception implements AutoCloseable {
     private static final int MAX_WAITING_CALLS = 64;
 
     private final Keeper keeper;
     private final Supplier<Optional<Catalog.Lead>> lead;
-    private final ExecutorService thread = ThreadPools.refusing("catalog-calls-", 1, MAX_WAITING_CALLS);
+    private final ExecutorService decoder = ThreadPools.refusing("catalog-decoder-", 1, MAX_WAITING_CALLS);
+    private final ExecutorService reader = ThreadPools.refusing("catalog-looks-", 1, MAX_WAITING_CALLS);
+    private final ExecutorService writer = ThreadPools.refusing("catalog-calls-", 1, MAX_WAITING_CALLS);
 
     Reception(Keeper keeper, Supplier<Optional<Catalog.Lead>> lead) {
         this.keeper = keeper;
@@ -29,17 +35,28 @@ final class Reception implements AutoCloseable {
     }
 
     CompletableFuture<byte[]> answer(byte[] request) {
-        return CompletableFuture.completedFuture(request).thenComposeAsync(this::decodeAndAnswer, thread);
+        return CompletableFuture.completedFuture(request).thenComposeAsync(this::decodeAndAnswer, decoder);
     }
 
     @Override
     public void close() {
-        thread.shutdown();
+        decoder.shutdown();
+        reader.shutdown();
+        writer.shutdown();
     }
 
     private CompletableFuture<byte[]> decodeAndAnswer(byte[] bytes) {
+        Request<?> request = Cbor.read(bytes, Request.class);
+        Executor thread = switch (request) {
+            case Request.Ping _, Request.Probe _, Request.Restart _ -> Runnable::run;
+            case Request.Look _, Request.Measure _, Request.ListFiles _, Request.ReadFile _ -> reader;
+            case Request.Ask _, Request.Tail _, Request.Raft _, Request.Regroup _, Request.Succession _ -> writer;
+        };
+        return CompletableFuture.completedFuture(request).thenComposeAsync(this::reply, thread);
+    }
+
+    private CompletableFuture<byte[]> reply(Request<?> request) {
         try {
-            Request<?> request = Cbor.read(bytes, Request.class);
             CompletableFuture<?> reply = switch (request) {
                 case Request.Look _ -> CompletableFuture.completedFuture(keeper.look());
                 case Request.Ask ask -> CompletableFuture.completedFuture(answer(ask));
@@ -53,7 +70,10 @@ final class Reception implements AutoCloseable {
                             replica().group(),
                             former,
                             successor);
+                case Request.Ping _ -> CompletableFuture.completedFuture(true);
                 case Request.Probe _ -> keeper.probe();
+                case Request.Measure(long generation) ->
+                    CompletableFuture.completedFuture(Loan.measure(keeper.toLend(generation)));
                 case Request.ListFiles(long generation) ->
                     CompletableFuture.completedFuture(Loan.list(keeper.toLend(generation)));
                 case Request.ReadFile part ->

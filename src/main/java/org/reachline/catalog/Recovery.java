@@ -12,7 +12,7 @@ import org.reachline.transport.Peer;
  * @param source the node whose copy was kept; empty if none had one, and the catalog starts empty
  * @param lastChange when that copy last changed; empty if it never did
  * @param unheard the former members that did not answer, or had lost their copy
- * @param unwritable the former members that answered, and were left out since they cannot write to their disks
+ * @param unwritable the former members that answered, and were left out since they cannot write a copy to their disks
  * @param earlier whether an earlier call has done the work. Which copy that kept is then not known.
  */
 public record Recovery(

@@ -1,6 +1,7 @@
 package org.reachline.catalog;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.reachline.catalog.TestGroup.await;
 import static org.reachline.catalog.TestGroup.awaitTrue;
 import static org.reachline.testing.MemoryNetwork.peer;
@@ -51,6 +52,18 @@ class ForeignCopyTest {
             assertThat(group.get("job")).isEqualTo("kept");
             assertThat(group.names)
                     .allSatisfy(name -> assertThat(CopyFiles.aside(group, name)).doesNotExist());
+        }
+    }
+
+    @Test
+    void aNodeOnItIsNotCalledSilent() throws Exception {
+        try (TestGroup group = new TestGroup(root, 3)) {
+            group.put("job", "kept");
+            startOnAForeignCopy(group, "worker");
+            await(() -> group.standing("worker"));
+
+            assertThatThrownBy(() -> group.admin().recover(List.of(peer("worker")), false))
+                    .hasMessageContainingAll("worker answers at", "may be another cluster's");
         }
     }
 

@@ -11,9 +11,11 @@ import com.google.common.base.Stopwatch;
 import com.google.common.base.Suppliers;
 import com.google.common.reflect.Reflection;
 import java.io.IOException;
+import java.lang.reflect.Method;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
@@ -154,6 +156,94 @@ class RecoveryDiskTest {
         }
     }
 
+    /** The hung member has taken an entry that it cannot write. */
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void whatOnlyAMemberWhoseDiskHangsHoldsIsRecovered(boolean leads) throws Exception {
+        try (TestGroup group = new TestGroup(root, 3)) {
+            group.put("early", "kept");
+            group.awaitAllCaughtUp();
+            String lagging = group.except(group.leader()).getFirst();
+            group.stop(lagging);
+            group.put("late", "kept");
+            String leader = group.leader();
+            Catalog.Lead lead = await(() -> group.member(leader).lead());
+            String hung = leads ? leader : group.except(leader, lagging).getFirst();
+            CompletableFuture<Void> stuck = new CompletableFuture<>();
+            disks.hang((operation, file) -> {
+                boolean hangs = operation != Operation.READ && file.startsWith(group.folder(hung));
+                if (hangs && file.getFileName().toString().startsWith("log_")) {
+                    stuck.complete(null);
+                }
+                return hangs;
+            });
+            try {
+                var _ = lead.write(Map.of("unacknowledged", new byte[1]), Set.of());
+                stuck.get(1, TimeUnit.MINUTES);
+                group.stop(group.except(hung, lagging));
+                awaitTrue(() -> group.leads().isEmpty());
+                group.start(lagging);
+                await(() -> group.standing(lagging));
+
+                Recovery recovery = group.admin().recover(List.of(), false);
+
+                assertThat(recovery.source()).contains(peer(hung));
+                assertThat(recovery.members()).containsExactly(peer(lagging));
+                assertThat(group.get("late")).isEqualTo("kept");
+            } finally {
+                disks.mend();
+            }
+        }
+    }
+
+    @Test
+    void nothingChangesWhileAMemberRunsAndCannotTellWhatItHolds() throws Exception {
+        try (TestGroup group = new TestGroup(root, 3)) {
+            group.put("job", "kept");
+            group.awaitAllCaughtUp();
+            group.stop(group.names);
+            disks.hang((_, file) -> file.startsWith(group.folder("a")));
+            try {
+                group.start(List.of("a", "b"));
+
+                assertThatThrownBy(() -> group.admin().recover(List.of(), false))
+                        .hasMessageContaining("do not tell what they hold, as when a disk hangs: [a]");
+
+                assertThat(CopyFiles.aside(group, "b")).doesNotExist();
+            } finally {
+                disks.mend();
+            }
+        }
+    }
+
+    /** Only a has the last write. */
+    @ParameterizedTest
+    @ValueSource(strings = {"a", "b"})
+    void aRecoveryLeavesOutAMemberWithoutRoomForTheCatalog(String tight) throws Exception {
+        try (TestGroup group = new TestGroup(root, 3)) {
+            group.put("early", "x".repeat(50_000));
+            group.awaitAllCaughtUp();
+            group.stop("b");
+            group.put("late", "kept");
+            group.stop(group.names);
+            group.start(List.of("a", "b"));
+            Transport link = group.network.join("operator");
+            Transport withTightDisk = Reflection.newProxy(
+                    Transport.class,
+                    (_, method, arguments) -> isCall(Request.Probe.class, method, arguments)
+                                    && arguments[0].equals(peer(tight))
+                            ? CompletableFuture.completedFuture(Cbor.write(10_000L))
+                            : method.invoke(link, arguments));
+
+            Recovery recovery = new CatalogAdmin(withTightDisk, group.peers()).recover(List.of(), false);
+
+            assertThat(recovery.unwritable()).containsExactly(peer(tight));
+            assertThat(recovery.members())
+                    .containsExactly(peer(group.except("c", tight).getFirst()));
+            assertThat(group.get("late")).isEqualTo("kept");
+        }
+    }
+
     /** The other recovery runs while this one probes, while its request is on its way, or while the copy is fetched. */
     @ParameterizedTest
     @ValueSource(classes = {Request.Probe.class, Request.Restart.class, Request.ListFiles.class})
@@ -190,12 +280,16 @@ class RecoveryDiskTest {
     private static Transport holding(
             Transport link, Class<?> type, CompletableFuture<Void> reached, CompletableFuture<Void> released) {
         return Reflection.newProxy(Transport.class, (_, method, arguments) -> {
-            if (method.getName().equals("call") && type.isInstance(Cbor.read((byte[]) arguments[2], Request.class))) {
+            if (isCall(type, method, arguments)) {
                 reached.complete(null);
                 released.join();
             }
             return method.invoke(link, arguments);
         });
+    }
+
+    private static boolean isCall(Class<?> type, Method method, Object[] arguments) {
+        return method.getName().equals("call") && type.isInstance(Cbor.read((byte[]) arguments[2], Request.class));
     }
 
     private void startUnwritable(TestGroup group, String name) throws IOException {

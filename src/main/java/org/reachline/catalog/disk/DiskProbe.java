@@ -15,14 +15,14 @@ import org.reachline.store.Folders;
 /** Tries a durable write in a folder, and leaves nothing there. A disk that hangs holds one thread. Thread-safe. */
 public final class DiskProbe {
     private final Path folder;
-    private CompletableFuture<Boolean> last = CompletableFuture.completedFuture(false);
+    private CompletableFuture<Long> last = CompletableFuture.completedFuture(0L);
 
     public DiskProbe(Path folder) {
         this.folder = folder;
     }
 
-    /** Starts a write unless one is under way, and tells in the end whether it worked. */
-    public synchronized CompletableFuture<Boolean> start() {
+    /** Starts a write unless one is under way, and tells in the end how many bytes are free, or 0 if it failed. */
+    public synchronized CompletableFuture<Long> start() {
         if (last.isDone()) {
             last = CompletableFuture.supplyAsync(
                     this::write, Thread.ofPlatform().daemon().name("catalog-probe")::start);
@@ -30,14 +30,15 @@ public final class DiskProbe {
         return last.copy();
     }
 
-    private boolean write() {
+    private long write() {
         try (FileChannel file =
                 FileChannel.open(nearestFolder().resolve("catalog-probe"), CREATE, WRITE, DELETE_ON_CLOSE)) {
             file.write(ByteBuffer.allocate(1));
             file.force(true);
-            return true;
+            // A file system that tells no size tells 0 bytes free.
+            return Math.max(1, nearestFolder().toFile().getUsableSpace());
         } catch (IOException _) {
-            return false;
+            return 0;
         }
     }
 

@@ -27,7 +27,7 @@ public final class Watermark {
 
     private final Path folder;
     private Path file;
-    private Position mark = Position.NONE;
+    private volatile Position mark = Position.NONE;
     private boolean lost;
 
     Watermark(Copy copy) throws IOException {
@@ -47,7 +47,8 @@ public final class Watermark {
         }
     }
 
-    public synchronized Position position() {
+    /** Never waits for the disk. */
+    public Position position() {
         return mark;
     }
 

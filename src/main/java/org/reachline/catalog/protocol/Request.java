@@ -120,11 +120,27 @@ public sealed interface Request<R> {
         }
     }
 
-    /** The operator's question whether a node can keep a copy. One whose disk hangs does not answer. */
-    record Probe() implements Request<Boolean> {
+    /** The operator's question whether a node runs. The reply waits for no disk. */
+    record Ping() implements Request<Boolean> {
         @Override
         public Class<Boolean> replyType() {
             return Boolean.class;
+        }
+    }
+
+    /** Asks how many bytes a node has for a copy: 0 if it cannot write. One whose disk hangs does not answer. */
+    record Probe() implements Request<Long> {
+        @Override
+        public Class<Long> replyType() {
+            return Long.class;
+        }
+    }
+
+    /** Asks for the bytes of the snapshot and the log of a node's copy. */
+    record Measure(long generation) implements Request<Long> {
+        @Override
+        public Class<Long> replyType() {
+            return Long.class;
         }
     }
 

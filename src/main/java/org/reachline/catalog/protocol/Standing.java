@@ -44,6 +44,10 @@ public record Standing(
                 leads);
     }
 
+    public Standing endingAt(Position end) {
+        return new Standing(member, roster, group, joining, strangers, term, end, acknowledged, admitted, leads);
+    }
+
     /** Tells whether the members that it knows do not include itself. */
     public boolean standsOutside() {
         return !group.contains(member);

@@ -205,6 +205,17 @@ public final class Replica implements AutoCloseable {
         }
     }
 
+    /** Leaves out the entries that still wait for the disk. This member has acknowledged none of them. */
+    public Standing syncedStanding() {
+        Standing own = standing();
+        RaftLog log = division.getRaftLog();
+        long synced = log.getFlushIndex();
+        if (synced >= own.last().index()) {
+            return own;
+        }
+        return own.endingAt(endAt(log.getTermIndex(synced)));
+    }
+
     public Standing answer(Request.Ask survey) throws IOException {
         synchronized (calls) {
             hearFrom(survey.asker());
@@ -362,7 +373,10 @@ public final class Replica implements AutoCloseable {
     }
 
     private Position last() {
-        TermIndex entry = division.getRaftLog().getLastEntryTermIndex();
+        return endAt(division.getRaftLog().getLastEntryTermIndex());
+    }
+
+    private Position endAt(@Nullable TermIndex entry) {
         return Comparators.max(
                 machine.snapshotPosition(), entry == null ? Position.NONE : RaftTypes.position(entry.toProto()));
     }

@@ -178,6 +178,26 @@ class LocalClusterTest {
     }
 
     @Test
+    void theRunningNodesRefuseAnyRetentionAfterARestoreIntoAnotherClustersFolder() throws Exception {
+        up(1).expect(0);
+        stop();
+        Path backup = Files.move(folder.resolve("cluster"), folder.resolve("backup"));
+        Object port = ClusterFile.read(backup.resolve("cluster.json")).catalog().getFirst().port();
+        reachline("cluster", "up", "--nodes", 1, "--port", port, "--threads", 1, "--memory", "200m", "--data", "cluster")
+                .expect(0);
+        stop();
+        for (String part : List.of("cluster.json", "node-1")) {
+            Files.move(folder.resolve("cluster").resolve(part), folder.resolve("replaced-" + part));
+            Files.move(backup.resolve(part), folder.resolve("cluster").resolve(part));
+        }
+        up(1).expect(0);
+
+        Run change = reachline("cluster", "up", "--data", "cluster", "--retention-days", 30);
+
+        assertThat(change.expect(2).err()).contains("running nodes keep their retention");
+    }
+
+    @Test
     void aClusterWhoseFolderIsLostStartsFromTheConnectionFileAndOneCatalog() throws Exception {
         up(2).expect(0);
         String job = onCluster("check", "--json", PUSHER).results().getFirst().job();

@@ -1,6 +1,7 @@
 package org.reachline.cluster.process;
 
 import static com.google.common.base.Preconditions.checkArgument;
+import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.json.JsonMapper;
 import com.google.common.base.Stopwatch;
@@ -55,7 +56,7 @@ public final class LocalCluster {
             Layout before = prepare(nodes == 0 ? DEFAULT_NODES : nodes, port, processes);
             Layout layout = before.with(nodes, threads, memoryBytes, retentionDays);
             checkArgument(
-                    keepsRetention(before, layout)
+                    keepsRetention(before, layout, processes)
                             || before.peers().stream()
                                     .allMatch(node -> processes.find(node).isEmpty()),
                     "running nodes keep their retention; stop them with 'cluster down' before you change it");
@@ -141,10 +142,17 @@ public final class LocalCluster {
     }
 
     /** Nodes that were given no retention keep their catalog's, which in a restored one need not be the default. */
-    private boolean keepsRetention(Layout before, Layout after) {
-        return Files.exists(restoredFile())
+    private boolean keepsRetention(Layout before, Layout after, Processes processes) throws IOException {
+        return isRestored(processes)
                 ? before.retentionDays() == after.retentionDays()
                 : before.keptDays() == after.keptDays();
+    }
+
+    /** A backup that is put into an existing folder shows by its connection file, unless this cluster made it. */
+    private boolean isRestored(Processes processes) throws IOException {
+        String certificate = ClusterFile.read(processes.clusterFile()).credentials().certificate();
+        return Files.exists(restoredFile())
+                || (Files.exists(formedFile()) && !Files.readString(formedFile()).equals(certificate));
     }
 
     /** Nodes find the leader only through the connection file, which may name none of a restored backup's members. */
@@ -199,6 +207,7 @@ public final class LocalCluster {
                 Node.formCatalog(cluster, processes.data(member));
             }
         }
+        DurableFiles.write(formedFile(), cluster.credentials().certificate().getBytes(UTF_8));
         Files.move(draft, layoutFile(), StandardCopyOption.ATOMIC_MOVE);
         DurableFiles.sync(data);
     }
@@ -229,6 +238,10 @@ public final class LocalCluster {
     private Layout layout() throws IOException {
         checkArgument(Files.exists(layoutFile()), "%s holds no cluster; start one with 'cluster up'", data);
         return JSON.readValue(layoutFile().toFile(), Layout.class);
+    }
+
+    private Path formedFile() {
+        return data.resolve("formed");
     }
 
     private Path restoredFile() {

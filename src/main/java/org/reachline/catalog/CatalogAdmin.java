@@ -128,7 +128,8 @@ public final class CatalogAdmin {
         Predicate<Peer> canWrite = disks::canWrite;
         for (Peer node : additions) {
             if (!canWrite.test(node)) {
-                throw new IOException(node.name() + " cannot write to its disk, or has no room for the catalog; name another node");
+                throw new IOException(
+                        node.name() + " cannot write to its disk, or has no room for the catalog; name another node");
             }
         }
         Optional<Standing> best = census.mostComplete(canWrite);

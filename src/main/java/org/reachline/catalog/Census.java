@@ -128,10 +128,9 @@ record Census(Map<Peer, Request.Look.Reply> replies, Set<Peer> ofOtherRelease, O
     void requireAnswers(List<Peer> nodes) throws IOException {
         for (Peer node : nodes) {
             if (!answers(node) && ownership.replies().containsKey(node)) {
-                throw new IOException(
-                        ("%s answers at %s:%d, but its copy of the catalog may be another cluster's. "
-                                        + "If nobody needs that copy, stop the node, empty its data folder and start it again")
-                                .formatted(node.name(), node.host(), node.port()));
+                throw new IOException(("%s answers at %s:%d, but its copy of the catalog may be another cluster's. "
+                                + "If nobody needs that copy, stop the node, empty its data folder and start it again")
+                        .formatted(node.name(), node.host(), node.port()));
             }
             if (!answers(node)) {
                 throw failure("%s does not answer at %s:%d".formatted(node.name(), node.host(), node.port()), "");

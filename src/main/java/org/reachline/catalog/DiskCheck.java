@@ -29,11 +29,9 @@ record DiskCheck(Map<String, Long> freeBytes, long neededBytes, Set<Peer> overdu
     private static final Duration TIMEOUT = Duration.ofSeconds(10);
 
     static DiskCheck take(Transport transport, Census census, List<Peer> additions) {
-        Map<String, Long> freeBytes =
-                new Request.Probe()
-                        .sendToAll(transport, census.replies().keySet(), TIMEOUT).entrySet().stream()
-                                .collect(Collectors.toMap(
-                                        reply -> reply.getKey().name(), Map.Entry::getValue, Math::max));
+        Map<String, Long> freeBytes = new Request.Probe()
+                .sendToAll(transport, census.replies().keySet(), TIMEOUT).entrySet().stream()
+                        .collect(Collectors.toMap(reply -> reply.getKey().name(), Map.Entry::getValue, Math::max));
         long neededBytes = census.mostComplete()
                 .map(best -> neededBytes(transport, best, additions, freeBytes))
                 .orElse(1L);

@@ -90,8 +90,8 @@ final class CatalogCommand {
             Recovery recovery = admin.recover(nodes, startEmpty);
             describe(recovery);
             if (!recovery.unwritable().isEmpty()) {
-                out().println("Left out, since they cannot write to their disks or have no room for the catalog: " + names(recovery.unwritable())
-                        + ".");
+                out().println("Left out, since they cannot write to their disks or have no room for the catalog: "
+                        + names(recovery.unwritable()) + ".");
             }
             out().println("No copy is deleted: a member that gives one up moves it to DATA/catalog/set-aside.");
             return recovery.members();

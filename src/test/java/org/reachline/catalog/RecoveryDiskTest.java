@@ -230,10 +230,10 @@ class RecoveryDiskTest {
             Transport link = group.network.join("operator");
             Transport withTightDisk = Reflection.newProxy(
                     Transport.class,
-                    (_, method, arguments) -> isCall(Request.Probe.class, method, arguments)
-                                    && arguments[0].equals(peer(tight))
-                            ? CompletableFuture.completedFuture(Cbor.write(10_000L))
-                            : method.invoke(link, arguments));
+                    (_, method, arguments) ->
+                            isCall(Request.Probe.class, method, arguments) && arguments[0].equals(peer(tight))
+                                    ? CompletableFuture.completedFuture(Cbor.write(10_000L))
+                                    : method.invoke(link, arguments));
 
             Recovery recovery = new CatalogAdmin(withTightDisk, group.peers()).recover(List.of(), false);
 

@@ -182,8 +182,23 @@ class LocalClusterTest {
         up(1).expect(0);
         stop();
         Path backup = Files.move(folder.resolve("cluster"), folder.resolve("backup"));
-        Object port = ClusterFile.read(backup.resolve("cluster.json")).catalog().getFirst().port();
-        reachline("cluster", "up", "--nodes", 1, "--port", port, "--threads", 1, "--memory", "200m", "--data", "cluster")
+        Object port = ClusterFile.read(backup.resolve("cluster.json"))
+                .catalog()
+                .getFirst()
+                .port();
+        reachline(
+                        "cluster",
+                        "up",
+                        "--nodes",
+                        1,
+                        "--port",
+                        port,
+                        "--threads",
+                        1,
+                        "--memory",
+                        "200m",
+                        "--data",
+                        "cluster")
                 .expect(0);
         stop();
         for (String part : List.of("cluster.json", "node-1")) {

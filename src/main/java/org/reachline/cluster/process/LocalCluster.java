@@ -150,9 +150,11 @@ public final class LocalCluster {
 
     /** A backup that is put into an existing folder shows by its connection file, unless this cluster made it. */
     private boolean isRestored(Processes processes) throws IOException {
-        String certificate = ClusterFile.read(processes.clusterFile()).credentials().certificate();
+        String certificate =
+                ClusterFile.read(processes.clusterFile()).credentials().certificate();
         return Files.exists(restoredFile())
-                || (Files.exists(formedFile()) && !Files.readString(formedFile()).equals(certificate));
+                || (Files.exists(formedFile())
+                        && !Files.readString(formedFile()).equals(certificate));
     }
 
     /** Nodes find the leader only through the connection file, which may name none of a restored backup's members. */

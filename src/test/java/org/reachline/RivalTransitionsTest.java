@@ -3,13 +3,20 @@ package org.reachline;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Path;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Collections;
+import java.util.Deque;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Random;
+import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -17,15 +24,19 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.reachline.canonical.CanonicalTask;
 import org.reachline.check.TaskSpaces;
 import org.reachline.compose.Compositions;
+import org.reachline.concurrent.Interruption;
 import org.reachline.encoding.probe.Probe;
 import org.reachline.explore.node.LocalExplorer;
 import org.reachline.interpreter.Interpreter;
 import org.reachline.model.Configuration;
 import org.reachline.model.Model;
 import org.reachline.model.Move;
+import org.reachline.model.Transition;
 import org.reachline.semantics.Nets;
 import org.reachline.semantics.Stepper;
 import org.reachline.semantics.Successors;
@@ -43,8 +54,10 @@ import org.reachline.testing.PlainExplorer;
 /** Forced transitions that compete for tokens: every method lists their steps, and does not get lost in dead ends. */
 @Timeout(value = 300, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 final class RivalTransitionsTest {
+    private static final int FIRST_SEED = Integer.getInteger("reachline.seed", 0);
     private static final int SEEDS = Integer.getInteger("reachline.seeds", 400);
     private static final int PARTS = 40;
+    private static final int MOST_TRIES = 2 * PARTS * PARTS * PARTS;
     private static final String KEEP = "place part# = 1 transition keep# : part# -> part# on scan";
     private static final CheckOptions EXPLORE =
             new CheckOptions(false, CheckOptions.Method.EXPLORE, 0, Long.MAX_VALUE, false, 5_000);
@@ -93,7 +106,58 @@ final class RivalTransitionsTest {
                         "a pool that never runs out",
                         PARTS,
                         "place machine = 1, pool = " + (PARTS + 1),
-                        List.of(draw, "transition mode# : machine + pool -> machine + pool on scan")));
+                        List.of(draw, "transition mode# : machine + pool -> machine + pool on scan")),
+                supplied("a supply for each part", PARTS + 1, "power = " + PARTS, "power", "power"),
+                supplied("a supply with some to spare", PARTS + 1, "power = " + (PARTS + 4), "power", "power"),
+                supplied("a supply with weights", PARTS + 1, "power = " + 3 * PARTS, "3 * power", "2 * power"),
+                supplied("a lift that draws more", PARTS + 1, "power = " + (PARTS + 1), "power", "2 * power"),
+                supplied(
+                        "several supplies",
+                        PARTS + 1,
+                        "power = %d, air = %d".formatted(PARTS, 2 * PARTS),
+                        "power + 2 * air",
+                        "2 * air + power"));
+    }
+
+    /** One crane, where both keeping and lifting a part also draw on supplies. */
+    private static Line supplied(String name, int steps, String supplies, String toKeep, String toLift) {
+        return new Line(
+                name,
+                steps,
+                "place crane = 1, " + supplies,
+                List.of(
+                        "place part# = 1 transition keep# : @ + part# -> @ + part# on scan".replace("@", toKeep),
+                        "transition lift# : part# + crane + @ -> part# + crane + @ on scan".replace("@", toLift)));
+    }
+
+    /** Whether a part is kept or lifted, one entry is logged for it. The lamp's token is never in danger. */
+    @Test
+    @ExpectedToFail(
+            value = "takers that exclude each other only through their drivers all count",
+            withExceptions = AssertionError.class)
+    void followersOfRivalsThatShareASupplyCostFewTries() {
+        Line line = new Line(
+                "a log",
+                PARTS + 1,
+                "place crane = 1, log = %d transition lamp : log -> log on scan".formatted(PARTS + 1),
+                List.of(
+                        KEEP,
+                        "transition lift# : part# + crane -> part# + crane on scan",
+                        "transition kept# : log -> log on keep# transition lifted# : log -> log on lift#"));
+        for (Model model : line.inSeveralOrders()) {
+            assertThat(withinTries(() -> steps(model)).map(List::size))
+                    .as("stepper")
+                    .contains(line.steps());
+            assertThat(withinTries(() -> interpretedSteps(model)).map(List::size))
+                    .as("interpreter")
+                    .contains(line.steps());
+        }
+    }
+
+    /** The searches poll once for each try. */
+    private static <T> Optional<T> withinTries(Supplier<T> search) {
+        int[] tries = {0};
+        return Interruption.unlessInterrupted(() -> Interruption.call(() -> ++tries[0] > MOST_TRIES, search));
     }
 
     @ParameterizedTest
@@ -134,12 +198,14 @@ final class RivalTransitionsTest {
                 .isTrue();
     }
 
-    @Test
-    void theStepsOfRandomRivalsAreTheMaximalSets() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void theStepsOfRandomRivalsAreTheMaximalSets(boolean supplied) {
         int wasteful = 0;
-        for (int seed = 0; seed < SEEDS; seed++) {
-            Model model = randomRivals(seed, false);
+        for (int seed = FIRST_SEED; seed < FIRST_SEED + SEEDS; seed++) {
+            Model model = randomRivals(seed, false, supplied);
             List<List<Integer>> steps = steps(model);
+            assertThat(Set.copyOf(steps)).as("seed %d", seed).isEqualTo(Set.copyOf(maximalSets(model)));
             assertThat(steps.stream().map(Object::toString).sorted().toList())
                     .as("seed %d", seed)
                     .isEqualTo(interpretedSteps(model).stream()
@@ -155,11 +221,12 @@ final class RivalTransitionsTest {
     }
 
     /** The tokens move here, so what was learnt of one marking is used for others. */
-    @Test
-    void everyMethodCountsRandomRivalsLikeTheInterpreter(@TempDir Path folder) {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void everyMethodCountsRandomRivalsLikeTheInterpreter(boolean supplied, @TempDir Path folder) {
         try (LocalExplorer explorer = new LocalExplorer(folder, memory, new TaskSpaces())) {
-            for (int seed = 0; seed < SEEDS / 10; seed++) {
-                Task task = Task.of(randomRivals(seed, true));
+            for (int seed = FIRST_SEED; seed < FIRST_SEED + SEEDS / 10; seed++) {
+                Task task = Task.of(randomRivals(seed, true, supplied));
                 Outcome expected = PlainExplorer.explore(task.model());
                 CanonicalTask canonical = CanonicalTask.of(task);
                 Map<String, Outcome> outcomes = new Compositions(memory).of(CanonicalTask.decode(canonical.bytes()));
@@ -173,13 +240,20 @@ final class RivalTransitionsTest {
         }
     }
 
-    /** Each transition takes a part and some cranes. With {@code moving}, a few put a crane somewhere else. */
-    private static Model randomRivals(long seed, boolean moving) {
+    /**
+     * Each transition takes a part and some cranes. With {@code moving}, a few put a crane somewhere else. With {@code
+     * supplied}, most also draw on up to three supplies, which hold about what a step needs.
+     */
+    private static Model randomRivals(long seed, boolean moving, boolean supplied) {
         Random random = new Random(new SplittableRandom(seed).nextLong());
         int parts = random.nextInt(5, moving ? 8 : 11);
         List<String> lines = new ArrayList<>();
         IntStream.range(0, 2).forEach(crane -> lines.add("place c%d = %d".formatted(crane, random.nextInt(1, 4))));
         IntStream.range(0, parts).forEach(part -> lines.add("place p%d = 1".formatted(part)));
+        int[] draws = supplied ? random.ints(random.nextInt(1, 4), 1, 4).toArray() : new int[0];
+        for (int supply = 0; supply < draws.length; supply++) {
+            lines.add("place s%d = %d".formatted(supply, draws[supply] * parts + random.nextInt(-3, 4)));
+        }
         for (int index = 0; index < 2 * parts + 3; index++) {
             String takes = "p" + index % parts;
             String puts = takes;
@@ -191,6 +265,14 @@ final class RivalTransitionsTest {
                 takes = part + weight + "c" + crane;
                 puts = part + weight + "c" + (moving && random.nextInt(4) == 0 ? 1 - crane : crane);
             }
+            for (int supply = 0; supply < draws.length; supply++) {
+                int weight = random.nextInt(4) == 0 ? random.nextInt(5) : draws[supply];
+                if (weight > 0) {
+                    String draw = weight + " * s" + supply;
+                    takes = random.nextBoolean() ? takes + " + " + draw : draw + " + " + takes;
+                    puts += " + " + draw;
+                }
+            }
             String event = index < 2 || random.nextInt(4) > 0
                     ? "scan"
                     : "t" + random.nextInt(index - 1)
@@ -200,6 +282,51 @@ final class RivalTransitionsTest {
         }
         Collections.shuffle(lines, random);
         return scanned(String.join("\n", lines));
+    }
+
+    /** Grows every feasible set from the scan and prunes nothing, so that it shares no bound with the searches. */
+    private static List<List<Integer>> maximalSets(Model model) {
+        Configuration net = model.configurations().getFirst();
+        List<Transition> transitions = net.transitions();
+        BitSet scan = new BitSet();
+        IntStream.range(0, transitions.size())
+                .filter(index -> transitions.get(index).spontaneous())
+                .forEach(scan::set);
+        Set<BitSet> seen = new HashSet<>();
+        Deque<BitSet> pending = new ArrayDeque<>(List.of(scan));
+        List<List<Integer>> maximal = new ArrayList<>();
+        while (!pending.isEmpty()) {
+            BitSet set = pending.pop();
+            int[] left = net.places().stream().mapToInt(place -> place.tokens()).toArray();
+            set.stream()
+                    .forEach(member ->
+                            transitions.get(member).takes().forEach(take -> left[take.place()] -= take.weight()));
+            boolean grows = false;
+            for (int next = set.nextClearBit(0); next < transitions.size(); next = set.nextClearBit(next + 1)) {
+                if (canJoin(transitions.get(next), set, left)) {
+                    grows = true;
+                    BitSet larger = (BitSet) set.clone();
+                    larger.set(next);
+                    if (seen.add(larger)) {
+                        pending.push(larger);
+                    }
+                }
+            }
+            if (!grows) {
+                maximal.add(set.stream().boxed().toList());
+            }
+        }
+        return maximal;
+    }
+
+    private static boolean canJoin(Transition forced, BitSet set, int[] tokensLeft) {
+        for (Transition.Take take : forced.takes()) {
+            if (take.weight() > tokensLeft[take.place()]) {
+                return false;
+            }
+        }
+        return forced.neededTriggers().stream()
+                .allMatch(drivers -> drivers.stream().anyMatch(set::get));
     }
 
     private static Model scanned(String declarations) {

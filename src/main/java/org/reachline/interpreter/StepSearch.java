@@ -54,12 +54,16 @@ record StepSearch(Moment moment, Rules.Firing firing, Runnable onTry, Predicate<
             BitSet leftOut = branch.leftOut();
             TransitionSet chosen = setOf(branch.chosen());
             TransitionSet possible = chosen.closure(forced -> !leftOut.get(forced) && moment.admits(chosen, forced));
-            if (!leftOut.isEmpty() && leftOut.stream().anyMatch(forced -> moment.tokensSuffice(possible, forced))) {
+            Threats threats = new Threats(moment.net(), moment.state().marking(), chosen, possible);
+            if (!leftOut.isEmpty()
+                    && leftOut.stream()
+                            .anyMatch(forced -> moment.tokensSuffice(chosen, forced)
+                                    && threats.placeOf(forced).isEmpty())) {
                 continue; // Nothing is left that could take its tokens, so no set without it is maximal.
             }
             TransitionSet set =
                     chosen.closure(forced -> possible.contains(forced) && moment.tokensSuffice(possible, forced));
-            OptionalInt contested = nextChoice(set, possible, leftOut);
+            OptionalInt contested = nextChoice(set, threats, leftOut);
             if (contested.isPresent()) {
                 branches.push(new Branch(set.members(), with(leftOut, contested.getAsInt())));
                 branches.push(new Branch(with(set.members(), contested.getAsInt()), leftOut));
@@ -74,7 +78,8 @@ record StepSearch(Moment moment, Rules.Firing firing, Runnable onTry, Predicate<
      * Picks the transition to branch on. It first settles who takes the tokens of one that is left out, since a dead
      * end would else be met again for every choice among the others.
      */
-    private OptionalInt nextChoice(TransitionSet set, TransitionSet possible, BitSet leftOut) {
+    private OptionalInt nextChoice(TransitionSet set, Threats threats, BitSet leftOut) {
+        TransitionSet possible = threats.possible();
         OptionalInt waiting = leftOut.stream()
                 .filter(forced -> moment.tokensSuffice(set, forced))
                 .findFirst();
@@ -83,8 +88,7 @@ record StepSearch(Moment moment, Rules.Firing firing, Runnable onTry, Predicate<
         }
         IntPredicate undecided = transition -> possible.contains(transition) && !set.contains(transition);
         int[] marking = moment.state().marking();
-        int place =
-                possible.lackingPlaces(waiting.getAsInt(), marking).findFirst().orElseThrow();
+        int place = threats.placeOf(waiting.getAsInt()).orElseThrow();
         int[] rivals = possible.members().stream()
                 .filter(undecided)
                 .filter(rival ->

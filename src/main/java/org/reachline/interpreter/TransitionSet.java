@@ -33,6 +33,10 @@ final class TransitionSet {
         return members.get(transition);
     }
 
+    long takenFrom(int place) {
+        return taken[place];
+    }
+
     /** Adds a transition that is no member yet. */
     void add(int transition) {
         members.set(transition);

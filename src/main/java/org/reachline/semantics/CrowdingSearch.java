@@ -13,7 +13,8 @@ import org.reachline.model.Transition.Take;
  * must be <i>crowded out</i>: those that join later must take a token that it needs. One thread uses it at a time.
  *
  * <p>It branches only on a rival of a transition that is left out, or on a cause of that rival. So the order in which
- * transitions are declared hides no dead end. The question is NP-complete, and a contrived net can still make it slow.
+ * transitions are declared hides no dead end. The question is NP-complete, and some nets still make it slow, such as
+ * those whose takers of a place exclude each other only through their drivers.
  */
 public final class CrowdingSearch {
     private static final int NONE = -1;
@@ -75,11 +76,12 @@ public final class CrowdingSearch {
             }
             Branch branch = branches.pop();
             enter(branch, undecided);
+            DemandBound bound = new DemandBound(takes, tokens, possible, taken, demand);
             int place = NONE;
             boolean hopeless = false;
             for (int index = 0; index < leftOut.length && !hopeless; index++) {
                 if (fits(leftOut[index])) {
-                    place = scarcePlace(leftOut[index], NONE);
+                    place = threatenedPlace(leftOut[index], bound);
                     hopeless = place == NONE;
                 }
             }
@@ -117,6 +119,18 @@ public final class CrowdingSearch {
         BitSet larger = (BitSet) chosen.clone();
         larger.set(transition);
         branches.push(new Branch(larger, rest));
+    }
+
+    /** Returns a place from which the possible transitions might take what one that is left out needs. */
+    private int threatenedPlace(int leftOut, DemandBound bound) {
+        for (Take take : takes[leftOut]) {
+            int place = take.place();
+            long needed = taken[place] + take.weight();
+            if (!tokens.holds(place, needed + demand[place]) && !tokens.holds(place, needed + bound.of(place))) {
+                return place;
+            }
+        }
+        return NONE;
     }
 
     /** Returns a place, but for one, that lacks the tokens for a transition beside all that are chosen or possible. */

@@ -31,6 +31,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.reachline.catalog.FaultyDisks.Operation;
+import org.reachline.catalog.protocol.Group;
 import org.reachline.catalog.protocol.Request;
 import org.reachline.store.Cbor;
 import org.reachline.transport.Peer;
@@ -283,6 +284,11 @@ class RecoveryDiskTest {
             if (isCall(type, method, arguments)) {
                 reached.complete(null);
                 released.join();
+                if (Cbor.read((byte[]) arguments[2], Request.class) instanceof Request.Restart early) {
+                    // A lower generation than the other recovery's would be refused for that alone.
+                    Group later = new Group(early.successors().generation() + 5000, early.successors().members());
+                    arguments[2] = Cbor.write(new Request.Restart(later, early.absent(), early.certificates(), early.seen(), early.lender()));
+                }
             }
             return method.invoke(link, arguments);
         });

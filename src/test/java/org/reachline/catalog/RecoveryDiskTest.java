@@ -286,8 +286,11 @@ class RecoveryDiskTest {
                 released.join();
                 if (Cbor.read((byte[]) arguments[2], Request.class) instanceof Request.Restart early) {
                     // A lower generation than the other recovery's would be refused for that alone.
-                    Group later = new Group(early.successors().generation() + 5000, early.successors().members());
-                    arguments[2] = Cbor.write(new Request.Restart(later, early.absent(), early.certificates(), early.seen(), early.lender()));
+                    Group later = new Group(
+                            early.successors().generation() + 5000,
+                            early.successors().members());
+                    arguments[2] = Cbor.write(new Request.Restart(
+                            later, early.absent(), early.certificates(), early.seen(), early.lender()));
                 }
             }
             return method.invoke(link, arguments);

@@ -269,8 +269,8 @@ final class Attempts {
     }
 
     private boolean couldHaveLargerNodes(Attempt attempt) {
-        long bestBytes = attempt.run.bestNodeBytes(fleet);
-        return attempt.hosts().stream().anyMatch(host -> host.memoryBytes() < bestBytes)
+        long leastBytes = attempt.run.leastNodeBytes(fleet);
+        return attempt.hosts().stream().anyMatch(host -> host.memoryBytes() < leastBytes)
                 || attempt.run.awaitsLargerNode(fleet, environment.nowMillis());
     }
 

@@ -19,6 +19,9 @@ import org.reachline.task.Progress;
 
 /** A task that jobs wait for, over all its attempts. */
 final class Run {
+    /** A node with this part of another's memory is as large, since like machines differ by some pages. */
+    private static final double LIKE_SIZE = 0.99;
+
     /** A node that is given up this soon after an attempt broke on it is taken to be the cause. */
     private static final long EXPLAINING_MILLIS = 15_000;
 
@@ -133,7 +136,7 @@ final class Run {
      * Returns the memory of each node in the best {@link #fullSpread} that is present. All get equal parts, so the smallest
      * counts. It is 0 for a run that is not spread, or whose links keep breaking.
      */
-    long bestNodeBytes(Fleet fleet) {
+    private long bestNodeBytes(Fleet fleet) {
         return roomyAmong(fleet.withDisk()).stream()
                 .map(Host::memoryBytes)
                 .sorted(Comparator.reverseOrder())
@@ -142,9 +145,14 @@ final class Run {
                 .orElse(0L);
     }
 
+    /** Returns the memory below which a node is smaller than those of its best spread. */
+    long leastNodeBytes(Fleet fleet) {
+        return (long) (LIKE_SIZE * (double) bestNodeBytes(fleet));
+    }
+
     /** Whether a missing node would give its spread more memory than those that are present. */
     boolean awaitsLargerNode(Fleet fleet, long nowMillis) {
-        return spread() > 0 && !retries.keepsBreaking() && fleet.awaitsNodeLargerThan(bestNodeBytes(fleet), nowMillis);
+        return spread() > 0 && !retries.keepsBreaking() && fleet.awaitsNodeLargerThan((long) ((double) bestNodeBytes(fleet) / LIKE_SIZE), nowMillis);
     }
 
     /** Whether more nodes would give it more memory. */

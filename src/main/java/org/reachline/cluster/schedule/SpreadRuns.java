@@ -36,9 +36,6 @@ final class SpreadRuns {
     /** A turn doubles with each that both runs have had, so that even those which are slow to restore get further. */
     private static final int MOST_DOUBLINGS = 10;
 
-    /** A node with this part of another's memory is as large, since like machines differ by some pages. */
-    private static final double LIKE_SIZE = 0.99;
-
     private final Fleet fleet;
     private final Attempts attempts;
 
@@ -203,7 +200,7 @@ final class SpreadRuns {
     }
 
     private long leastNodeBytes(Run run) {
-        return needsMemory(run) ? (long) (LIKE_SIZE * (double) run.bestNodeBytes(fleet)) : 0;
+        return needsMemory(run) ? run.leastNodeBytes(fleet) : 0;
     }
 
     private static List<Host> smallerThan(long memoryBytes, List<Host> hosts) {

@@ -258,6 +258,24 @@ class LackOfMemoryTest {
         assertThat(cluster.time.runUntil(later::done, 30_000)).isTrue();
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aNodeWithAFewMorePagesKeepsNoSpreadTaskFromTheDisk(boolean lost) {
+        Simulation cluster = Simulation.settled(13);
+        SimulatedNode member = cluster.nodes.get(1);
+        member.extraMemoryBytes = 4096;
+        member.restart();
+        cluster.time.pass(10_000);
+        if (lost) {
+            member.kill();
+            cluster.time.pass(10_000);
+        }
+        SimulatedClient client = cluster.submit("ann", spread(1), List.of(filling(cluster, 20)));
+
+        assertThat(cluster.time.runUntil(client::done, 60_000)).isTrue();
+        assertThat(cluster.attempts.getLast().spec.maySpill()).isTrue();
+    }
+
     /** Returns a task with as many bytes as so many nodes have. It needs more of them, since they fill unevenly. */
     private static SimulatedTask filling(Simulation cluster, double nodes) {
         return SimulatedTask.of(0, STATES).withBytesPerState((int)

@@ -24,6 +24,7 @@ final class SimulatedNode {
     final Peer peer;
     final Set<String> storedRuns = new HashSet<>();
     boolean diskFull;
+    long extraMemoryBytes;
     boolean diskHangs;
     boolean heapFull;
     long freeDiskBytes = Long.MAX_VALUE;
@@ -54,7 +55,7 @@ final class SimulatedNode {
     }
 
     long memoryBytes() {
-        return threads * BYTES_PER_CORE;
+        return threads * BYTES_PER_CORE + extraMemoryBytes;
     }
 
     Life life() {

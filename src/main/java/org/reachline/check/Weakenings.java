@@ -44,31 +44,33 @@ final class Weakenings {
     }
 
     /**
-     * Invariants count in the configurations that the revision enters, and a model without a verdict may enter any. Rules
-     * count in all that are not told as lost, since some are about not being entered.
+     * Invariants count in the configurations that the revision enters, and in the bases of new ones. A model without a
+     * verdict may enter any. Rules count in all that are not told as lost, since some are about not being entered.
      */
     static Weakenings between(ParsedModel old, Result oldResult, ParsedModel revised, Result result) {
         Weakenings weakenings = new Weakenings(old, revised);
         Map<String, Configuration> nets = Maps.uniqueIndex(revised.model().configurations(), Configuration::name);
         Set<String> oldEntered = mayEnter(old, oldResult);
         Set<String> entered = mayEnter(revised, result);
+        Set<String> oldNames = names(old);
+        Set<String> inForce = new HashSet<>(entered);
+        for (Configuration added : revised.model().configurations()) {
+            if (entered.contains(added.name())) {
+                for (String base : weakenings.basesOfNew(added.name(), oldNames)) {
+                    weakenings.compareWithBase(requireNonNull(nets.get(base)), added);
+                    inForce.add(base);
+                }
+            }
+        }
         for (Configuration before : old.model().configurations()) {
-            if (entered.contains(before.name())) {
-                weakenings.compareInvariants(before, before.invariants(), requireNonNull(nets.get(before.name())));
-            } else if (oldEntered.contains(before.name())) {
+            if (oldEntered.contains(before.name()) && !entered.contains(before.name())) {
                 weakenings.found.put(
                         oldResult instanceof Result.Complete
                                 ? "nothing is checked any more"
                                 : "nothing is checked, unlike perhaps before,",
                         before.name());
-            }
-        }
-        Set<String> oldNames = names(old);
-        for (Configuration added : revised.model().configurations()) {
-            if (entered.contains(added.name())) {
-                weakenings
-                        .basesOfNew(added.name(), oldNames)
-                        .forEach(base -> weakenings.compareWithBase(requireNonNull(nets.get(base)), added));
+            } else if (inForce.contains(before.name())) {
+                weakenings.compareInvariants(before, before.invariants(), requireNonNull(nets.get(before.name())));
             }
         }
         Sets.difference(nets.keySet(), Sets.difference(oldEntered, entered)).forEach(weakenings::compareRules);
@@ -83,10 +85,10 @@ final class Weakenings {
         return parsed.model().configurations().stream().map(Configuration::name).collect(Collectors.toSet());
     }
 
-    /** Returns the bases of a new configuration, up to the first that is not new. What that one waives is no news. */
-    private Stream<String> basesOfNew(String configuration, Set<String> oldNames) {
+    /** Returns the bases of a new configuration, up to the first that is not new. What that one had waived is no news. */
+    private List<String> basesOfNew(String configuration, Set<String> oldNames) {
         return Stream.iterate(configuration, name -> name != null && !oldNames.contains(name), revised.bases()::get)
-                .flatMap(name -> Stream.ofNullable(revised.bases().get(name)));
+                .flatMap(name -> Stream.ofNullable(revised.bases().get(name))).toList();
     }
 
     /** A new configuration is held to those invariants of its base whose places it has. */

@@ -223,6 +223,19 @@ final class ComparisonTest {
     }
 
     @Test
+    void aNewModeIsHeldToWhatItsTemplateHadInTheOldModel() throws IOException {
+        String text = PARTS + "configuration Common { instance m : Belt  %s }  configuration A extends Common { %s }";
+        String invariant = "invariant one : m.a + m.b <= 1";
+        String old = text.formatted(invariant, "");
+        String moved = text.formatted("", invariant);
+        String mode = "configuration B extends Common { }  switch go : A -> B when m.a";
+
+        check(old, moved, "--new-only").expect(0);
+        check(old, old + mode, "--new-only").expect(0);
+        assertThat(check(old, moved + mode, "--new-only").expect(3).out()).contains("invariant one is gone in Common");
+    }
+
+    @Test
     void aTimeLockThatMayBeUndecidedWithoutAWordIsNotCalledFixed() throws IOException {
         String text = PARTS + """
                 module Spin { place a = 1, b, c = 1  transition x : a -> b  transition y : b -> a  transition z : c[5, inf] -> c }

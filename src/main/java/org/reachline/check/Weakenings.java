@@ -88,7 +88,8 @@ final class Weakenings {
     /** Returns the bases of a new configuration, up to the first that is not new. What that one had waived is no news. */
     private List<String> basesOfNew(String configuration, Set<String> oldNames) {
         return Stream.iterate(configuration, name -> name != null && !oldNames.contains(name), revised.bases()::get)
-                .flatMap(name -> Stream.ofNullable(revised.bases().get(name))).toList();
+                .flatMap(name -> Stream.ofNullable(revised.bases().get(name)))
+                .toList();
     }
 
     /** A new configuration is held to those invariants of its base whose places it has. */

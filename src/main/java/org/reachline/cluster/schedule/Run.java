@@ -152,7 +152,9 @@ final class Run {
 
     /** Whether a missing node would give its spread more memory than those that are present. */
     boolean awaitsLargerNode(Fleet fleet, long nowMillis) {
-        return spread() > 0 && !retries.keepsBreaking() && fleet.awaitsNodeLargerThan((long) ((double) bestNodeBytes(fleet) / LIKE_SIZE), nowMillis);
+        return spread() > 0
+                && !retries.keepsBreaking()
+                && fleet.awaitsNodeLargerThan((long) ((double) bestNodeBytes(fleet) / LIKE_SIZE), nowMillis);
     }
 
     /** Whether more nodes would give it more memory. */

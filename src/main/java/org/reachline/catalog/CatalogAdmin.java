@@ -1,5 +1,6 @@
 package org.reachline.catalog;
 
+import com.google.common.primitives.Longs;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.base.Stopwatch;
@@ -47,9 +48,15 @@ public final class CatalogAdmin {
 
     private final Transport transport;
     private final List<Peer> known;
+    private final RecoveryNote lastRecovery;
+
+    public CatalogAdmin(Transport transport, List<Peer> known) {
+        this(transport, known, RecoveryNote.NONE);
+    }
 
     /** The present members are found through the known ones. */
-    public CatalogAdmin(Transport transport, List<Peer> known) {
+    public CatalogAdmin(Transport transport, List<Peer> known, RecoveryNote lastRecovery) {
+        this.lastRecovery = lastRecovery;
         this.transport = transport;
         this.known = List.copyOf(known);
     }
@@ -153,10 +160,11 @@ public final class CatalogAdmin {
                             + (unwritable.isEmpty() ? "" : " and can write to its disk"),
                     "; name running nodes to take their place");
         }
-        // The clock orders this generation after one of which no trace is left here.
+        // The note, or else the clock, orders this generation after one of which no trace is left here.
         long clock =
                 best.map(copy -> copy.roster().origin()).orElse(Origin.NONE).termClock();
-        Group successors = new Group(Math.max(census.lastTerm(), clock) + TERM_LEAP, members);
+        Group successors = new Group(Longs.max(census.lastTerm(), clock, lastRecovery.read()) + TERM_LEAP, members);
+        lastRecovery.write(successors.generation());
         List<Peer> absent = knownAnd(former).stream()
                 .filter(node -> !successors.contains(node))
                 .toList();

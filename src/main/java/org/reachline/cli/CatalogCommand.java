@@ -100,9 +100,10 @@ final class CatalogCommand {
 
     private void change(Connection connection, Change change) throws IOException, InterruptedException {
         ClusterFile cluster = read(connection);
+        RecoveryFile lastRecovery = new RecoveryFile(Path.of(connection.file() + ".recovered"), spec.commandLine().getErr());
         List<Peer> members;
         try (NettyTransport transport = NettyTransport.forCaller(cluster.credentials())) {
-            members = change.apply(new CatalogAdmin(transport, cluster.catalog()));
+            members = change.apply(new CatalogAdmin(transport, cluster.catalog(), lastRecovery));
         }
         out().println("The catalog's members are now " + names(members) + ".");
         cluster.withCatalog(members).write(connection.file());

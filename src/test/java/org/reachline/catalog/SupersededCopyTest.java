@@ -133,7 +133,7 @@ class SupersededCopyTest {
 
     @Test
     void aRecoverySupersedesAnEarlierOneFromAnotherCopy() throws Exception {
-        assertTheLastRecoveryPrevails(1);
+        assertTheLastRecoveryPrevails(1, RecoveryNote.NONE);
     }
 
     @Test
@@ -141,26 +141,43 @@ class SupersededCopyTest {
             value = "each recovery puts the terms further ahead of the clock",
             withExceptions = AssertionError.class)
     void aRecoverySupersedesTwoRecentOnesThatItsCopyHasMissed() throws Exception {
-        assertTheLastRecoveryPrevails(2);
+        assertTheLastRecoveryPrevails(2, RecoveryNote.NONE);
     }
 
-    private void assertTheLastRecoveryPrevails(int missed) throws Exception {
-        try (TestGroup group = new TestGroup(root, 3)) {
-            group.stop(group.names);
-            long generation = recoverOnly(group, List.of("a", "b"));
-            for (int recovery = 0; recovery < missed; recovery++) {
-                generation = recoverOnly(group, List.of("a"));
+    @Test
+    void aRecoverySupersedesAllThatItsOperatorHasNoted() throws Exception {
+        assertTheLastRecoveryPrevails(2, new RecoveryNote() {
+            private long last;
+
+            @Override
+            public long read() {
+                return last;
             }
 
-            assertThat(recoverOnly(group, List.of("b"))).isGreaterThan(generation);
+            @Override
+            public void write(long generation) {
+                last = generation;
+            }
+        });
+    }
+
+    private void assertTheLastRecoveryPrevails(int missed, RecoveryNote note) throws Exception {
+        try (TestGroup group = new TestGroup(root, 3)) {
+            group.stop(group.names);
+            long generation = recoverOnly(group, note, List.of("a", "b"));
+            for (int recovery = 0; recovery < missed; recovery++) {
+                generation = recoverOnly(group, note, List.of("a"));
+            }
+
+            assertThat(recoverOnly(group, note, List.of("b"))).isGreaterThan(generation);
         }
     }
 
     /** Starts some stopped nodes, recovers them, adds a member that is then lost, and returns their generation. */
-    private static long recoverOnly(TestGroup group, List<String> names) throws Exception {
+    private static long recoverOnly(TestGroup group, RecoveryNote note, List<String> names) throws Exception {
         group.start(names);
         names.forEach(name -> TestGroup.await(() -> group.standing(name)));
-        group.admin().recover(List.of(), false);
+        new CatalogAdmin(group.network.join("operator"), group.peers(), note).recover(List.of(), false);
         Standing recovered = TestGroup.await(() -> group.standing(names.getFirst()));
         group.add("spare-of-" + names.getFirst() + recovered.group().generation());
         long term = TestGroup.await(() -> group.standing(names.getFirst())).term();

@@ -8,7 +8,11 @@ final class TurnMeter {
     private long unsavedMillis;
 
     private long formerUnsavedMillis;
+
+    /** It too counts only as far as the former attempt's, since it may hold one long wait for a checkpoint's holders. */
     private long restoringMillis;
+
+    private long formerRestoringMillis;
     private long searchedMillis;
     private int lostTurns;
     private boolean suspended;
@@ -16,6 +20,7 @@ final class TurnMeter {
     void beginAttempt() {
         formerUnsavedMillis = unsavedMillis;
         unsavedMillis = 0;
+        formerRestoringMillis = restoringMillis;
         restoringMillis = 0;
         searchedMillis = 0;
         suspended = false;
@@ -49,6 +54,7 @@ final class TurnMeter {
     }
 
     Turn turn() {
-        return new Turn(restoringMillis + Math.min(unsavedMillis, formerUnsavedMillis), searchedMillis, lostTurns);
+        long resumingMillis = Math.min(restoringMillis, formerRestoringMillis) + Math.min(unsavedMillis, formerUnsavedMillis);
+        return new Turn(resumingMillis, searchedMillis, lostTurns);
     }
 }

@@ -1,10 +1,10 @@
 package org.reachline.catalog;
 
-import com.google.common.primitives.Longs;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.base.Stopwatch;
 import com.google.common.base.Throwables;
+import com.google.common.primitives.Longs;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;

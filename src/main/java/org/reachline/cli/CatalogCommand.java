@@ -100,7 +100,8 @@ final class CatalogCommand {
 
     private void change(Connection connection, Change change) throws IOException, InterruptedException {
         ClusterFile cluster = read(connection);
-        RecoveryFile lastRecovery = new RecoveryFile(Path.of(connection.file() + ".recovered"), spec.commandLine().getErr());
+        RecoveryFile lastRecovery = new RecoveryFile(
+                Path.of(connection.file() + ".recovered"), spec.commandLine().getErr());
         List<Peer> members;
         try (NettyTransport transport = NettyTransport.forCaller(cluster.credentials())) {
             members = change.apply(new CatalogAdmin(transport, cluster.catalog(), lastRecovery));

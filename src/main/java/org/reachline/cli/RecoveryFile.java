@@ -19,7 +19,9 @@ record RecoveryFile(Path file, PrintWriter err) implements RecoveryNote {
     @Override
     public long read() throws IOException {
         try {
-            return Files.exists(file) ? JSON.readValue(Files.readAllBytes(file), Content.class).generation() : 0;
+            return Files.exists(file)
+                    ? JSON.readValue(Files.readAllBytes(file), Content.class).generation()
+                    : 0;
         } catch (JacksonException e) {
             throw new IOException(file + " is damaged; delete it, and run this again", e);
         }

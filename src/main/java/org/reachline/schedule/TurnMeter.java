@@ -54,7 +54,8 @@ final class TurnMeter {
     }
 
     Turn turn() {
-        long resumingMillis = Math.min(restoringMillis, formerRestoringMillis) + Math.min(unsavedMillis, formerUnsavedMillis);
+        long resumingMillis =
+                Math.min(restoringMillis, formerRestoringMillis) + Math.min(unsavedMillis, formerUnsavedMillis);
         return new Turn(resumingMillis, searchedMillis, lostTurns);
     }
 }

@@ -154,6 +154,17 @@ final class RivalTransitionsTest {
         }
     }
 
+    @Test
+    void theRivalsOfOnePlaceShareItsBound() {
+        Line line = new Line("a token", PARTS, "place token = 1", List.of("transition take# : token -> token on scan"));
+        Model model = line.inSeveralOrders().getFirst();
+        int[] polls = {0};
+
+        assertThat(Interruption.call(() -> ++polls[0] < 0, () -> interpretedSteps(model))).hasSize(PARTS);
+
+        assertThat(polls[0]).isLessThan(10 * PARTS);
+    }
+
     /** The searches poll once for each try. */
     private static <T> Optional<T> withinTries(Supplier<T> search) {
         int[] tries = {0};

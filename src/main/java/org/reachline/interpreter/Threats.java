@@ -1,5 +1,6 @@
 package org.reachline.interpreter;
 
+import org.reachline.concurrent.Interruption;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -10,9 +11,15 @@ import org.reachline.model.Transition.Take;
 
 /**
  * Tells which tokens a transition may lose while a feasible set grows within a larger one. It may see a threat where
- * there is none, but misses none.
+ * there is none, but misses none. One thread uses it.
+ *
+ * @param bounds by place, the most that can be taken from it, where that has been asked
  */
-record Threats(Net net, int[] marking, TransitionSet chosen, TransitionSet possible) {
+record Threats(Net net, int[] marking, TransitionSet chosen, TransitionSet possible, Map<Integer, Long> bounds) {
+    Threats(Net net, int[] marking, TransitionSet chosen, TransitionSet possible) {
+        this(net, marking, chosen, possible, new HashMap<>());
+    }
+
     /** What one transition takes from the place in question, and what it needs of another place. */
     private record Claim(long taken, long needed) {}
 
@@ -22,13 +29,17 @@ record Threats(Net net, int[] marking, TransitionSet chosen, TransitionSet possi
             int place = take.place();
             long spare = left(place) - take.weight();
             if (spare < 0
-                    || (demand(place) > spare
-                            && mostTaken(place, Comparator.comparingLong(this::demand)) > spare
-                            && mostTaken(place, Comparator.comparingDouble(this::coverage)) > spare)) {
+                    || (demand(place) > spare && bounds.computeIfAbsent(place, this::bound) > spare)) {
                 return OptionalInt.of(place);
             }
         }
         return OptionalInt.empty();
+    }
+
+    private long bound(int place) {
+        return Math.min(
+                mostTaken(place, Comparator.comparingLong(this::demand)),
+                mostTaken(place, Comparator.comparingDouble(this::coverage)));
     }
 
     /**
@@ -36,6 +47,7 @@ record Threats(Net net, int[] marking, TransitionSet chosen, TransitionSet possi
      * tokens limit how many of them fire. The bound holds whichever place is preferred.
      */
     private long mostTaken(int place, Comparator<Integer> preference) {
+        Interruption.poll();
         Map<Integer, List<Claim>> claims = new HashMap<>();
         long most = 0;
         for (int rival : possible.toList()) {

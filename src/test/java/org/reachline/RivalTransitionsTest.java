@@ -160,7 +160,8 @@ final class RivalTransitionsTest {
         Model model = line.inSeveralOrders().getFirst();
         int[] polls = {0};
 
-        assertThat(Interruption.call(() -> ++polls[0] < 0, () -> interpretedSteps(model))).hasSize(PARTS);
+        assertThat(Interruption.call(() -> ++polls[0] < 0, () -> interpretedSteps(model)))
+                .hasSize(PARTS);
 
         assertThat(polls[0]).isLessThan(10 * PARTS);
     }

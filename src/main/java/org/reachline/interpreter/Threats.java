@@ -1,12 +1,12 @@
 package org.reachline.interpreter;
 
-import org.reachline.concurrent.Interruption;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalInt;
+import org.reachline.concurrent.Interruption;
 import org.reachline.model.Transition.Take;
 
 /**
@@ -28,8 +28,7 @@ record Threats(Net net, int[] marking, TransitionSet chosen, TransitionSet possi
         for (Take take : net.takes(transition)) {
             int place = take.place();
             long spare = left(place) - take.weight();
-            if (spare < 0
-                    || (demand(place) > spare && bounds.computeIfAbsent(place, this::bound) > spare)) {
+            if (spare < 0 || (demand(place) > spare && bounds.computeIfAbsent(place, this::bound) > spare)) {
                 return OptionalInt.of(place);
             }
         }

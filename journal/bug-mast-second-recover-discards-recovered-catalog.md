@@ -8,3 +8,4 @@ Case `mast-second-recover-discards-recovered-catalog`. Found by the tester `mast
 - **Test:** `RecoveryDiskTest.aRecoveryThatAnotherHasOvertakenChangesNothing`, once for each of the three.
 - **Cost:** Two more censuses, of up to 3 s each if a node is silent.
 - **Left:** Two commands that name different nodes can still seed at one time, or without hearing of each other. Nothing can order them without a majority.
+  `UnavoidableLossTest.twoRecoveriesThatNameDifferentNodesMakeOneCatalog` is expected to fail for the latter.

@@ -140,7 +140,9 @@ public final class CatalogAdmin {
             }
         }
         Optional<Standing> best = census.mostComplete(canWrite);
-        if (best.isEmpty() && !mayStartEmpty) {
+        // A copy that was only formed names the members, but may stand where a whole one was lost.
+        Optional<Peer> source = best.filter(copy -> !copy.wasOnlyFormed()).map(Standing::member);
+        if (source.isEmpty() && !mayStartEmpty) {
             throw census.failure(
                     "no node that answers has a copy of the catalog",
                     ". Start its members; or, if their disks are gone for good, give --start-empty, which loses all jobs and results");
@@ -179,7 +181,7 @@ public final class CatalogAdmin {
                         best.filter(copy -> !canWrite.test(copy.member())).orElse(null)));
         awaitLeader(members, leader -> leader.group().generation() == successors.generation());
         return new Recovery(
-                best.map(Standing::member),
+                source,
                 Optional.of(changedAtMillis).filter(millis -> millis > 0).map(Instant::ofEpochMilli),
                 former.stream().filter(member -> !census.holdsCopy(member)).toList(),
                 unwritable,

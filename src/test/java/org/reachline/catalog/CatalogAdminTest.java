@@ -161,4 +161,22 @@ class CatalogAdminTest {
             assertThat(group.get("job")).isEqualTo("absent");
         }
     }
+
+    @Test
+    void aCopyThatWasOnlyFormedCountsAsNone() throws Exception {
+        try (TestGroup group = new TestGroup(root, 3)) {
+            group.put("job", "kept");
+            group.stop(group.names);
+            group.wipe("a");
+            CatalogMember.form(group.folder("a"), TestGroup.listing(group.peers()));
+            group.start("a");
+            TestGroup.await(() -> group.standing("a"));
+
+            assertThatThrownBy(() -> group.admin().recover(List.of(), false)).hasMessageContaining("--start-empty");
+            assertThat(CopyFiles.aside(group, "a")).doesNotExist();
+
+            assertThat(group.admin().recover(List.of(), true).source()).isEmpty();
+            assertThat(group.get("job")).isEqualTo("absent");
+        }
+    }
 }

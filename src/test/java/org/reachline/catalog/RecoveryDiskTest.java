@@ -27,6 +27,8 @@ import java.util.function.Supplier;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.reachline.catalog.protocol.Standing;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -242,6 +244,32 @@ class RecoveryDiskTest {
             assertThat(recovery.members())
                     .containsExactly(peer(group.except("c", tight).getFirst()));
             assertThat(group.get("late")).isEqualTo("kept");
+        }
+    }
+
+    /** One new member passes its probe, and then refuses all that the leader sends it. */
+    @Test
+    @ExpectedToFail(value = "it waits only for a leader", withExceptions = AssertionError.class)
+    void everyMemberThatARecoveryReportsHasTheCopy() throws Exception {
+        try (TestGroup group = new TestGroup(root, 3)) {
+            group.put("job", "kept");
+            group.awaitAllCaughtUp();
+            group.stop(group.names);
+            for (String name : List.of("a", "x", "y")) {
+                Transport link = group.network.join(name);
+                Transport withoutEntriesForY = Reflection.newProxy(
+                        Transport.class,
+                        (_, method, arguments) -> isCall(Request.Raft.class, method, arguments) && arguments[0].equals(peer("y"))
+                                ? CompletableFuture.failedFuture(new IOException("No space left on device"))
+                                : method.invoke(link, arguments));
+                group.start(withoutEntriesForY, listing(group.peers()));
+            }
+            await(() -> group.standing("a"));
+
+            Recovery recovery = group.admin().recover(List.of(peer("x"), peer("y")), false);
+
+            assertThat(recovery.members())
+                    .allMatch(member -> group.standing(member.name()).filter(Standing::holdsLog).isPresent());
         }
     }
 

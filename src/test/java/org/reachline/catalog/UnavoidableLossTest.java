@@ -114,4 +114,23 @@ class UnavoidableLossTest {
             assertThat(group.member(followers.getFirst()).caughtUp()).isEqualTo(true);
         }
     }
+
+    @Test
+    @ExpectedToFail(value = "no node that the second asks knows of the first", withExceptions = AssertionError.class)
+    void twoRecoveriesThatNameDifferentNodesMakeOneCatalog() throws Exception {
+        try (TestGroup group = new TestGroup(root, 1)) {
+            group.stop("a");
+            group.start(List.of("x", "y"));
+            group.admin().recover(List.of(peer("x")), true);
+            group.put("job", "kept");
+
+            try {
+                group.admin().recover(List.of(peer("y")), true);
+            } catch (IOException refusal) {
+                assertThat(refusal).hasMessageFindingMatch("recovered since|needs no recovery");
+            }
+
+            assertThat(group.standing("y").map(copy -> copy.group().names()).orElse(List.of("x"))).contains("x");
+        }
+    }
 }

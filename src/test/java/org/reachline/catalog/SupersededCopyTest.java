@@ -163,6 +163,7 @@ class SupersededCopyTest {
 
     private void assertTheLastRecoveryPrevails(int missed, RecoveryNote note) throws Exception {
         try (TestGroup group = new TestGroup(root, 3)) {
+            group.awaitAllCaughtUp();
             group.stop(group.names);
             long generation = recoverOnly(group, note, List.of("a", "b"));
             for (int recovery = 0; recovery < missed; recovery++) {

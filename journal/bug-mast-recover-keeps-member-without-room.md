@@ -7,3 +7,4 @@ Case `mast-recover-keeps-member-without-room`. Found by the tester `mast`, which
 - **Fix:** The probe tells the free bytes. A node with fewer than the best copy's files take counts as one that cannot write, and lends its copy to the member with the most room. If no node has that many, all may try, since the new copy may be smaller.
 - **Test:** `RecoveryDiskTest.aRecoveryLeavesOutAMemberWithoutRoomForTheCatalog`.
 - **Left:** The command still reports success once a leader is elected, before the others have the copy. So a disk that fills after the probe stalls the catalog until it has room or its node is stopped.
+  `RecoveryDiskTest.everyMemberThatARecoveryReportsHasTheCopy` is expected to fail for this.

@@ -27,14 +27,14 @@ import java.util.function.Supplier;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.reachline.catalog.protocol.Standing;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.reachline.catalog.FaultyDisks.Operation;
 import org.reachline.catalog.protocol.Group;
 import org.reachline.catalog.protocol.Request;
+import org.reachline.catalog.protocol.Standing;
 import org.reachline.store.Cbor;
 import org.reachline.transport.Peer;
 import org.reachline.transport.Transport;
@@ -259,9 +259,10 @@ class RecoveryDiskTest {
                 Transport link = group.network.join(name);
                 Transport withoutEntriesForY = Reflection.newProxy(
                         Transport.class,
-                        (_, method, arguments) -> isCall(Request.Raft.class, method, arguments) && arguments[0].equals(peer("y"))
-                                ? CompletableFuture.failedFuture(new IOException("No space left on device"))
-                                : method.invoke(link, arguments));
+                        (_, method, arguments) ->
+                                isCall(Request.Raft.class, method, arguments) && arguments[0].equals(peer("y"))
+                                        ? CompletableFuture.failedFuture(new IOException("No space left on device"))
+                                        : method.invoke(link, arguments));
                 group.start(withoutEntriesForY, listing(group.peers()));
             }
             await(() -> group.standing("a"));
@@ -269,7 +270,9 @@ class RecoveryDiskTest {
             Recovery recovery = group.admin().recover(List.of(peer("x"), peer("y")), false);
 
             assertThat(recovery.members())
-                    .allMatch(member -> group.standing(member.name()).filter(Standing::holdsLog).isPresent());
+                    .allMatch(member -> group.standing(member.name())
+                            .filter(Standing::holdsLog)
+                            .isPresent());
         }
     }
 

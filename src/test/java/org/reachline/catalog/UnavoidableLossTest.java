@@ -130,7 +130,8 @@ class UnavoidableLossTest {
                 assertThat(refusal).hasMessageFindingMatch("recovered since|needs no recovery");
             }
 
-            assertThat(group.standing("y").map(copy -> copy.group().names()).orElse(List.of("x"))).contains("x");
+            assertThat(group.standing("y").map(copy -> copy.group().names()).orElse(List.of("x")))
+                    .contains("x");
         }
     }
 }

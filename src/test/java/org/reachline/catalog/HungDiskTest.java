@@ -1,5 +1,9 @@
 package org.reachline.catalog;
 
+import org.reachline.transport.Peer;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.reachline.catalog.TestGroup.await;
 import static org.reachline.catalog.TestGroup.awaitTrue;
@@ -85,6 +89,37 @@ class HungDiskTest {
                     && Files.readAllLines(file.resolveSibling("raft-meta")).contains("votedFor=" + diskOf(file));
         } catch (IOException beingReplaced) {
             return false;
+        }
+    }
+
+    @Test
+    void aFollowerWhoseDiskHangsMakesNoMajorityAgainstARecovery() throws Exception {
+        try (FaultyDisks disks = new FaultyDisks(root, new SplittableRandom(1));
+ TestGroup group = new TestGroup(root, 3)) {
+            group.put("early", "kept");
+            group.awaitAllCaughtUp();
+            String leader = group.leader();
+            String hung = group.except(leader).getFirst();
+            CompletableFuture<Void> stuck = new CompletableFuture<>();
+            disks.hang((operation, file) -> {
+                boolean hangs = operation != Operation.READ && file.startsWith(group.folder(hung));
+                if (hangs && file.getFileName().toString().startsWith("log_")) {
+                    stuck.complete(null);
+                }
+                return hangs;
+            });
+            try {
+                group.put("late", "kept");
+                stuck.get(1, TimeUnit.MINUTES);
+                group.stop(leader);
+
+                Recovery recovery = group.admin().recover(List.of(), false);
+
+                assertThat(recovery.members()).extracting(Peer::name).isEqualTo(group.except(leader, hung));
+                assertThat(group.get("late")).isEqualTo("kept");
+            } finally {
+                disks.mend();
+            }
         }
     }
 }

@@ -106,7 +106,7 @@ public final class CatalogAdmin {
         Census census = settledCensus(knownAnd(additions));
         DiskCheck disks = DiskCheck.NONE;
         // A check may take long enough for another recovery to begin to serve, so a census comes last.
-        for (int checked = -1; census.needsRecovery() && census.replies().size() > checked; ) {
+        for (int checked = -1; census.leader().isEmpty() && census.replies().size() > checked; ) {
             checked = census.replies().size();
             disks = DiskCheck.take(transport, census, additions);
             census = Census.take(transport, knownAnd(additions)).orFuller(census);
@@ -121,7 +121,7 @@ public final class CatalogAdmin {
         }
         census.requireAnswers(additions);
         census.requireKnownHolder();
-        if (!census.needsRecovery()) {
+        if (!census.needsRecovery(disks)) {
             Group group = census.leader().or(census::mostComplete).orElseThrow().group();
             if (isUnrecordedRecovery(group, additions)) {
                 List<Peer> absent =

@@ -156,8 +156,9 @@ record Census(Map<Peer, Request.Look.Reply> replies, Set<Peer> ofOtherRelease, O
                 .max(Comparator.comparingLong(Standing::term));
     }
 
-    boolean needsRecovery() {
-        return leader().isEmpty() && !majorityCounts();
+    /** A member must store its vote, so one whose disk finishes no write makes no majority. */
+    boolean needsRecovery(DiskCheck disks) {
+        return leader().isEmpty() && !majorityCounts(disks::finishesWrites);
     }
 
     /** Returns the latest that a node has told of its copy, whoever's that is. */
@@ -182,11 +183,16 @@ record Census(Map<Peer, Request.Look.Reply> replies, Set<Peer> ofOtherRelease, O
 
     /** Tells whether enough members may vote to elect a leader without help. */
     boolean majorityCounts() {
+        return majorityCounts(_ -> true);
+    }
+
+    private boolean majorityCounts(Predicate<Peer> able) {
         return !isBestOnlyOutside()
-                && isMajority(member -> standings()
-                        .anyMatch(standing -> standing.member().equals(member)
-                                && standing.admitted()
-                                && !copies().isStale(standing)));
+                && isMajority(member -> able.test(member)
+                        && standings()
+                                .anyMatch(standing -> standing.member().equals(member)
+                                        && standing.admitted()
+                                        && !copies().isStale(standing)));
     }
 
     /**

@@ -38,6 +38,10 @@ record DiskCheck(Map<String, Long> freeBytes, long neededBytes, Set<Peer> overdu
         return new DiskCheck(freeBytes, neededBytes, overdue(transport, census.silent()));
     }
 
+    boolean finishesWrites(Peer node) {
+        return freeBytes.containsKey(node.name());
+    }
+
     boolean canWrite(Peer node) {
         return freeBytesOf(node) >= neededBytes;
     }

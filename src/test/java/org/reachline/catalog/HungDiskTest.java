@@ -1,9 +1,5 @@
 package org.reachline.catalog;
 
-import org.reachline.transport.Peer;
-import java.util.List;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.reachline.catalog.TestGroup.await;
 import static org.reachline.catalog.TestGroup.awaitTrue;
@@ -12,8 +8,11 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
 import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
@@ -21,6 +20,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.reachline.catalog.FaultyDisks.Operation;
 import org.reachline.catalog.guard.Survey;
 import org.reachline.catalog.raft.Tuning;
+import org.reachline.transport.Peer;
 
 /** One member of three has a disk that neither works nor fails. */
 class HungDiskTest {
@@ -95,7 +95,7 @@ class HungDiskTest {
     @Test
     void aFollowerWhoseDiskHangsMakesNoMajorityAgainstARecovery() throws Exception {
         try (FaultyDisks disks = new FaultyDisks(root, new SplittableRandom(1));
- TestGroup group = new TestGroup(root, 3)) {
+                TestGroup group = new TestGroup(root, 3)) {
             group.put("early", "kept");
             group.awaitAllCaughtUp();
             String leader = group.leader();

@@ -1,6 +1,6 @@
-# K19
+# K19: work was lost after a power cut, and two checkpoints were incomplete
 
-Known from the journal.
+Case `K19`. A model found it in the project's journal.
 
 **After a power cut, a `--no-reuse` job explored its finished configurations again.** Real, also with `--method` or `--spread`, and whenever a job lost its driver
 together with the leader. Such answers are in no store, so only those two held them, and the checkpoints were deleted with the answer. Now the answer of a task that lasted

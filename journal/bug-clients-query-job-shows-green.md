@@ -8,3 +8,4 @@ Case `clients-query-job-shows-green`, found by the tester `clients`, which is a 
 - **Test:** `MisreadJobsTest.aQueryIsNoCheckOfItsModel`, `WebPageTest.aQueryIsNotCountedAsOk`.
 - **Cost:** `query --cluster` of earlier commands is refused, since it cannot be told from their `result --wait`. Query jobs that an earlier release stored stay unmarked: a model may have a property called `query`.
 - **Later:** Their `query` works again: see `bug-judge-released-query-refused.md`.
+- **Later:** Stored queries that have an answer are marked too: see [released-passes](bug-released-passes.md).

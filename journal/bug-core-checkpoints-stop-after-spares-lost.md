@@ -10,3 +10,5 @@
 
 Left open: a copy never goes to the searching node's own machine while any candidate, even a lost one, is on another. So if one machine is all that is
 left, that attempt saves no more checkpoints.
+
+**Later.** That was fixed too: see [checkpoints-on-the-last-machine](bug-checkpoints-on-the-last-machine.md).

@@ -24,3 +24,5 @@ take the verdict from a valid model with very many failing properties. The probe
 shows only once that is full.
 
 A disk that was frozen in the middle of a search was tried too: the job was complete after 53 s. Meanwhile its four idle workers used 0.15% of a core.
+
+**Later.** A worker that hangs in the count [is now noticed](bug-lead-hung-count-waited-for-without-end.md).

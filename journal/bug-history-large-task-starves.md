@@ -13,3 +13,5 @@ that may last for hours. A spread task that has waited for 15 s has the searches
 **Cost.** Short tasks wait for as long as the running ones take to end or to have their turn.
 
 **Not changed.** Spread tasks keep their nodes to the end, so four long ones on each core still hold up a fifth.
+
+**Later.** Spread tasks now [take turns](bug-spread-tasks-hold-up-others.md).

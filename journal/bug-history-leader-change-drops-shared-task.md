@@ -13,3 +13,5 @@ with its reports held, since the other job may have lost its driver with the lea
 
 **The case's script can show the bug falsely.** It did so in one of three runs, on a busy machine: 12,826,047 states before, and 12,391,775 after. The processor time went on from 51 s to 71 s, so the
 attempt was the same. With no fault at all, this model's shown count falls after about 50 s, from 13,495,399 to 11,281,497; why was not looked into. The processor time is the sounder measure.
+
+**Later.** For the count that fell, see [falling-count](bug-falling-count.md).

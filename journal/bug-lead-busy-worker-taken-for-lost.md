@@ -11,3 +11,5 @@ would be waited for without end. Probes keep the idle workers too. `Poller` coun
 **Test.** `BusyWorkerTest`.
 
 **Cost.** Two messages more in the protocol, and none sent in an ordinary search. A remote worker that hangs is now noticed as a local one is: after 2 minutes, or not at all in the final count.
+
+**Later.** A worker that hangs in the final count [is now noticed](bug-lead-hung-count-waited-for-without-end.md) too.

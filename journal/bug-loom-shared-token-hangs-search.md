@@ -13,3 +13,4 @@ Case `loom-shared-token-hangs-search`, found by a tester (a model). The release 
 - **What remains:** The question is NP-complete, so a contrived net can still be slow. A probe can overdraw its budget by one listing.
   The work is polynomial for these shapes but steep: on a loaded machine, a check of 100 parts took 1 to 3 s, and one of 300 took 12 to 22 s.
 - **Cost:** A counter for each step. Against the release, the processor time on the models with known answers is the same (factor 1.0).
+- **Later:** The fix missed parts that also share a supply: see [gear-second-shared-place-hangs-search](bug-gear-second-shared-place-hangs-search.md).

@@ -14,3 +14,5 @@ that prefers the line's own steps, which is what finds this case's lock. Then a 
 
 **Cost.** Where memory is short, the task is counted a second time, under `--no-reuse` mostly in vain. Job records have version 4. No stored outcome had to be retired: the reuse store never took an outcome
 with unknown time locks, and samples were never stored. Results that earlier releases put in the catalog stay as they were, with the warning alone.
+
+**Later.** The results of earlier releases are now read as undecided: see [released-passes](bug-released-passes.md).

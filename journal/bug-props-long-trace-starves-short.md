@@ -16,3 +16,5 @@ since the shortest task answered first.
 
 **Left.** Exits still compete with each other, in a task and (by arrival) in a job, before it is known which of them a finding needs. So do the findings of speculative tasks.
 That takes paths of over 250,000 steps in all.
+
+**Later.** What was left is fixed: see [paths-that-no-result-needs](bug-paths-that-no-result-needs.md).

@@ -267,6 +267,30 @@ final class ComparisonTest {
     }
 
     @Test
+    @ExpectedToFail(value = "a property is compared by the names in it", withExceptions = AssertionError.class)
+    void aNewNameForAPlaceInAPropertyChecksNoLess() throws IOException {
+        assertThat(weakenedByRenaming("b")).isEmpty();
+    }
+
+    @Test
+    @ExpectedToFail(value = "a property is compared by the names in it", withExceptions = AssertionError.class)
+    void aNewNameForAnInstanceChecksNoLess() throws IOException {
+        assertThat(weakenedByRenaming("m")).isEmpty();
+    }
+
+    @Test
+    @ExpectedToFail(value = "configurations are matched by name", withExceptions = AssertionError.class)
+    void aNewNameForAConfigurationChecksNoLess() throws IOException {
+        assertThat(weakenedByRenaming("A")).isEmpty();
+    }
+
+    private List<String> weakenedByRenaming(String name) throws IOException {
+        String old =
+                PARTS + "configuration A { instance m : Belt  invariant one : m.a + m.b == 1 } property p : EF m.b";
+        return compare(old, old.replaceAll("\\b" + name + "\\b", "other")).weakened();
+    }
+
+    @Test
     void onlyNewFindingsCountWithNewOnly() throws IOException {
         check(BROKEN_IN_B, BROKEN_IN_B).expect(1);
         check(BROKEN_IN_B, BROKEN_IN_B, "--new-only").expect(0);

@@ -120,7 +120,9 @@ final class LongTracesTest {
     }
 
     @Test
-    @ExpectedToFail("a result has no room for a trace of more than 250,000 steps")
+    @ExpectedToFail(
+            value = "a result has no room for a trace of more than 250,000 steps",
+            withExceptions = AssertionError.class)
     void aFindingHasItsTraceHoweverLong() throws IOException {
         assertThat(traceLengths("configuration A { instance o : Order(250001)  invariant some : o.todo }"))
                 .containsExactly(250_001);

@@ -8,6 +8,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.reachline.encoding.probe.Probe;
 import org.reachline.model.State;
 import org.reachline.semantics.Nets;
@@ -51,6 +52,21 @@ class UnboundedTest {
         assertThatThrownBy(() -> seekGrowth(task))
                 .isInstanceOf(NoVerdictException.class)
                 .hasMessageContaining("place n.heap ");
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "each lap is longer than the last, so no path repeats",
+            withExceptions = AssertionError.class)
+    void growthThroughTestsForZeroIsFound() {
+        Task task = Samples.task(Samples.net("""
+                place a = 1, b, fill = 1, drain
+                transition move : a[1, inf] -> b when fill  transition flip : fill[1, inf] -> drain + b when not a
+                transition back : b[1, inf] -> a when drain  transition flop : drain[1, inf] -> fill when not b"""));
+
+        assertThatThrownBy(() -> seekGrowth(task))
+                .isInstanceOf(NoVerdictException.class)
+                .hasMessageContaining("unbounded");
     }
 
     @Test

@@ -243,7 +243,7 @@ final class ConclusionTest {
     }
 
     @Test
-    @ExpectedToFail("a backward search needs all states in memory")
+    @ExpectedToFail(value = "a backward search needs all states in memory", withExceptions = AssertionError.class)
     void aNestedPropertyIsJudgedOnDisk() {
         assertThat(checkInLittleMemory().undecided()).isEmpty();
     }

@@ -99,6 +99,27 @@ class CrashingNodesTest {
     }
 
     @Test
+    @ExpectedToFail(value = "either job may be to blame, so neither is held", withExceptions = AssertionError.class)
+    void aTaskThatEndsANodeWithSeveralJobsTakesAtMostOneMember() {
+        Simulation cluster = Simulation.settled(3);
+        cluster.submit("bob", CheckOptions.DEFAULT, List.of(SimulatedTask.of(1, 1e9)));
+        cluster.time.pass(20_000);
+        SimulatedTask deadly = SimulatedTask.composition(0, 60);
+        cluster.submit("ann", CheckOptions.DEFAULT, List.of(deadly));
+        for (int second = 0; second < 200; second++) {
+            cluster.time.pass(1_000);
+            cluster.attempts.stream()
+                    .filter(attempt -> attempt.task.equals(deadly) && attempt.running())
+                    .findAny()
+                    .ifPresent(attempt -> cluster.node(
+                                    attempt.spec.members().getFirst().peer())
+                            .breakDown());
+        }
+
+        assertThat(deadMembers(cluster)).isLessThan(2);
+    }
+
+    @Test
     void aTaskThatEndsItsNodesWithoutASignLeavesTheMajorityIfTheyAreRestarted() {
         Simulation cluster = Simulation.settled(5);
         cluster.submit("ann", CheckOptions.DEFAULT, List.of(SimulatedTask.composition(0, 60)));

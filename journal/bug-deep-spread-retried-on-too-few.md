@@ -20,6 +20,7 @@ Tests: `aSpreadTaskWaitsForALostNodeThatIsLargerThanItsStandIn`, `aSpreadTaskTha
 A new leader forgets what memory a run needs. That costs attempts and no verdict, since a lack of memory is final only in an attempt that the same leader has allowed to go to disk.
 
 **Open.**
-- A node whose disk is full or hangs is not waited for.
+- A node whose disk is full or hangs is not waited for, so a task may go to disk without it. `NodeDiskTest.aTaskWaitsForTheMemoryOfANodeWhoseDiskHangsForAWhile` is expected to fail.
+ 
 
 For a lack of memory after the count, see `bug-lead-memory-unused-after-the-count.md`.

@@ -17,3 +17,4 @@ that the holder's continues is made longer, so it ends as if the old leader had 
 **Rejected.** Going on without the entry if it lies beyond the holder's mark: the mark is not synced, and the second test has a write that would be lost.
 
 **Left.** Nothing is sent if no other log is a beginning of the holder's, or if the holder has purged what they lack. They then wait until it has room.
+`IoErrorTest.aMemberThatCannotWriteAndAloneHoldsASnapshotStallsNobody` shows the latter, and is expected to fail.

@@ -9,3 +9,4 @@ Found by a tester that is a model. A task that had lost a member was given again
 **Test.** `OrdinaryFaultsTest.aTaskThatLostAMemberDoesWithoutTheOnlyWorkerIfThatKeepsCrashing` had six attempts on the worker before. The case passes. A form in which the worker lives for 70 s passed without the fix too, and was dropped.
 
 **Cost.** Work that ends a member and then twice the only worker, all without a sign, now goes back to a member, after 30 s if one is down. That can cost the majority, as it already could without a worker. Two workers that flap in turn still confine the work to them.
+In the simulation, a task of 100 s then had no answer after 100 attempts, beside three steady members. `OrdinaryFaultsTest.aTaskDoesWithoutTwoWorkersThatKeepCrashingInTurn` is expected to fail.

@@ -17,5 +17,6 @@ a leader does not count, and a change of leader may lose 5 s.
 
 A second look found no way to prove this one unbounded: each lap is longer than the last, so no path repeats, and a proof would need an invariant over laps. To stop it sooner without a proof would refuse finite models that look the same for
 their first thousand laps. It still ends once it is on disk, as too slow and above its `Ceilings`.
+`UnboundedTest.growthThroughTestsForZeroIsFound` is expected to fail.
 
 The case times its own restarts too. On a busy machine it once took 66 s and so showed the bug, though the node's log had the job failing at an age of 31.7 s, before the second kill.

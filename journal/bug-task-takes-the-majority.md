@@ -13,6 +13,6 @@ No model is known that still ends a real node, so this was not shown on a runnin
 **Still open.**
 
 - Work that ends nodes without a sign, as through the kernel's killer, takes a second member after 30 s unless the first is restarted, which systemd does in 2 s. Holding it longer was the regression
-  `turns-machine-shutdown-stalls-job`: the leader sees the same in both. The same holds if the first node that broke down worked for several jobs. Test: `aTaskThatEndsItsNodesWithoutASignTakesAtMostOneMember`, expected to fail.
+  `turns-machine-shutdown-stalls-job`: the leader sees the same in both. The same holds if the first node that broke down worked for several jobs. Test: `aTaskThatEndsItsNodesWithoutASignTakesAtMostOneMember` and `aTaskThatEndsANodeWithSeveralJobsTakesAtMostOneMember`, expected to fail.
 - Work that ends a whole group at once gives no warning. Only keeping every first attempt from a majority of the members would help, which leaves a cluster of three one node to search on.
   Test: `aTaskThatEndsItsWholeGroupLeavesTheMajority`, expected to fail.

@@ -21,6 +21,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.reachline.catalog.guard.Survey;
 import org.reachline.catalog.raft.Tuning;
 import org.reachline.store.Folders;
@@ -188,6 +189,40 @@ class IoErrorTest {
             Folders.deleteIfExists(obstacle);
             group.awaitAllCaughtUp();
             assertThat(CopyFiles.aside(group, "a")).doesNotExist();
+        }
+    }
+
+    @Test
+    @ExpectedToFail(value = "it hands over entries of its log, but no snapshot", withExceptions = AssertionError.class)
+    void aMemberThatCannotWriteAndAloneHoldsASnapshotStallsNobody() throws IOException {
+        try (TestGroup group = new TestGroup(root, 3)) {
+            group.put("early", "kept");
+            group.awaitAllCaughtUp();
+            group.stop(group.names);
+            group.backUp("b");
+            group.start(group.names);
+            group.awaitAllCaughtUp();
+            group.stop("c");
+            Path snapshot = CopyFiles.named(group, "a", "/snapshots/");
+            group.put("late", "x".repeat((int) TestGroup.QUICK.snapshotAfterBytes()));
+            awaitTrue(() -> Files.notExists(snapshot));
+            group.stop(group.names);
+            // A start deletes the files of the log that the snapshot covers.
+            group.start("a");
+            await(() -> group.standing("a"));
+            group.stop("a");
+            group.restore("b");
+            Path obstacle = preventWrites(group, "a");
+
+            group.start(group.names);
+            for (int wait = 0; wait < 100 && group.leads().isEmpty(); wait++) {
+                LockSupport.parkNanos(Duration.ofMillis(100).toNanos());
+            }
+            boolean elected = !group.leads().isEmpty();
+            Folders.deleteIfExists(obstacle);
+
+            assertThat(group.get("late")).startsWith("x");
+            assertThat(elected).as("a leader before the disk could be written").isTrue();
         }
     }
 

@@ -6,6 +6,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.reachline.check.Status;
 import org.reachline.cluster.protocol.TaskEnding;
 import org.reachline.task.CheckOptions;
@@ -27,6 +28,24 @@ class NodeDiskTest {
 
         assertThat(client.result().status()).isEqualTo(Status.COMPLETE);
         assertThat(cluster.nodes.stream().mapToInt(node -> node.drives).sum()).isEqualTo(2);
+    }
+
+    @Test
+    @ExpectedToFail(value = "only a missing node is waited for", withExceptions = AssertionError.class)
+    void aTaskWaitsForTheMemoryOfANodeWhoseDiskHangsForAWhile() {
+        Simulation cluster = Simulation.settled(3);
+        cluster.addNode(4);
+        SimulatedNode large = cluster.nodes.getLast();
+        large.diskHangs = true;
+        cluster.time.pass(35_000);
+        cluster.time.after(60_000, () -> large.diskHangs = false);
+        double states = 2e7;
+        int bytesPerState = (int) (3 * (double) cluster.nodes.getFirst().memoryBytes() / states);
+        cluster.submit(
+                "ann", CheckOptions.DEFAULT, List.of(SimulatedTask.of(0, states).withBytesPerState(bytesPerState)));
+        cluster.finish(3_600_000);
+
+        assertThat(cluster.attempts).noneMatch(attempt -> attempt.spec.maySpill());
     }
 
     @Test

@@ -8,6 +8,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.reachline.check.Result;
 import org.reachline.check.Status;
 import org.reachline.task.CheckOptions;
@@ -99,6 +100,24 @@ class OrdinaryFaultsTest {
         assertThat(cluster.attempts)
                 .filteredOn(attempt -> attempt.spec.members().getFirst().peer().equals(flapping.peer))
                 .hasSizeBetween(1, 2);
+        assertThat(client.result().status()).isEqualTo(Status.COMPLETE);
+    }
+
+    @Test
+    @ExpectedToFail(value = "it looks like work that ends its nodes", withExceptions = AssertionError.class)
+    void aTaskDoesWithoutTwoWorkersThatKeepCrashingInTurn() {
+        Simulation cluster = Simulation.settled(3);
+        List<SimulatedNode> flapping = IntStream.range(3, 5)
+                .mapToObj(id -> cluster.addNode(new Peer("worker-" + id, "host", id, "own-machine-" + id), 1))
+                .toList();
+        cluster.time.pass(3_000);
+        SimulatedClient client = cluster.submit("ann", options(0, 0), List.of(SimulatedTask.composition(0, 100)));
+        for (int crashes = 0; crashes < 200 && !client.done(); crashes++) {
+            cluster.time.pass(10_000);
+            flapping.get(crashes % 2).restart();
+        }
+
+        assertThat(client.done()).isTrue();
         assertThat(client.result().status()).isEqualTo(Status.COMPLETE);
     }
 

@@ -9,6 +9,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.reachline.language.diagnostic.Limit;
 import org.reachline.language.diagnostic.ModelException;
 import org.reachline.language.pnml.FormulaReader;
 import org.reachline.language.text.PropertyResolver;
@@ -59,6 +60,22 @@ class PnmlQuestionsTest {
         assertThat(query(DECOMPOSED)).isEqualTo(query(COMPOSED));
         assertThatThrownBy(() -> query(COMPOSED + "'/><place id='" + DECOMPOSED))
                 .hasMessageContaining("several places");
+    }
+
+    @Test
+    void aFormulaMayListMoreTransitionsThanANodeHasRoomForInLabels() {
+        int count = 100_000;
+        String ids = "<transition>t</transition>\n".repeat(count);
+
+        assertThat(read(file("<is-fireable>" + ids + "</is-fireable>"))).hasSize(1);
+    }
+
+    @Test
+    void aPropertyIsHeldToTheLimitOnElementsWhileItIsRead() {
+        String parts = "<b/>".repeat(Limit.ELEMENTS.maximum());
+
+        assertThatThrownBy(() -> read(file("<true/>").replace("<b>note</b>", parts)))
+                .hasMessageContaining("past the limit of 2,000,000 elements");
     }
 
     private static Property query(String id) {

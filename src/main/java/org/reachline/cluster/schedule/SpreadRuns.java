@@ -53,7 +53,7 @@ final class SpreadRuns {
     /**
      * Starts needed runs until one finds no room: one that starves first, and then those of the owner who runs the
      * fewest, the longest waiting first. Owners who run fewer pass one that finds no room, until a search gives way to it.
-     * All pass it on nodes that are too small for it.
+     * All pass it on nodes that are too small for it. One for which those are too few holds up nobody meanwhile.
      * Returns the nodes that are being cleared for the next, and must get no other work.
      */
     Set<Host> start(List<Run> waiting, List<Host> usable, long nowMillis) {
@@ -73,7 +73,12 @@ final class SpreadRuns {
                             .thenComparingLong(one -> -one.history.stateMillis(nowMillis))));
             Offer offer = offerTo(run, usable, nowMillis);
             long belowBytes = passesBelowBytes.getOrDefault(run, Long.MAX_VALUE);
-            List<Host> roomy = withRoom(run, smallerThan(belowBytes, offer.hosts()), nowMillis);
+            List<Host> open = smallerThan(belowBytes, offer.hosts());
+            if (open.size() < offer.nodes() && passesBelowBytes.containsKey(run)) {
+                left.remove(run);
+                continue;
+            }
+            List<Host> roomy = withRoom(run, open, nowMillis);
             if (roomy.size() < offer.nodes()) {
                 if (offer.hosts().size() >= offer.nodes() && !passesBelowBytes.containsKey(run)) {
                     makeRoom(run, Sets.difference(Set.copyOf(offer.hosts()), Set.copyOf(roomy)), running, nowMillis);

@@ -240,8 +240,9 @@ class LackOfMemoryTest {
         assertThat(cluster.attempts.getLast().spec.maySpill()).isTrue();
     }
 
-    @Test
-    void aSpreadTaskThatWaitsForTheLargestNodeLeavesTheOthersToLaterOnes() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aSpreadTaskThatWaitsForTheLargestNodeLeavesTheOthersToLaterOnes(boolean behindOneThatNeedsAllNodes) {
         Simulation cluster = Simulation.settled(3);
         cluster.addNode(2);
         cluster.time.pass(1_000);
@@ -250,6 +251,10 @@ class LackOfMemoryTest {
             cluster.time.pass(2_000);
             runOutOfMemory(cluster.attempts.getLast());
             cluster.time.pass(20_000);
+        }
+        if (behindOneThatNeedsAllNodes) {
+            cluster.submit("ann", spread(4), List.of(small(3, 64)));
+            cluster.time.pass(2_000);
         }
         assertThat(cluster.attempts).filteredOn(SimulatedAttempt::running).hasSize(1);
 

@@ -18,6 +18,14 @@ public interface Exploration {
 
     Progress progress();
 
+    /**
+     * Reads a clock that runs while the coordinator computes, or a worker is long at one piece of work. It tells whether
+     * anything is done while the {@link #progress} stands still.
+     */
+    default long workClockNanos() {
+        return 0;
+    }
+
     /** Returns a reachable marking for each goal that it has met so far. */
     default List<Sighting> sightings() {
         return List.of();

@@ -51,6 +51,10 @@ public record Progress(
         return new Progress(states, frontier, phase, cpuMillis, usefulCores, bytes, time);
     }
 
+    public Progress plusCpuMillis(long millis) {
+        return new Progress(states, frontier, phase, cpuMillis + millis, usefulCores, memoryBytes, time);
+    }
+
     /** Returns the progress of two runs together, in the phase of the one that has taken more processor time, or else of the first. */
     public Progress plus(Progress other) {
         return new Progress(

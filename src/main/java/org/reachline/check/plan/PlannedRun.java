@@ -2,12 +2,14 @@ package org.reachline.check.plan;
 
 import static java.util.Objects.requireNonNull;
 
+import java.lang.management.ManagementFactory;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -37,6 +39,10 @@ final class PlannedRun implements TaskRun {
     private final CompletableFuture<Answer> answer = new CompletableFuture<>();
     private final CompletableFuture<Throwable> outOfRoom = new CompletableFuture<>();
     private final Function<List<Member>, Exploration> explorer;
+    private final AtomicLong planningReports = new AtomicLong();
+    private final UnreportedWork unreportedPlanning = new UnreportedWork(this::planningNanos);
+    private final UnreportedWork unreportedSearch = new UnreportedWork(this::searchNanos);
+    private volatile @Nullable Thread planningThread;
     private volatile List<Member> members;
     private volatile @Nullable Exploration exploration;
     private volatile boolean cancelled;
@@ -81,13 +87,38 @@ final class PlannedRun implements TaskRun {
         return outOfRoom;
     }
 
+    /** One piece of work can take longer than a run may go without progress. A restore has none that may. */
     @Override
     public Progress progress() {
+        Progress search = searchProgress();
+        long searchMillis = unreportedSearch.millisSince(search);
+        return reportedProgress(search)
+                .plusCpuMillis(unreportedPlanning.millisSince(planningReports.get())
+                        + (search.phase() == Progress.Phase.RESTORING ? 0 : searchMillis));
+    }
+
+    /** Says that the calling thread does the run's work until it is answered. */
+    void planOnThisThread() {
+        planningThread = Thread.currentThread();
+    }
+
+    private long planningNanos() {
+        Thread thread = planningThread;
+        return thread == null || answer.isDone()
+                ? 0
+                : ManagementFactory.getThreadMXBean().getThreadCpuTime(thread.threadId());
+    }
+
+    private long searchNanos() {
+        Exploration started = exploration;
+        return started == null ? 0 : started.workClockNanos();
+    }
+
+    private Progress reportedProgress(Progress search) {
         Progress shown = tracing;
         if (shown != null) {
             return shown;
         }
-        Progress search = searchProgress();
         boolean composing = composingAlone || paused || (exploration == null && composedMillis > 0);
         int usefulCores = search.phase() == Progress.Phase.TRACING ? 1 : Math.max(expectedCores, search.usefulCores());
         return new Progress(
@@ -138,6 +169,7 @@ final class PlannedRun implements TaskRun {
 
     /** {@code alone} says that the run has no use for more cores than the one that composes. */
     void showComposition(long millis, boolean alone) {
+        planningReports.incrementAndGet();
         composedMillis = millis;
         composingAlone = alone;
     }
@@ -149,6 +181,7 @@ final class PlannedRun implements TaskRun {
 
     /** Says that the run only looks for paths, and has taken this long over it. */
     void showTracing(long millis) {
+        planningReports.incrementAndGet();
         tracing = new Progress(0, 0, Progress.Phase.TRACING, millis, 1, 0);
     }
 

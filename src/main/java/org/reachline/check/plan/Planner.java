@@ -119,6 +119,7 @@ public final class Planner implements AutoCloseable {
             Function<List<Assignment.Member>, Exploration> explorer) {
         PlannedRun run = new PlannedRun(members, explorer);
         planners.execute(() -> {
+            run.planOnThisThread();
             try {
                 run.answer().complete(run.unlessCancelled(() -> answerUnlessStored(task, options, run)));
             } catch (RuntimeException | Error failure) {

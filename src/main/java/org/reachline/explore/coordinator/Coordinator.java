@@ -164,7 +164,12 @@ public final class Coordinator extends Actor {
     protected void receive(Message message) {
         switch (message) {
             case Message.Report report -> waves.accept(report);
-            case Message.Busy busy -> waves.excuseDelay(busy);
+            case Message.Busy busy -> {
+                waves.excuseDelay(busy);
+                if (busy.computing()) {
+                    handle.showBusyWorker();
+                }
+            }
             // A worker that has had no wave from a coordinator with time to read this is no longer wanted.
             case Message.Probe _ -> {}
             case Message.Failure failure -> {

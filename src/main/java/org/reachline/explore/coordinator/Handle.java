@@ -3,9 +3,11 @@ package org.reachline.explore.coordinator;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import org.reachline.explore.Assignment;
 import org.reachline.explore.Exploration;
 import org.reachline.explore.group.Actor;
+import org.reachline.explore.group.Silence;
 import org.reachline.explore.message.Message;
 import org.reachline.markings.MarkingDiagram;
 import org.reachline.shard.Sighting;
@@ -18,6 +20,7 @@ final class Handle implements Exploration {
     private final Actor coordinator;
     private final CompletableFuture<Outcome> outcome = new CompletableFuture<>();
     private final CompletableFuture<Outcome> published;
+    private final AtomicLong busyWorkerNanos = new AtomicLong();
     private volatile Progress progress = Progress.NONE;
     private volatile List<Assignment.Member> members;
     private volatile List<Sighting> sightings = List.of();
@@ -47,6 +50,11 @@ final class Handle implements Exploration {
     @Override
     public Progress progress() {
         return progress;
+    }
+
+    @Override
+    public long workClockNanos() {
+        return coordinator.processorNanos() + busyWorkerNanos.get();
     }
 
     @Override
@@ -127,6 +135,11 @@ final class Handle implements Exploration {
 
     void show(Progress shown) {
         progress = shown;
+    }
+
+    /** Notes that a worker has computed from one probe to the next. */
+    void showBusyWorker() {
+        busyWorkerNanos.addAndGet(Silence.PROBE_PAUSE_NANOS);
     }
 
     void showSightings(List<Sighting> shown) {

@@ -49,6 +49,11 @@ public abstract class Actor {
         this.processorNanos = processorNanos;
     }
 
+    /** Reads that clock. Any thread may call this. */
+    public final long processorNanos() {
+        return processorNanos.getAsLong();
+    }
+
     /** Posts a probe, or returns the answer to give in the actor's place if the last is still unread. */
     public final Optional<Message.Busy> probe(Message.Probe probe) {
         long usedNanos = processorNanos.getAsLong();

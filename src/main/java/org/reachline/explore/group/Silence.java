@@ -7,8 +7,9 @@ import java.util.concurrent.TimeUnit;
  * piece of work hardly counts, since it could then neither probe nor listen. Used by the waiting party's thread.
  */
 public final class Silence {
+    public static final long PROBE_PAUSE_NANOS = TimeUnit.SECONDS.toNanos(4);
+
     private static final long FIRST_PROBE_NANOS = TimeUnit.SECONDS.toNanos(15);
-    private static final long PROBE_PAUSE_NANOS = TimeUnit.SECONDS.toNanos(4);
 
     private long lookedNanos;
     private long silentNanos;

@@ -168,6 +168,11 @@ public final class LocalExplorer implements AutoCloseable {
         }
 
         @Override
+        public long workClockNanos() {
+            return exploration.workClockNanos();
+        }
+
+        @Override
         public List<Sighting> sightings() {
             return exploration.sightings();
         }

@@ -146,7 +146,9 @@ final class XmlCursor {
         StringBuilder text = new StringBuilder();
         List<Element> children = new ArrayList<>();
         elements.spend(
-                1 + start.attributes().size() + start.words().mapToLong(String::length).sum() / CHARACTERS_PER_ELEMENT,
+                1
+                        + start.attributes().size()
+                        + start.words().mapToLong(String::length).sum() / CHARACTERS_PER_ELEMENT,
                 start.location());
         while (nextChild(text, textSize)) {
             children.add(readWhole(elements));

@@ -107,6 +107,28 @@ class BusyWorkerTest {
         assertThat(history.stuck()).isEqualTo(hangs);
     }
 
+    @ParameterizedTest
+    @CsvSource({"3, worker", "3, hung", "3, coordinator", "1, worker", "1, hung", "1, coordinator"})
+    void theWorkClockOfASilentSearchRunsUnlessItHangs(int nodes, String party) {
+        Simulation world = new Simulation(0, task, 0, nodes);
+        Exploration exploration = world.startCalmly(world.peers, List.of());
+        runUntil(world, exploration, Progress.Phase.SEARCHING);
+        long hourNanos = Duration.ofHours(1).toNanos();
+        switch (party) {
+            case "worker" -> world.peers.forEach(peer -> world.node(peer).occupyWorkers(hourNanos));
+            case "hung" -> world.peers.forEach(peer -> world.node(peer).hangWorkers(hourNanos));
+            default -> world.node(world.peers.getFirst()).occupyCoordinator(hourNanos);
+        }
+        world.timeline.runUntil(() -> false, Duration.ofMinutes(1));
+        Progress before = exploration.progress();
+        long beforeNanos = exploration.workClockNanos();
+
+        world.timeline.runUntil(() -> false, Duration.ofMinutes(1));
+
+        assertThat(exploration.progress()).isEqualTo(before);
+        assertThat(exploration.workClockNanos() > beforeNanos).isEqualTo(!party.equals("hung"));
+    }
+
     private static void runUntil(Simulation world, Exploration exploration, Progress.Phase phase) {
         world.timeline.runUntil(() -> exploration.progress().phase() == phase, Duration.ofHours(1));
     }

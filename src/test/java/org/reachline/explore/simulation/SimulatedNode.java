@@ -156,7 +156,10 @@ final class SimulatedNode implements Environment {
     public void spawn(String name, Actor actor, Runnable afterwards) {
         Driver driver = new Driver(actor, afterwards);
         actor.wakeBy(() -> driver.stepAfter(0));
-        actor.meterBy(() -> workersHang ? 0 : timeline.nowNanos());
+        actor.meterBy(
+                actor instanceof Worker
+                        ? () -> workersHang ? 0 : timeline.nowNanos()
+                        : () -> Math.min(timeline.nowNanos(), coordinatorOccupiedUntilNanos));
         driver.stepAfter(0);
     }
 

@@ -6,5 +6,4 @@ Case `yard-frozen-follower-blocks-recover`, found by a tester that is a model. I
 - **Cause:** The frozen follower now answered looks, and counted as admitted, although it could store no vote.
 - **Fix:** Without a leader the command checks the disks first, and only members that finish a write count towards the majority.
 - **Test:** `HungDiskTest.aFollowerWhoseDiskHangsMakesNoMajorityAgainstARecovery`. The case passes.
-- **Open:** With `FROZEN=leader` the frozen node hangs in a vote under Ratis's lock, which a look needs too. The command then changes nothing and names the node. It has no test.
-  A look could tell the last standing without that lock.
+- **Its form `FROZEN=leader`:** See `bug-yard-member-hung-in-election-blocks-recover.md`.

@@ -99,7 +99,7 @@ final class FaultyDisks implements AutoCloseable {
                         .on(isPublic()
                                 .and(namedOneOf("read", "write")
                                         .and(takesArgument(0, ByteBuffer.class))
-                                        .or(named("force"))))))
+                                        .or(namedOneOf("force", "truncate"))))))
                 .installOn(ByteBuddyAgent.install());
         System.getProperties().put(HOOK, (Function<Object[], IOException>) this::failureOf);
     }
@@ -166,11 +166,16 @@ final class FaultyDisks implements AutoCloseable {
     private IOException failureOf(Object[] call) {
         try {
             if (((String) call[1]).startsWith(root + "/")) {
-                Operation operation = Operation.valueOf(((String) call[2]).toUpperCase(Locale.ROOT));
+                // A truncation hangs as a write does, but never fails.
+                boolean truncates = call[2].equals("truncate");
+                Operation operation =
+                        truncates ? Operation.WRITE : Operation.valueOf(((String) call[2]).toUpperCase(Locale.ROOT));
                 while (hangs.test(operation, Path.of((String) call[1]))) {
                     Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(10));
                 }
-                carryOut(operation, (FileChannel) call[0], Path.of((String) call[1]), (Object[]) call[3]);
+                if (!truncates) {
+                    carryOut(operation, (FileChannel) call[0], Path.of((String) call[1]), (Object[]) call[3]);
+                }
             }
             return null;
         } catch (IOException e) {

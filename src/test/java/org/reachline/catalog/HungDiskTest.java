@@ -3,13 +3,16 @@ package org.reachline.catalog;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.reachline.catalog.TestGroup.await;
 import static org.reachline.catalog.TestGroup.awaitTrue;
+import static org.reachline.testing.MemoryNetwork.peer;
 
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -19,6 +22,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.reachline.catalog.FaultyDisks.Operation;
 import org.reachline.catalog.guard.Survey;
+import org.reachline.catalog.protocol.Position;
 import org.reachline.catalog.raft.Tuning;
 import org.reachline.transport.Peer;
 
@@ -100,14 +104,7 @@ class HungDiskTest {
             group.awaitAllCaughtUp();
             String leader = group.leader();
             String hung = group.except(leader).getFirst();
-            CompletableFuture<Void> stuck = new CompletableFuture<>();
-            disks.hang((operation, file) -> {
-                boolean hangs = operation != Operation.READ && file.startsWith(group.folder(hung));
-                if (hangs && file.getFileName().toString().startsWith("log_")) {
-                    stuck.complete(null);
-                }
-                return hangs;
-            });
+            CompletableFuture<Void> stuck = hangWrites(disks, group.folder(hung), "log_");
             try {
                 group.put("late", "kept");
                 stuck.get(1, TimeUnit.MINUTES);
@@ -121,5 +118,87 @@ class HungDiskTest {
                 disks.mend();
             }
         }
+    }
+
+    /** The deposed leader hangs while it stores the next term, under Ratis's lock. */
+    @Test
+    void whatOnlyAMemberThatHangsInAnElectionHoldsIsRecovered() throws Exception {
+        try (FaultyDisks disks = new FaultyDisks(root, new SplittableRandom(1));
+                TestGroup group = new TestGroup(root, 3, IMPATIENT, Survey::floor)) {
+            group.put("job", "kept");
+            group.awaitAllCaughtUp();
+            String hung = group.leader();
+            CompletableFuture<Void> stuck = hangWrites(disks, group.folder(hung), "raft-meta");
+            try {
+                group.network.isolate(hung);
+                awaitTrue(() -> group.except(hung).stream().anyMatch(group.leads()::containsKey));
+                group.network.heal();
+                stuck.get(1, TimeUnit.MINUTES);
+
+                assertRecoveredFrom(group, hung);
+            } finally {
+                disks.mend();
+            }
+        }
+    }
+
+    /** In memory the next leader's entries replace the deposed one's, which its files keep. */
+    @Test
+    void aMemberThatHangsBeforeItCutsItsLogTellsOfNoEntryThatItsFilesLack() throws Exception {
+        try (FaultyDisks disks = new FaultyDisks(root, new SplittableRandom(1));
+                TestGroup group = new TestGroup(root, 3)) {
+            group.put("job", "kept");
+            group.awaitAllCaughtUp();
+            String hung = group.leader();
+            Catalog.Lead lead = await(() -> group.member(hung).lead());
+            Position shared = await(() -> group.standing(hung)).last();
+            CompletableFuture<Void> stuck = new CompletableFuture<>();
+            try {
+                for (String other : group.except(hung)) {
+                    group.network.cut(hung, other);
+                    group.network.cut(other, hung);
+                }
+                var _ = lead.write(Map.of("unacknowledged", new byte[1]), Set.of());
+                await(() -> group.standing(hung).filter(own -> !own.last().equals(shared)));
+                awaitTrue(() -> group.except(hung).stream().anyMatch(group.leads()::containsKey));
+                disks.hang((operation, file) -> {
+                    boolean writes = operation != Operation.READ && file.startsWith(group.folder(hung));
+                    if (writes && file.getFileName().toString().startsWith("log_")) {
+                        stuck.complete(null);
+                    }
+                    return writes && stuck.isDone();
+                });
+                group.network.heal();
+                stuck.get(1, TimeUnit.MINUTES);
+
+                assertRecoveredFrom(group, hung);
+            } finally {
+                disks.mend();
+            }
+        }
+    }
+
+    private static void assertRecoveredFrom(TestGroup group, String hung) throws Exception {
+        group.stop(group.except(hung));
+        group.start("new");
+
+        Recovery recovery = group.admin().recover(List.of(peer("new")), false);
+
+        assertThat(recovery.source()).contains(peer(hung));
+        assertThat(recovery.members()).containsExactly(peer("new"));
+        assertThat(group.get("job")).isEqualTo("kept");
+    }
+
+    /** Holds up all writes to a disk, and tells when one to a file whose name starts so is among them. */
+    private static CompletableFuture<Void> hangWrites(FaultyDisks disks, Path disk, String prefix) {
+        CompletableFuture<Void> stuck = new CompletableFuture<>();
+        disks.hang((operation, file) -> {
+            boolean hangs = operation != Operation.READ && file.startsWith(disk);
+            if (hangs && file.getFileName().toString().startsWith(prefix)) {
+                stuck.complete(null);
+            }
+            return hangs;
+        });
+        return stuck;
     }
 }

@@ -15,9 +15,11 @@ import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
 import org.apache.ratis.protocol.exceptions.TimeoutIOException;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.server.raftlog.RaftLog;
 import org.apache.ratis.thirdparty.com.google.protobuf.MessageLite;
 import org.apache.ratis.util.IOUtils;
 import org.apache.ratis.util.TimeDuration;
+import org.jspecify.annotations.Nullable;
 import org.reachline.catalog.guard.Floor;
 import org.reachline.catalog.guard.Guard;
 import org.reachline.catalog.protocol.Position;
@@ -33,6 +35,9 @@ final class RaftGate {
     private final TableMachine machine;
     private final Membership membership;
     private final Replica replica;
+
+    /** The first of this log's entries that the append under way contradicts. */
+    private volatile @Nullable TermIndex contradicted;
 
     RaftGate(Guard guard, RaftServer.Division division, TableMachine machine, Membership membership, Replica replica) {
         this.membership = membership;
@@ -50,6 +55,17 @@ final class RaftGate {
             case SNAPSHOT -> install(floor, InstallSnapshotRequestProto.parseFrom(call.message()));
         };
         return reply.toByteArray();
+    }
+
+    /**
+     * Tells any thread how far the log's files agree with the log in memory. Ratis replaces entries in memory first, and
+     * until it has cut the files, it takes the new ones for synced.
+     */
+    long lastSyncedIndex() {
+        TermIndex old = contradicted;
+        RaftLog log = division.getRaftLog();
+        boolean replaced = old != null && !old.equals(log.getTermIndex(old.getIndex()));
+        return replaced ? Math.min(log.getFlushIndex(), old.getIndex() - 1) : log.getFlushIndex();
     }
 
     private RequestVoteReplyProto vote(Floor floor, long ticket, RequestVoteRequestProto request) throws IOException {
@@ -82,16 +98,29 @@ final class RaftGate {
             requireSameHistory(new Position(entry.getTerm(), entry.getIndex()));
         }
         try {
+            contradicted = firstContradictedBy(request);
             CompletableFuture<AppendEntriesReplyProto> written =
                     division.getRaftServer().appendEntriesAsync(request);
             // The entries may name earlier members, and take effect before they are written.
             membership.review();
-            return await(written);
+            AppendEntriesReplyProto reply = await(written);
+            contradicted = null;
+            return reply;
         } catch (IOException | RuntimeException e) {
             // Ratis keeps an entry in memory that it could not write, and would acknowledge it when it is sent again.
             replica.fail("it cannot write its log: " + Throwables.getRootCause(e));
             throw e;
         }
+    }
+
+    private @Nullable TermIndex firstContradictedBy(AppendEntriesRequestProto request) {
+        for (LogEntryProto entry : request.getEntriesList()) {
+            TermIndex held = division.getRaftLog().getTermIndex(entry.getIndex());
+            if (held != null && held.getTerm() != entry.getTerm()) {
+                return held;
+            }
+        }
+        return null;
     }
 
     private InstallSnapshotReplyProto install(Floor floor, InstallSnapshotRequestProto request) throws IOException {

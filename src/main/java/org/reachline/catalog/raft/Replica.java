@@ -205,15 +205,19 @@ public final class Replica implements AutoCloseable {
         }
     }
 
-    /** Leaves out the entries that still wait for the disk. This member has acknowledged none of them. */
+    /**
+     * Leaves out the entries that still wait for the disk. This member has acknowledged none of them. Only a claim to lead
+     * waits for Ratis's lock, since a member that stores a term or a vote holds that for as long as its disk hangs.
+     */
     public Standing syncedStanding() {
-        Standing own = standing();
-        RaftLog log = division.getRaftLog();
-        long synced = log.getFlushIndex();
+        Standing seen = glance();
+        Standing own = seen.leads() ? standing() : seen;
+        checkState(failure().isEmpty(), "this member has stopped: %s", failure);
+        long synced = gate.lastSyncedIndex();
         if (synced >= own.last().index()) {
             return own;
         }
-        return own.endingAt(endAt(log.getTermIndex(synced)));
+        return own.endingAt(endAt(division.getRaftLog().getTermIndex(synced)));
     }
 
     public Standing answer(Request.Ask survey) throws IOException {

@@ -50,7 +50,7 @@ final class Reception implements AutoCloseable {
         Executor thread = switch (request) {
             case Request.Ping _, Request.Probe _, Request.Restart _ -> Runnable::run;
             case Request.Look _, Request.Measure _, Request.ListFiles _, Request.ReadFile _ -> reader;
-            case Request.Ask _, Request.Tail _, Request.Raft _, Request.Regroup _, Request.Succession _ -> writer;
+            case Request.Ask _, Request.Tail _, Request.Raft _, Request.Regroup _, Request.Succession _, Request.Get _ -> writer;
         };
         return CompletableFuture.completedFuture(request).thenComposeAsync(this::reply, thread);
     }
@@ -65,11 +65,9 @@ final class Reception implements AutoCloseable {
                     CompletableFuture.completedFuture(replicaFor(call.caller()).answer(call));
                 case Request.Regroup(Group wanted) -> replica().regroup(wanted).thenApply(_ -> wanted);
                 case Request.Succession(String former, String successor) ->
-                    Successions.note(
-                            lead.get().orElseThrow(() -> new IOException("this member does not lead")),
-                            replica().group(),
-                            former,
-                            successor);
+                    Successions.note(requireLead(), replica().group(), former, successor);
+                case Request.Get(String key) ->
+                    CompletableFuture.completedFuture(requireLead().get(key).orElse(new byte[0]));
                 case Request.Ping _ -> CompletableFuture.completedFuture(true);
                 case Request.Probe _ -> keeper.probe();
                 case Request.Measure(long generation) ->
@@ -124,6 +122,10 @@ final class Reception implements AutoCloseable {
         checkState(
                 own.group().generation() >= caller.group().generation(),
                 "this member is moving to the recovered catalog");
+    }
+
+    private Catalog.Lead requireLead() throws IOException {
+        return lead.get().orElseThrow(() -> new IOException("this member does not lead"));
     }
 
     private Replica replica() throws IOException {

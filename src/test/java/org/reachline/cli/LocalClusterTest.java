@@ -177,6 +177,28 @@ class LocalClusterTest {
         reachline(withDefault).expect(0);
     }
 
+    /** An earlier release left no file by which to tell its own catalog from another cluster's backup. */
+    @Test
+    void runningNodesInAnEarlierReleasesFolderTakeTheDefaultRetentionOnlyIfTheirCatalogHasIt() throws Exception {
+        up(1).expect(0);
+        Path layout = folder.resolve("cluster/nodes.json");
+        byte[] withoutRetention = Files.readAllBytes(layout);
+        Files.delete(folder.resolve("cluster/formed"));
+        awaitRetention(30);
+        upWithRetention(30).expect(0);
+        stop();
+        upWithRetention(2).expect(0);
+        awaitRetention(2);
+        stop();
+        Files.write(layout, withoutRetention);
+        up(1).expect(0);
+
+        assertThat(upWithRetention(30).expect(2).err()).contains("running nodes keep their retention");
+
+        up(1).expect(0);
+        assertThat(layout).hasBinaryContent(withoutRetention);
+    }
+
     @Test
     void theRunningNodesRefuseAnyRetentionAfterARestoreIntoAnotherClustersFolder() throws Exception {
         up(1).expect(0);
@@ -360,6 +382,18 @@ class LocalClusterTest {
 
     private Run up(int nodes) throws Exception {
         return reachline("cluster", "up", "--nodes", nodes, "--threads", 1, "--memory", "200m", "--data", "cluster");
+    }
+
+    private Run upWithRetention(int days) throws Exception {
+        return reachline("cluster", "up", "--data", "cluster", "--retention-days", days);
+    }
+
+    /** Returns once the catalog has stored it, which a later job shows. */
+    private void awaitRetention(double days) throws Exception {
+        while (!Files.readString(folder.resolve("cluster/logs/node-1.log")).contains("kept for " + days + " days")) {
+            Thread.sleep(100);
+        }
+        onCluster("submit", PUSHER).expect(0);
     }
 
     private Run onCluster(Object... arguments) throws Exception {

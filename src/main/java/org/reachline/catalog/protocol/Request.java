@@ -120,6 +120,14 @@ public sealed interface Request<R> {
         }
     }
 
+    /** The operator's question to the leader for a small value of the table. One that is absent has no bytes. */
+    record Get(String key) implements Request<byte[]> {
+        @Override
+        public Class<byte[]> replyType() {
+            return byte[].class;
+        }
+    }
+
     /** The operator's question whether a node runs. The reply waits for no disk. */
     record Ping() implements Request<Boolean> {
         @Override

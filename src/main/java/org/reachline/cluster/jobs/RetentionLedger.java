@@ -23,8 +23,9 @@ public final class RetentionLedger {
     /** What a node tells if it was started without a retention. */
     public static final long NOT_GIVEN = 0;
 
+    public static final String KEY = "clock/retention";
+
     private static final Logger LOG = LoggerFactory.getLogger(RetentionLedger.class);
-    private static final String KEY = "clock/retention";
 
     /** What a member was last started with, and what it stands for. */
     record Stand(long givenMillis, long keptMillis) {}
@@ -42,6 +43,11 @@ public final class RetentionLedger {
         this.self = self.name();
         defaultMillis = byDefault.toMillis();
         stored = lead.get(KEY).map(value -> Records.read(value, Stored.class)).orElse(null);
+    }
+
+    /** Returns the retention that the catalog's value under {@link #KEY} tells. */
+    public static Duration keptIn(byte[] value) {
+        return Duration.ofMillis(Records.read(value, Stored.class).keptMillis());
     }
 
     /** Takes note of what a node was started with, be it a member or not. */
@@ -112,9 +118,10 @@ public final class RetentionLedger {
             LOG.info("Ended jobs are kept for {} days", days);
         } else {
             LOG.warn(
-                    "Ended jobs are kept for {} days, which is more than the --retention-days of {}. To shorten that, restart every member without the option, and then with it",
+                    "Ended jobs are kept for {} days, which is more than the --retention-days of {}. To shorten that, restart every member with --retention-days {}, and then with the lower value",
                     days,
-                    overruled);
+                    overruled,
+                    days);
         }
     }
 }

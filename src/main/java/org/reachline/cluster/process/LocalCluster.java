@@ -14,11 +14,15 @@ import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Supplier;
 import org.reachline.catalog.CatalogAdmin;
+import org.reachline.catalog.protocol.Request;
 import org.reachline.cluster.ClusterFile;
+import org.reachline.cluster.jobs.LedgerLimits;
+import org.reachline.cluster.jobs.RetentionLedger;
 import org.reachline.cluster.node.Node;
 import org.reachline.store.DurableFiles;
 import org.reachline.transport.NettyTransport;
@@ -30,6 +34,7 @@ public final class LocalCluster {
     private static final int DEFAULT_NODES = 3;
     private static final Duration GRACE = Duration.ofSeconds(5);
     private static final Duration LONGEST_STOP = Duration.ofSeconds(60);
+    private static final Duration LONGEST_QUESTION = Duration.ofSeconds(10);
     private static final Duration POLL = Duration.ofMillis(20);
 
     private final Path data;
@@ -56,9 +61,8 @@ public final class LocalCluster {
             Layout before = prepare(nodes == 0 ? DEFAULT_NODES : nodes, port, processes);
             Layout layout = before.with(nodes, threads, memoryBytes, retentionDays);
             checkArgument(
-                    keepsRetention(before, layout, processes)
-                            || before.peers().stream()
-                                    .allMatch(node -> processes.find(node).isEmpty()),
+                    before.peers().stream().allMatch(node -> processes.find(node).isEmpty())
+                            || keepsRetention(before, layout, processes),
                     "running nodes keep their retention; stop them with 'cluster down' before you change it");
             checkArgument(
                     port == 0 || port == layout.firstPort(),
@@ -142,10 +146,31 @@ public final class LocalCluster {
     }
 
     /** Nodes that were given no retention keep their catalog's, which in a restored one need not be the default. */
-    private boolean keepsRetention(Layout before, Layout after, Processes processes) throws IOException {
-        return isRestored(processes)
-                ? before.retentionDays() == after.retentionDays()
-                : before.keptDays() == after.keptDays();
+    private boolean keepsRetention(Layout before, Layout after, Processes processes)
+            throws IOException, InterruptedException {
+        if (before.retentionDays() == after.retentionDays()) {
+            return true;
+        }
+        // A folder that an earlier release has formed does not show a restore.
+        return before.keptDays() == after.keptDays()
+                && !isRestored(processes)
+                && (Files.exists(formedFile()) || hasDefaultRetention(processes));
+    }
+
+    /** Tells whether the catalog's leader says so. A catalog that has stored none yet gets the default. */
+    private static boolean hasDefaultRetention(Processes processes) throws IOException, InterruptedException {
+        ClusterFile cluster = ClusterFile.read(processes.clusterFile());
+        try (NettyTransport transport = NettyTransport.forCaller(cluster.credentials())) {
+            Request.Get question = new Request.Get(RetentionLedger.KEY);
+            for (Stopwatch watch = Stopwatch.createStarted(); watch.elapsed().compareTo(LONGEST_QUESTION) < 0; ) {
+                Collection<byte[]> values = question.sendToAll(transport, cluster.catalog(), LONGEST_QUESTION).values();
+                if (!values.isEmpty()) {
+                    return values.stream().allMatch(value -> value.length == 0 || RetentionLedger.keptIn(value).equals(LedgerLimits.DEFAULT.retention()));
+                }
+                Thread.sleep(POLL);
+            }
+            return false;
+        }
     }
 
     /** A backup that is put into an existing folder shows by its connection file, unless this cluster made it. */

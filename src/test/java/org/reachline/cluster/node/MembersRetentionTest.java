@@ -4,8 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.StdErr;
+import org.junitpioneer.jupiter.StdIo;
 import org.reachline.cluster.jobs.LedgerLimits;
 import org.reachline.cluster.jobs.RetentionLedger;
 import org.reachline.task.CheckOptions;
@@ -87,6 +91,26 @@ class MembersRetentionTest {
         cluster.time.pass(2_000);
         restart(successor, 2 * SHORT_MILLIS);
         assertKeptForLong();
+    }
+
+    /** {@code cluster up} remembers a retention, so it cannot start a member without one. */
+    @Test
+    @StdIo
+    void theWarningNamesAValueByWhichAnOverruledOneComesToCount(StdErr log) {
+        List<Peer> successor = List.of(cluster.nodes.get(3).peer);
+        restart(successor, SHORT_MILLIS);
+        cluster.catalog.members = successor;
+        cluster.catalog.elect(successor.getFirst());
+        cluster.time.pass(2 * SHORT_MILLIS);
+        Matcher advice = Pattern.compile("restart every member with --retention-days (\\S+),")
+                .matcher(log.capturedString());
+        assertThat(advice.find()).isTrue();
+
+        restart(successor, Math.round(Double.parseDouble(advice.group(1)) * Duration.ofDays(1).toMillis()));
+        assertThat(holdsResult()).isTrue();
+        restart(successor, SHORT_MILLIS);
+
+        assertThat(holdsResult()).isFalse();
     }
 
     private void assertKeptForLong() {

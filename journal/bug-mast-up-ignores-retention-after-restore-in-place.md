@@ -7,4 +7,4 @@ Case `mast-up-ignores-retention-after-restore-in-place`. Found by the tester `ma
 - **Fix:** A new cluster's certificate is kept in the file `formed`. A connection file with another counts as restored, so the command asks for `cluster down` first.
 - **Test:** `LocalClusterTest.theRunningNodesRefuseAnyRetentionAfterARestoreIntoAnotherClustersFolder`.
 - **Not done:** Refusing the default on all running nodes, which would refuse a command that changes nothing.
-- **Left:** A folder that 22f48e5 or an earlier release formed has no such file. See `bug-stall-up-ignores-retention-in-earlier-folder.md`.
+- **Left:** A folder that an earlier release formed has no such file. See `bug-stall-up-ignores-retention-in-earlier-folder.md`.

@@ -7,4 +7,5 @@ A lead of a tester, shown by a fixer; both are models.
 - **Fix:** While an append replaces entries, a look ends before the first of them. No committed entry is ever replaced, so the copy still ranks by all that it has acknowledged and that counts.
   The limit holds only once Ratis has replaced the entry, since it may refuse the call.
 - **Test:** `HungDiskTest.aMemberThatHangsBeforeItCutsItsLogTellsOfNoEntryThatItsFilesLack`.
+- **Not shown on separate processes:** Two tries with paused followers did not set it off, probably since the leader took no entry alone. The test runs real members, with Ratis and files, in one process.
 - **Cost:** One look-up in memory for each entry that a follower takes.

@@ -50,7 +50,12 @@ final class Reception implements AutoCloseable {
         Executor thread = switch (request) {
             case Request.Ping _, Request.Probe _, Request.Restart _ -> Runnable::run;
             case Request.Look _, Request.Measure _, Request.ListFiles _, Request.ReadFile _ -> reader;
-            case Request.Ask _, Request.Tail _, Request.Raft _, Request.Regroup _, Request.Succession _, Request.Get _ -> writer;
+            case Request.Ask _,
+                    Request.Tail _,
+                    Request.Raft _,
+                    Request.Regroup _,
+                    Request.Succession _,
+                    Request.Get _ -> writer;
         };
         return CompletableFuture.completedFuture(request).thenComposeAsync(this::reply, thread);
     }

@@ -61,7 +61,8 @@ public final class LocalCluster {
             Layout before = prepare(nodes == 0 ? DEFAULT_NODES : nodes, port, processes);
             Layout layout = before.with(nodes, threads, memoryBytes, retentionDays);
             checkArgument(
-                    before.peers().stream().allMatch(node -> processes.find(node).isEmpty())
+                    before.peers().stream()
+                                    .allMatch(node -> processes.find(node).isEmpty())
                             || keepsRetention(before, layout, processes),
                     "running nodes keep their retention; stop them with 'cluster down' before you change it");
             checkArgument(
@@ -163,9 +164,12 @@ public final class LocalCluster {
         try (NettyTransport transport = NettyTransport.forCaller(cluster.credentials())) {
             Request.Get question = new Request.Get(RetentionLedger.KEY);
             for (Stopwatch watch = Stopwatch.createStarted(); watch.elapsed().compareTo(LONGEST_QUESTION) < 0; ) {
-                Collection<byte[]> values = question.sendToAll(transport, cluster.catalog(), LONGEST_QUESTION).values();
+                Collection<byte[]> values = question.sendToAll(transport, cluster.catalog(), LONGEST_QUESTION)
+                        .values();
                 if (!values.isEmpty()) {
-                    return values.stream().allMatch(value -> value.length == 0 || RetentionLedger.keptIn(value).equals(LedgerLimits.DEFAULT.retention()));
+                    return values.stream()
+                            .allMatch(value -> value.length == 0
+                                    || RetentionLedger.keptIn(value).equals(LedgerLimits.DEFAULT.retention()));
                 }
                 Thread.sleep(POLL);
             }

@@ -106,7 +106,10 @@ class MembersRetentionTest {
                 .matcher(log.capturedString());
         assertThat(advice.find()).isTrue();
 
-        restart(successor, Math.round(Double.parseDouble(advice.group(1)) * Duration.ofDays(1).toMillis()));
+        restart(
+                successor,
+                Math.round(
+                        Double.parseDouble(advice.group(1)) * Duration.ofDays(1).toMillis()));
         assertThat(holdsResult()).isTrue();
         restart(successor, SHORT_MILLIS);
 

@@ -64,8 +64,9 @@ final class RaftGate {
     long lastSyncedIndex() {
         TermIndex old = contradicted;
         RaftLog log = division.getRaftLog();
-        boolean replaced = old != null && !old.equals(log.getTermIndex(old.getIndex()));
-        return replaced ? Math.min(log.getFlushIndex(), old.getIndex() - 1) : log.getFlushIndex();
+        return old == null || old.equals(log.getTermIndex(old.getIndex()))
+                ? log.getFlushIndex()
+                : Math.min(log.getFlushIndex(), old.getIndex() - 1);
     }
 
     private RequestVoteReplyProto vote(Floor floor, long ticket, RequestVoteRequestProto request) throws IOException {

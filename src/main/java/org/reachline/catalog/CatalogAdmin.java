@@ -4,7 +4,6 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.base.Stopwatch;
 import com.google.common.base.Throwables;
-import com.google.common.primitives.Longs;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
@@ -18,6 +17,7 @@ import java.util.concurrent.TimeoutException;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
+import org.reachline.catalog.protocol.Generations;
 import org.reachline.catalog.protocol.Group;
 import org.reachline.catalog.protocol.Origin;
 import org.reachline.catalog.protocol.Request;
@@ -38,9 +38,6 @@ public final class CatalogAdmin {
     private static final Duration PAUSE = Duration.ofMillis(200);
 
     private static final int LOOKS_BEFORE_RECOVERY = 4;
-
-    /** Is more terms than the lost members can have gone through without the survivors. */
-    private static final long TERM_LEAP = 1000;
 
     private interface LeaderStep<T> {
         Optional<T> take(Standing leader) throws ExecutionException, InterruptedException;
@@ -165,7 +162,9 @@ public final class CatalogAdmin {
         // The note, or else the clock, orders this generation after one of which no trace is left here.
         long clock =
                 best.map(copy -> copy.roster().origin()).orElse(Origin.NONE).termClock();
-        Group successors = new Group(Longs.max(census.lastTerm(), clock, lastRecovery.read()) + TERM_LEAP, members);
+        List<Long> past = Stream.concat(census.generationsAndTerms(), Stream.of(clock, lastRecovery.read()))
+                .toList();
+        Group successors = new Group(Generations.after(past, Instant.now()), members);
         lastRecovery.write(successors.generation());
         List<Peer> absent = knownAnd(former).stream()
                 .filter(node -> !successors.contains(node))

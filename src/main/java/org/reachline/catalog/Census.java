@@ -153,7 +153,8 @@ record Census(Map<Peer, Request.Look.Reply> replies, Set<Peer> ofOtherRelease, O
     Optional<Standing> leader() {
         return standings()
                 .filter(standing -> standing.leads() && standing.admitted() && !copies().isStale(standing))
-                .max(Comparator.comparingLong(Standing::term));
+                .max(Comparator.comparingLong((Standing leader) -> leader.group().generation())
+.thenComparingLong(Standing::term));
     }
 
     /** A member must store its vote, so one whose disk finishes no write makes no majority. */
@@ -207,8 +208,9 @@ record Census(Map<Peer, Request.Look.Reply> replies, Set<Peer> ofOtherRelease, O
                         : standing.invited().contains(node));
     }
 
-    long lastTerm() {
-        return standings().mapToLong(Standing::term).max().orElse(0);
+    /** A superseded copy tells, in place of its term, the generation that has superseded it. */
+    Stream<Long> generationsAndTerms() {
+        return standings().flatMap(standing -> Stream.of(standing.group().generation(), standing.term()));
     }
 
     Optional<Standing> mostComplete() {

@@ -9,14 +9,15 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.reachline.catalog.disk.CatalogFolder;
+import org.reachline.catalog.protocol.Generations;
 import org.reachline.catalog.protocol.Group;
 import org.reachline.catalog.protocol.Request;
 import org.reachline.catalog.protocol.Standing;
@@ -137,17 +138,43 @@ class SupersededCopyTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "each recovery puts the terms further ahead of the clock",
-            withExceptions = AssertionError.class)
     void aRecoverySupersedesTwoRecentOnesThatItsCopyHasMissed() throws Exception {
         assertTheLastRecoveryPrevails(2, RecoveryNote.NONE);
     }
 
     @Test
+    void aCopyWithHigherTermsGivesWayToALaterRecoveryAndCanJoinIt() throws Exception {
+        try (TestGroup group = new TestGroup(root, 1)) {
+            for (int recovery = 0; recovery < 2; recovery++) {
+                group.stop("a");
+                group.wipe("a");
+                group.start("a");
+                group.admin().recover(List.of(), true);
+                group.put("job", "given up");
+            }
+            group.stop("a");
+            TestGroup.awaitClock(Instant.now().getEpochSecond());
+            group.start("x");
+            List<Peer> members = group.admin().recover(List.of(peer("x")), true).members();
+            group.put("job", "kept");
+
+            group.start("a");
+            awaitTrue(() -> !group.member("a").isMember() || !group.member("x").isMember());
+
+            assertThat(group.get("job")).isEqualTo("kept");
+            group.admin(members).add(peer("a"));
+            group.awaitAllCaughtUp();
+            group.stop(List.of("a", "x"));
+            group.start(List.of("a", "x"));
+            assertThat(group.get("job")).isEqualTo("kept");
+        }
+    }
+
+    @Test
     void aRecoverySupersedesAllThatItsOperatorHasNoted() throws Exception {
         assertTheLastRecoveryPrevails(2, new RecoveryNote() {
-            private long last;
+            /** Is from a clock that was fast, so the clock ranks none of the recoveries. */
+            private long last = Generations.after(List.of(), Instant.now().plus(Duration.ofDays(1)));
 
             @Override
             public long read() {

@@ -12,8 +12,8 @@ import org.reachline.transport.Peer;
 /**
  * The members of the catalog, as one of them knows them.
  *
- * @param generation grows with each recovery, and a later generation supersedes all earlier ones. It is also the term
- *     at which its log starts.
+ * @param generation grows with each recovery, and a later generation supersedes all earlier ones. See {@link
+ *     Generations}.
  */
 public record Group(long generation, List<Peer> members) {
     public static final long FIRST_GENERATION = 1;
@@ -44,7 +44,7 @@ public record Group(long generation, List<Peer> members) {
 
     /** Returns the position of the snapshot with which its generation starts. */
     public Position start() {
-        return new Position(generation, 1);
+        return new Position(Generations.firstTerm(generation), 1);
     }
 
     public Group with(Peer node) {

@@ -99,7 +99,7 @@ public record Roster(
     }
 
     public Roster recoveredFrom(Position inherited) {
-        long headStart = Math.max(0, group.generation() - Instant.now().getEpochSecond());
+        long headStart = Math.max(0, group.start().term() - Instant.now().getEpochSecond());
         return new Roster(certificates, presumed, group, since, seen, new Origin(inherited, headStart));
     }
 

@@ -90,6 +90,16 @@ record Census(Map<Peer, Request.Look.Reply> replies, Set<Peer> ofOtherRelease, O
                 Sets.union(earlier.ofOtherRelease, ofOtherRelease).immutableCopy());
     }
 
+    /** Returns what this would show if a node had no copy. */
+    Census asIfWiped(Peer node) {
+        Map<Peer, Request.Look.Reply> all = new HashMap<>(ownership.replies());
+        Stream.concat(all.keySet().stream(), silent().stream())
+                .filter(named -> named.name().equals(node.name()))
+                .toList()
+                .forEach(named -> all.put(named, Request.Look.Reply.of(null, false)));
+        return new Census(new Ownership(ownership.nodes(), all), ofOtherRelease);
+    }
+
     /** Throws unless it is clear which copies are this cluster's. */
     void requireOneCatalog() throws IOException {
         List<Standing> copies = ownership.inDoubt();

@@ -88,6 +88,22 @@ final class Custody {
         return copy;
     }
 
+    /** Gives up a copy that is a {@link MistakenRecovery}, and returns the members that go on instead. */
+    List<Peer> giveWayIfMistaken(Copy copy) throws IOException {
+        Optional<Group> survivors = MistakenRecovery.survivorsOf(stored(copy), transport);
+        if (survivors.isEmpty()) {
+            return List.of();
+        }
+        folder.setAsideAsEmpty();
+        hasCopy = false;
+        LOG.warn(
+                "Moved this node's copy of the catalog to {}: an earlier release's 'catalog recover' made it, it holds no job, "
+                        + "and the members {} are alive. Give all nodes and clients a connection file that names those",
+                folder.asideFolder(),
+                survivors.get().names());
+        return survivors.get().members();
+    }
+
     /** Tells whether this node has no copy and may take a caller's, or the caller holds a later generation of its own. */
     boolean isBehind(Standing caller) throws IOException {
         if (folder.current().isEmpty()) {

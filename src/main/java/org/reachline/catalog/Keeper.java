@@ -246,6 +246,11 @@ final class Keeper implements AutoCloseable {
             return;
         }
         try {
+            callers.addAll(custody.giveWayIfMistaken(copy.get()));
+            if (!hasCopy()) {
+                idle.forget();
+                return;
+            }
             Replica replica = new Replica(transport, copy.get(), custody.listing(), tuning);
             idle.forget();
             pruned = false;

@@ -3,14 +3,20 @@ package org.reachline.catalog;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.reachline.catalog.TestGroup.await;
+import static org.reachline.catalog.TestGroup.awaitTrue;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -18,13 +24,19 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import org.opentest4j.AssertionFailedError;
 import org.reachline.catalog.disk.CatalogFolder;
+import org.reachline.catalog.disk.Changes;
+import org.reachline.catalog.disk.Table;
 import org.reachline.catalog.protocol.Group;
+import org.reachline.store.Cbor;
 import org.reachline.testing.MemoryNetwork;
 import org.reachline.transport.Credentials;
 import org.reachline.transport.NettyTransport;
 import org.reachline.transport.Peer;
 
 class OtherReleaseTest {
+    @TempDir
+    Path root;
+
     @ParameterizedTest
     @ValueSource(strings = {"", "reachline/0\n0123456789abcdef"})
     void aRecoveryDoesNotTakeItsNodesForLost(String greeting) throws IOException {
@@ -39,27 +51,96 @@ class OtherReleaseTest {
         }
     }
 
-    /** The earlier command took the members for dead, started empty on a node of its release, and rewrote the file. */
+    @ParameterizedTest
+    @ValueSource(strings = {"c", "d"})
+    void anEmptyCatalogThatAnEarlierReleaseStartedBesideTheMembersSupersedesNothing(String node) throws IOException {
+        try (TestGroup group = new TestGroup(root, 3)) {
+            group.put("job/1", "kept");
+            group.awaitAllCaughtUp();
+            group.stop(group.names);
+            List<Peer> rewritten = startEmptyAsAnEarlierRelease(group, node);
+            group.start(group.except(node));
+            group.except(node).forEach(name -> await(() -> group.standing(name)));
+
+            group.start(node, rewritten);
+
+            CatalogFolder folder = new CatalogFolder(group.folder(node));
+            awaitTrue(() -> Files.exists(folder.asideFolder()) || !group.member("a").isMember());
+            assertThat(group.get("job/1")).isEqualTo("kept");
+            assertThat(folder.shelved()).isEmpty();
+        }
+    }
+
+    @Test
+    void oneThatHasTakenAJobSupersedesItsFormerMembers() throws IOException {
+        try (TestGroup group = new TestGroup(root, 3)) {
+            group.put("job/1", "given up");
+            group.stop(group.names);
+            List<Peer> rewritten = startEmptyAsAnEarlierRelease(group, "d");
+            group.start("d", rewritten);
+            group.put("job/2", "kept");
+            group.stop("d");
+            CopyFiles.keepOnlyTheMembers(group, "d");
+            group.start(group.names);
+            group.leader();
+
+            group.start("d", rewritten);
+
+            awaitTrue(() -> !group.member("d").isMember()
+                    || group.names.stream().noneMatch(name -> group.member(name).isMember()));
+            assertThat(group.get("job/2")).isEqualTo("kept");
+        }
+    }
+
+    @Test
+    void anEmptyOneSupersedesFormerMembersThatCannotGoOn() throws IOException {
+        try (TestGroup group = new TestGroup(root, 3)) {
+            group.put("job/1", "given up");
+            group.awaitAllCaughtUp();
+            group.stop(group.names);
+            List<Peer> rewritten = startEmptyAsAnEarlierRelease(group, "d");
+            group.start(List.of("a", "b"));
+            List.of("a", "b").forEach(name -> await(() -> group.standing(name)));
+
+            group.start("d", rewritten);
+
+            assertThat(group.leader()).isEqualTo("d");
+        }
+    }
+
     @Test
     @ExpectedToFail(
-            value = "it looks like any recovery from before the upgrade",
+            value = "it must serve, as after a rightful recovery from members that are gone",
             withExceptions = AssertionFailedError.class)
-    void anEmptyCatalogThatAnEarlierReleaseStartedBesideTheMembersSupersedesNothing(@TempDir Path root)
-            throws IOException {
+    void anEmptyOneThatIsUpgradedWhileTheMembersAreDownSupersedesNothing() throws IOException {
         try (TestGroup group = new TestGroup(root, 3)) {
-            group.put("job", "kept");
+            group.put("job/1", "kept");
             group.stop(group.names);
-            List<Peer> rewritten = List.of(MemoryNetwork.peer("d"));
-            CatalogFolder folder = new CatalogFolder(group.folder("d"));
-            folder.seed(TestGroup.roster(new Group(1_000_000, rewritten)), folder.emptyTable());
-            CopyFiles.keepOnlyTheMembers(group, "d");
+            List<Peer> rewritten = startEmptyAsAnEarlierRelease(group, "d");
+            group.start("d", rewritten);
+            group.leader();
 
-            for (String name : List.of("d", "a", "b", "c")) {
+            for (String name : group.names) {
                 group.start(name, rewritten);
             }
 
-            assertThat(group.get("job")).isEqualTo("kept");
+            assertThat(group.get("job/1")).isEqualTo("kept");
         }
+    }
+
+    /** Leaves a node's disk as the earlier command did when it took the members for dead, and returns its new file. */
+    private static List<Peer> startEmptyAsAnEarlierRelease(TestGroup group, String node) throws IOException {
+        List<Peer> members = List.of(MemoryNetwork.peer(node));
+        List<Peer> former = group.except(node).stream().map(MemoryNetwork::peer).toList();
+        group.wipe(node);
+        CatalogFolder folder = new CatalogFolder(group.folder(node));
+        Table table = folder.emptyTable();
+        table.apply(
+                Changes.encode(Map.of("catalog/former-members", Cbor.write(new FormerMembers(1, former))), Set.of()),
+                0);
+        folder.seed(TestGroup.roster(new Group(Instant.now().getEpochSecond() + 1000, members)), table);
+        CopyFiles.keepOnlyTheMembers(group, node);
+        return members;
     }
 
     private static void refuse(ServerSocket server, String greeting) {

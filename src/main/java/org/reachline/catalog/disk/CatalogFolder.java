@@ -83,6 +83,13 @@ public record CatalogFolder(Path folder) {
         setAside(copies());
     }
 
+    /** Likewise, for a copy that holds nothing. It gets no number, so no recovery prefers it to an earlier generation. */
+    public void setAsideAsEmpty() throws IOException {
+        List<Copy> copies = copies();
+        setAside(copies.subList(1, copies.size()));
+        shelve(copies.getFirst(), Files.createTempDirectory(Files.createDirectories(asideFolder()), "empty-"));
+    }
+
     /** Lists the copies that were set aside, from the latest. */
     public List<Copy> shelved() throws IOException {
         List<Copy> copies = new ArrayList<>();
@@ -165,12 +172,15 @@ public record CatalogFolder(Path folder) {
     private void setAside(List<Copy> copies) throws IOException {
         for (Copy copy : copies.reversed()) {
             long number = numbersIn(asideFolder()).findFirst().orElse(0L) + 1;
-            Path shelf = Files.createDirectories(asideFolder().resolve(Long.toString(number)));
-            DurableFiles.sync(asideFolder());
-            Files.move(copy.folder(), shelf.resolve(copy.folder().getFileName()), StandardCopyOption.ATOMIC_MOVE);
-            DurableFiles.sync(shelf);
-            DurableFiles.sync(folder);
+            shelve(copy, Files.createDirectories(asideFolder().resolve(Long.toString(number))));
         }
+    }
+
+    private void shelve(Copy copy, Path shelf) throws IOException {
+        DurableFiles.sync(asideFolder());
+        Files.move(copy.folder(), shelf.resolve(copy.folder().getFileName()), StandardCopyOption.ATOMIC_MOVE);
+        DurableFiles.sync(shelf);
+        DurableFiles.sync(folder);
     }
 
     private List<Path> shelves() throws IOException {

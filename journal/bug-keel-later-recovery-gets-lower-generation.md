@@ -6,6 +6,4 @@ Case `keel-later-recovery-gets-lower-generation`, found by a tester that is a mo
 - **Cause:** The clock orders recoveries that know nothing of each other. But a recovery puts the terms 1,000 s ahead of it, and until it had caught up, the sources' terms decided.
 - **Fix:** `recover` adds the copy's head start to the clock, as a restart of all members already did.
 - **Test:** `SupersededCopyTest.aRecoverySupersedesAnEarlierOneFromAnotherCopy`. The case passes.
-- **Open, unless the same connection file is used** (`bug-ledger-start-empty-ranks-below-one-recovery.md`)**:** Each recovery adds 1,000 s to the head start. A copy that has missed two has a smaller one than the last of them, so a recovery from it within that difference still ranks lower.
-  The head start no longer wears off with time, so this window now follows every such recovery, not only one that came soon after another or after a restart. It has a test that is expected to fail.
-  Counting generations in milliseconds would close it, but a term has 33 bits in the numbers of attempts and sessions.
+- **What it left:** Each recovery adds 1,000 s to the head start, which no longer wore off. So a recovery from a copy that had missed two still ranked lower. That is closed by [ranks-recover-with-other-file](bug-ranks-recover-with-other-file.md).

@@ -6,5 +6,5 @@ Case `ledger-start-empty-ranks-below-one-recovery`, found by a tester that is a 
 - **Cause:** Without a copy there is no head start to add to the clock, so the generation was about 1,000 too low.
 - **Fix:** The command notes each generation in a file beside the connection file, before it starts it, and goes above that. This also covers a copy that has missed two recoveries.
   A field in the connection file would have made earlier commands refuse it.
-- **Tests:** `SupersededCopyTest.aRecoverySupersedesAllThatItsOperatorHasNoted`, whose twin without a note is expected to fail, and `RecoveryFileTest`.
-- **Open:** An operator who uses another copy of the connection file has only the clock.
+- **Tests:** `SupersededCopyTest.aRecoverySupersedesAllThatItsOperatorHasNoted` and `RecoveryFileTest`.
+- **What it left:** An operator who uses another copy of the connection file. That is closed by [ranks-recover-with-other-file](bug-ranks-recover-with-other-file.md).

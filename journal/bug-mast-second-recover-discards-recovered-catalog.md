@@ -7,5 +7,4 @@ Case `mast-second-recover-discards-recovered-catalog`. Found by the tester `mast
 - **Fix:** A census comes after the probe. The request tells where the node stood in it, and the node refuses if its copy has gone on since. A node that has fetched a copy looks for a later generation once more before it seeds.
 - **Test:** `RecoveryDiskTest.aRecoveryThatAnotherHasOvertakenChangesNothing`, once for each of the three.
 - **Cost:** Two more censuses, of up to 3 s each if a node is silent.
-- **Left:** Two commands that name different nodes can still seed at one time, or without hearing of each other. Nothing can order them without a majority.
-  `UnavoidableLossTest.twoRecoveriesThatNameDifferentNodesMakeOneCatalog` is expected to fail for the latter.
+- **Left:** [Two commands that name different nodes](bug-two-recoveries-name-different-nodes.md) can still seed at one time, or without hearing of each other.

@@ -8,5 +8,4 @@
 - **Left:** the case's default runs the command of 22f48e5, whose words cannot be changed. A node that is just stopping, or a proxy before a dead one, hangs up in the same way,
   so the message says "as nodes of another release do", and an explicit `--start-empty` is not refused.
 - **Following the advice** ([safe-old-command-start-empty](bug-safe-old-command-start-empty.md)): with all four earlier commands, `--start-empty` fails and changes nothing, also if it names a node of this release.
-  If it names a node that still runs the earlier release, an empty catalog starts there. Once that node is upgraded, it supersedes the members, whose copies stay in `set-aside`.
-  Nothing tells that from a rightful recovery before the upgrade. `OtherReleaseTest` has it as expected to fail.
+  If it names a node that still runs the earlier release, an empty catalog starts there. That file tells what becomes of it.

@@ -163,8 +163,9 @@ record Census(Map<Peer, Request.Look.Reply> replies, Set<Peer> ofOtherRelease, O
     Optional<Standing> leader() {
         return standings()
                 .filter(standing -> standing.leads() && standing.admitted() && !copies().isStale(standing))
-                .max(Comparator.comparingLong((Standing leader) -> leader.group().generation())
-.thenComparingLong(Standing::term));
+                .max(Comparator.comparingLong(
+                                (Standing leader) -> leader.group().generation())
+                        .thenComparingLong(Standing::term));
     }
 
     /** A member must store its vote, so one whose disk finishes no write makes no majority. */

@@ -54,7 +54,8 @@ final class MistakenRecovery {
         try {
             Snapshots snapshots = stored.copy().snapshots();
             // The log after a large snapshot may be large too, so it is not read then.
-            if (snapshots.position().equals(Position.NONE) || holdsJobs(snapshots.open().table())) {
+            if (snapshots.position().equals(Position.NONE)
+                    || holdsJobs(snapshots.open().table())) {
                 return List.of();
             }
             Standing standing = stored.standing();

@@ -65,7 +65,8 @@ class OtherReleaseTest {
             group.start(node, rewritten);
 
             CatalogFolder folder = new CatalogFolder(group.folder(node));
-            awaitTrue(() -> Files.exists(folder.asideFolder()) || !group.member("a").isMember());
+            awaitTrue(() ->
+                    Files.exists(folder.asideFolder()) || !group.member("a").isMember());
             assertThat(group.get("job/1")).isEqualTo("kept");
             assertThat(folder.shelved()).isEmpty();
         }

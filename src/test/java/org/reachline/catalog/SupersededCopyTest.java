@@ -145,11 +145,12 @@ class SupersededCopyTest {
     @Test
     void aCopyWithHigherTermsGivesWayToALaterRecoveryAndCanJoinIt() throws Exception {
         try (TestGroup group = new TestGroup(root, 1)) {
+            RecoveryNote note = note(0);
             for (int recovery = 0; recovery < 2; recovery++) {
                 group.stop("a");
                 group.wipe("a");
                 group.start("a");
-                group.admin().recover(List.of(), true);
+                new CatalogAdmin(group.network.join("operator"), group.peers(), note).recover(List.of(), true);
                 group.put("job", "given up");
             }
             group.stop("a");
@@ -172,9 +173,14 @@ class SupersededCopyTest {
 
     @Test
     void aRecoverySupersedesAllThatItsOperatorHasNoted() throws Exception {
-        assertTheLastRecoveryPrevails(2, new RecoveryNote() {
-            /** Is from a clock that was fast, so the clock ranks none of the recoveries. */
-            private long last = Generations.after(List.of(), Instant.now().plus(Duration.ofDays(1)));
+        // After one by a clock that was fast, the clock ranks none.
+        assertTheLastRecoveryPrevails(
+                2, note(Generations.after(List.of(), Instant.now().plus(Duration.ofDays(1)))));
+    }
+
+    private static RecoveryNote note(long first) {
+        return new RecoveryNote() {
+            private long last = first;
 
             @Override
             public long read() {
@@ -185,7 +191,7 @@ class SupersededCopyTest {
             public void write(long generation) {
                 last = generation;
             }
-        });
+        };
     }
 
     private void assertTheLastRecoveryPrevails(int missed, RecoveryNote note) throws Exception {

@@ -35,7 +35,6 @@ class GenerationsTest {
 
     @Test
     void oneOfAnEarlierReleaseIsItsOwnFirstTerm() {
-        assertThat(new Group(TERM, List.of(peer("a"))).start())
-                .isEqualTo(new Position(TERM, 1));
+        assertThat(new Group(TERM, List.of(peer("a"))).start()).isEqualTo(new Position(TERM, 1));
     }
 }

@@ -105,18 +105,17 @@ public record Against(
         ParsedModel revised = ModelReader.parse(sources);
         Set<Finding> fixed = Set.of();
         List<String> weakened = List.of();
+        Edits edits = Edits.NONE;
         if (old.status() != Status.INVALID) {
+            edits = Edits.between(requireNonNull(sources.against()), sources);
             ParsedModel oldModel = ModelReader.parse(requireNonNull(sources.against()));
-            Weakenings weakenings = Weakenings.between(oldModel, old, revised, result);
+            Weakenings weakenings = Weakenings.between(oldModel, old, revised, result, edits);
             weakened = weakenings.lines();
             if (result instanceof Result.Complete complete) {
                 Set<Finding> asked = Sets.difference(gone, weakenings.unasked());
                 fixed = Set.copyOf(Sets.filter(asked, new Coverage(complete, old, revised)::rulesOut));
             }
         }
-        Edits edits = old.status() == Status.INVALID
-                ? new Edits(List.of(), List.of())
-                : Edits.between(requireNonNull(sources.against()), sources);
         Against against = new Against(
                 edits.modules(),
                 edits.descriptions(),

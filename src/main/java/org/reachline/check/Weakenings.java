@@ -7,17 +7,23 @@ import com.google.common.collect.LinkedHashMultimap;
 import com.google.common.collect.Maps;
 import com.google.common.collect.SetMultimap;
 import com.google.common.collect.Sets;
+import com.google.common.graph.Traverser;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.reachline.language.Edits;
 import org.reachline.language.ParsedModel;
 import org.reachline.language.text.Allowance;
 import org.reachline.model.Configuration;
 import org.reachline.model.Formula;
+import org.reachline.model.Instance;
 import org.reachline.model.Invariant;
 import org.reachline.model.Place;
 import org.reachline.model.Property;
@@ -32,36 +38,47 @@ final class Weakenings {
 
     private final ParsedModel old;
     private final ParsedModel revised;
+    private final Map<String, Configuration> oldNets;
+    private final Map<String, Configuration> nets;
+
+    /** The names of the places in all configurations of the revision. */
+    private final Supplier<Set<String>> allPlaces;
 
     /** The configurations of each statement. */
     private final SetMultimap<String, String> found = LinkedHashMultimap.create();
 
     private final Set<Finding> lostInvariants = new HashSet<>();
 
+    private final Set<String> lostProperties;
+    private final Set<String> blindedProperties = new HashSet<>();
+
     private Weakenings(ParsedModel old, ParsedModel revised) {
         this.old = old;
         this.revised = revised;
+        oldNets = Maps.uniqueIndex(old.model().configurations(), Configuration::name);
+        nets = Maps.uniqueIndex(revised.model().configurations(), Configuration::name);
+        lostProperties = lostProperties(old, revised);
+        allPlaces = Suppliers.memoize(() ->
+                nets.values().stream().flatMap(net -> places(net).stream()).collect(Collectors.toSet()));
     }
 
     /**
      * Invariants count in the configurations that the revision enters, and in the bases of new ones. A model without a
      * verdict may enter any. Rules count in all that are not told as lost, since some are about not being entered.
      */
-    static Weakenings between(ParsedModel old, Result oldResult, ParsedModel revised, Result result) {
+    static Weakenings between(ParsedModel old, Result oldResult, ParsedModel revised, Result result, Edits edits) {
         Weakenings weakenings = new Weakenings(old, revised);
-        Map<String, Configuration> nets = Maps.uniqueIndex(revised.model().configurations(), Configuration::name);
+        Map<String, Configuration> nets = weakenings.nets;
         Set<String> oldEntered = mayEnter(old, oldResult);
         Set<String> entered = mayEnter(revised, result);
-        Set<String> oldNames = names(old);
-        Set<String> inForce = new HashSet<>(entered);
-        for (Configuration added : revised.model().configurations()) {
-            if (entered.contains(added.name())) {
-                for (String base : weakenings.basesOfNew(added.name(), oldNames)) {
-                    weakenings.compareWithBase(requireNonNull(nets.get(base)), added);
-                    inForce.add(base);
-                }
+        Templates templates = new Templates(old.bases(), names(old), revised.bases(), names(revised));
+        for (Configuration net : revised.model().configurations()) {
+            if (entered.contains(net.name())) {
+                weakenings.compareWithBases(net, templates);
+                weakenings.compareNewInstances(net, edits);
             }
         }
+        weakenings.comparePlacesOfProperties(entered);
         for (Configuration before : old.model().configurations()) {
             if (oldEntered.contains(before.name()) && !entered.contains(before.name())) {
                 weakenings.found.put(
@@ -69,7 +86,7 @@ final class Weakenings {
                                 ? "nothing is checked any more"
                                 : "nothing is checked, unlike perhaps before,",
                         before.name());
-            } else if (inForce.contains(before.name())) {
+            } else if (entered.contains(before.name())) {
                 weakenings.compareInvariants(before, before.invariants(), requireNonNull(nets.get(before.name())));
             }
         }
@@ -85,24 +102,84 @@ final class Weakenings {
         return parsed.model().configurations().stream().map(Configuration::name).collect(Collectors.toSet());
     }
 
-    /** Returns the bases of a new configuration, up to the first that is not new. What that one had waived is no news. */
-    private List<String> basesOfNew(String configuration, Set<String> oldNames) {
-        return Stream.iterate(configuration, name -> name != null && !oldNames.contains(name), revised.bases()::get)
-                .flatMap(name -> Stream.ofNullable(revised.bases().get(name)))
-                .toList();
+    private static Set<String> places(Configuration net) {
+        return net.places().stream().map(Place::name).collect(Collectors.toSet());
     }
 
-    /** A new configuration is held to those invariants of its base whose places it has. */
-    private void compareWithBase(Configuration base, Configuration added) {
-        Set<String> places = added.places().stream().map(Place::name).collect(Collectors.toSet());
-        List<Invariant> meaningful = base.invariants().stream()
+    /**
+     * A new configuration is held to those invariants of its bases whose places it has, and the bases to those that they
+     * had before. A place that no configuration has any more may have been renamed.
+     */
+    private void compareWithBases(Configuration added, Templates templates) {
+        Set<String> places = places(added);
+        for (String name : templates.basesOfNew(added.name())) {
+            Configuration base = requireNonNull(nets.get(name));
+            compareInvariants(base, invariantsOver(base, places::contains), added);
+            for (String former : templates.formerNames(name)) {
+                Configuration before = requireNonNull(oldNets.get(former));
+                compareInvariants(
+                        before,
+                        invariantsOver(
+                                before,
+                                place -> places.contains(place)
+                                        || !allPlaces.get().contains(place)),
+                        base);
+            }
+        }
+    }
+
+    private static List<Invariant> invariantsOver(Configuration net, Predicate<String> places) {
+        return net.invariants().stream()
                 .filter(invariant -> invariant
                         .formula()
                         .places()
-                        .allMatch(place ->
-                                places.contains(base.places().get(place).name())))
+                        .allMatch(place -> places.test(net.places().get(place).name())))
                 .toList();
-        compareInvariants(base, meaningful, added);
+    }
+
+    /** A new instance is held to the invariants that its module had before. */
+    private void compareNewInstances(Configuration net, Edits edits) {
+        Configuration before = oldNets.get(net.name());
+        Map<String, String> oldModules = before == null ? Map.of() : modulesByPath(before);
+        modulesByPath(net).forEach((path, module) -> {
+            if (!module.equals(oldModules.get(path))) {
+                for (String invariant : edits.lostInvariants().get(module)) {
+                    found.put("invariant " + invariant + " of " + module + " is gone or changed", net.name());
+                }
+            }
+        });
+    }
+
+    private static Map<String, String> modulesByPath(Configuration net) {
+        Map<String, String> modules = new LinkedHashMap<>();
+        Traverser.forTree(Instance::children)
+                .breadthFirst(net.instances())
+                .forEach(instance -> modules.put(instance.path(), instance.module()));
+        return modules;
+    }
+
+    /** A property goes blind where a place that it read may live on under a new name. A place that only went is no loss. */
+    private void comparePlacesOfProperties(Set<String> entered) {
+        List<PropertyPlaces> properties = old.properties().stream()
+                .filter(property -> !lostProperties.contains(property.name()))
+                .map(property -> new PropertyPlaces(old.model(), property))
+                .toList();
+        for (int index = 0; index < old.model().configurations().size(); index++) {
+            Configuration before = old.model().configurations().get(index);
+            if (!entered.contains(before.name())) {
+                continue;
+            }
+            Set<String> places = places(requireNonNull(nets.get(before.name())));
+            if (places(before).containsAll(places)) {
+                continue;
+            }
+            for (PropertyPlaces property : properties) {
+                for (String place : Sets.difference(property.in(index), places)) {
+                    blindedProperties.add(property.name());
+                    found.put("property " + property.name() + " no longer reads " + place, before.name());
+                }
+            }
+        }
     }
 
     /** An invariant stays if another says the same of places with the same names, or of renamed ones. */
@@ -142,26 +219,28 @@ final class Weakenings {
     }
 
     /** A property stays if another is spelled the same. */
-    private Stream<String> lostProperties() {
+    private static Set<String> lostProperties(ParsedModel old, ParsedModel revised) {
         Set<String> spellings =
                 revised.properties().stream().map(Property::spelling).collect(Collectors.toSet());
         return old.properties().stream()
                 .filter(property -> !spellings.contains(property.spelling()))
-                .map(Property::name);
+                .map(Property::name)
+                .collect(Collectors.toCollection(LinkedHashSet::new));
     }
 
     /** Returns the failures of the old model's invariants and properties that the revision does not ask about. */
     Set<Finding> unasked() {
         return Stream.concat(
                         lostInvariants.stream(),
-                        lostProperties().map(name -> new Finding(Counterexample.Kind.PROPERTY, name, null, null)))
+                        Sets.union(lostProperties, blindedProperties).stream()
+                                .map(name -> new Finding(Counterexample.Kind.PROPERTY, name, null, null)))
                 .collect(Collectors.toSet());
     }
 
     List<String> lines() {
         Set<String> names = revised.properties().stream().map(Property::name).collect(Collectors.toSet());
         List<String> lines = Stream.concat(
-                        lostProperties()
+                        lostProperties.stream()
                                 .map(name -> "property " + name + (names.contains(name) ? " is changed" : " is gone")),
                         found.asMap().entrySet().stream()
                                 .map(entry -> entry.getKey() + " in " + Phrases.list(entry.getValue(), "and")))

@@ -9,6 +9,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -233,6 +234,86 @@ final class ComparisonTest {
         check(old, moved, "--new-only").expect(0);
         check(old, old + mode, "--new-only").expect(0);
         assertThat(check(old, moved + mode, "--new-only").expect(3).out()).contains("invariant one is gone in Common");
+    }
+
+    @Test
+    void aNewModeIsHeldToWhatItsTemplateHadUnderAnotherName() throws IOException {
+        String text = PARTS + """
+                configuration Root { instance m : Belt  %s }
+                configuration Common extends Root { invariant own : m.b <= 1  %s }
+                configuration A extends Common { }
+                """;
+        String invariant = "invariant one : m.a + m.b <= 1";
+        String old = text.formatted(invariant, "");
+        String mode = "configuration B extends Root { }  switch go : A -> B when m.a";
+        UnaryOperator<String> renamed = model -> model.replace("Root", "Top").replace("Common", "Shared");
+
+        check(old, renamed.apply(old + mode), "--new-only").expect(0);
+        assertThat(check(old, renamed.apply(text.formatted("", invariant) + mode), "--new-only")
+                        .expect(3)
+                        .out())
+                .contains("invariant one is gone in Top");
+    }
+
+    @Test
+    void aNewModeIsNotHeldToAnInstanceThatLeftItsTemplate() throws IOException {
+        String text = PARTS + """
+                module Safe { place a = 1  transition x : a[1, inf] -> a  invariant one : a == 1 }
+                configuration Common { instance m : Safe  %s }
+                configuration A extends Common { %s }
+                """;
+        String instance = "instance n : Safe";
+        String mode = "configuration B extends Common { }  switch go : A -> B";
+
+        check(text.formatted(instance, ""), text.formatted("", instance) + mode, "--new-only")
+                .expect(0);
+    }
+
+    @Test
+    void aNewInstanceIsHeldToWhatItsModuleHadInTheOldModel() throws IOException {
+        String text = PARTS + """
+                module Press { place up = 1, down  transition x : up[1, inf] -> down  transition y : down[1, inf] -> up  %s }
+                module Cell { instance press : Press }
+                configuration A { instance m : Belt  %s }
+                """;
+        String invariant = "invariant one : up + down <= 1";
+        String old = text.formatted(invariant, "");
+        String cell = "instance cell : Cell";
+
+        check(old, text.formatted("", ""), "--new-only").expect(0);
+        check(old, text.formatted(invariant, cell).replace("down", "low"), "--new-only")
+                .expect(0);
+        check(old, text.formatted(invariant.replace("one", "single"), cell), "--new-only")
+                .expect(0);
+        for (String weaker : List.of("", invariant.replace("1", "2"))) {
+            assertThat(check(old, text.formatted(weaker, cell), "--new-only")
+                            .expect(3)
+                            .out())
+                    .contains("invariant one of Press is gone or changed in A");
+        }
+    }
+
+    @Test
+    void aPropertyThatARenamedPlaceHasLeftIsNotCalledFixed() throws IOException {
+        String text = PARTS + """
+                module Press { place a = 1, %1$s  transition x : a[1, inf] -> %1$s  transition y : %1$s[1, inf] -> a }
+                module Hand { place a = 1, jam  transition x : a[1, inf] -> a }
+                configuration A { instance m : Belt  %2$s }
+                configuration B { instance press : Hand }
+                switch go : A -> B
+                property safe : AG not press.jam
+                """;
+        String press = "instance press : Press";
+        String old = text.formatted("jam", press);
+
+        assertThat(check(old, text.formatted("jammed", press), "--new-only", "--json")
+                        .expect(3)
+                        .out())
+                .contains("\"unchecked\":[\"safe\"]", "property safe no longer reads press.jam in A");
+        assertThat(check(old, text.formatted("jam", ""), "--new-only", "--json")
+                        .expect(0)
+                        .out())
+                .contains("\"fixed\":[\"safe\"]");
     }
 
     @Test

@@ -2,7 +2,6 @@ package org.reachline.language;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
@@ -46,7 +45,7 @@ class EditsTest {
                 }
                 """;
 
-        assertThat(between(old, same)).isEqualTo(new Edits(List.of(), List.of()));
+        assertThat(between(old, same)).isEqualTo(Edits.NONE);
     }
 
     @Test

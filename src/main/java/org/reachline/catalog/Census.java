@@ -202,7 +202,7 @@ record Census(Map<Peer, Request.Look.Reply> replies, Set<Peer> ofOtherRelease, O
         return !isBestOnlyOutside()
                 && isMajority(member -> able.test(member)
                         && standings()
-                                .anyMatch(standing -> standing.member().equals(member)
+                                .anyMatch(standing -> standing.member().name().equals(member.name())
                                         && standing.admitted()
                                         && !copies().isStale(standing)));
     }

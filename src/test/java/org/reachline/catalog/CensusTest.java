@@ -124,6 +124,17 @@ class CensusTest {
         assertThat(folder.generation()).isEqualTo(1000);
     }
 
+    @Test
+    void aMemberCountsWhateverMachineItWasStartedWith() {
+        for (String name : List.of("a", "b", "c")) {
+            Peer self = new Peer(name, peer(name).host(), peer(name).port(), "rack-" + name);
+            Position last = new Position(1, 5);
+            answer(name, new Standing(self, OWN, OWN.group(), null, List.of(), 1, last, last, true, false));
+        }
+
+        assertThat(look().majorityCounts()).isTrue();
+    }
+
     private Census look() {
         return Census.take(network.join("operator"), MEMBERS);
     }

@@ -11,3 +11,4 @@ Case `ranks-recover-with-other-file`. It is what the fixes of two cases left, wh
 - **Weighed and dropped:** A clock for terms that runs four times as fast wears the head start off, but leaves some minutes after each recovery. A smaller leap gives up the margin against terms that were used.
 - **Cost:** A generation's folder has a name of 18 or 19 digits. The high bits last until 2060, and then terms rank as before.
 - **Left:** Recoveries that know nothing of each other have only their machines' clocks in common. If the later one's clock is behind by more than the time between them, it ranks lower.
+  `GenerationsTest.aLaterOneRanksHigherThoughItsClockIsBehindAndItKnowsNothingOfTheFirst` is expected to fail.

@@ -8,6 +8,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class GenerationsTest {
     private static final Instant NOW = Instant.parse("2027-01-08T00:00:00Z");
@@ -17,6 +18,14 @@ class GenerationsTest {
     void aLaterOneRanksHigherWhateverItsTerms() {
         assertThat(Generations.after(List.of(), NOW.plusSeconds(1)))
                 .isGreaterThan(Generations.after(List.of(TERM + 1_000_000), NOW));
+    }
+
+    @Test
+    @ExpectedToFail(value = "they have only their clocks in common", withExceptions = AssertionError.class)
+    void aLaterOneRanksHigherThoughItsClockIsBehindAndItKnowsNothingOfTheFirst() {
+        long first = Generations.after(List.of(TERM), NOW);
+
+        assertThat(Generations.after(List.of(TERM), NOW.minusSeconds(3600))).isGreaterThan(first);
     }
 
     @ParameterizedTest

@@ -3,7 +3,9 @@ package org.reachline.canonical;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import org.reachline.model.Claim;
 import org.reachline.model.Configuration;
@@ -22,6 +24,7 @@ import org.reachline.task.Task;
 /** Reads what {@link TaskWriter} wrote, and gives everything a {@link Placeholder} as its name. */
 final class TaskReader {
     private final NumberReader in;
+    private final Map<Switch.KeptPlace, Switch.KeptPlace> keptPlaces = new HashMap<>();
     private int configuration = -1;
     private int switches;
 
@@ -98,11 +101,17 @@ final class TaskReader {
                 in.readInt(),
                 readIndexOr(Switch.OUTSIDE),
                 readFormula(in),
-                in.readList(() -> new Switch.KeptPlace(in.readInt(), in.readInt(), in.readFlag())),
+                in.readList(this::readKeptPlace),
                 false,
                 in.readFlag(),
                 in.readFlag(),
                 Location.NONE);
+    }
+
+    /** Modes that all switch to each other keep the same few places very many times, and a task is decoded often. */
+    private Switch.KeptPlace readKeptPlace() {
+        return keptPlaces.computeIfAbsent(
+                new Switch.KeptPlace(in.readInt(), in.readInt(), in.readFlag()), first -> first);
     }
 
     static Formula readFormula(NumberReader in) {

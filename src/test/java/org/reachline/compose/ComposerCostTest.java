@@ -2,8 +2,10 @@ package org.reachline.compose;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.lang.ref.WeakReference;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Random;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -127,6 +129,46 @@ class ComposerCostTest {
     @ExpectedToFail(value = "each step of the response takes a backward search", withExceptions = AssertionError.class)
     void aResponseBesideIdleSwitchesCostsInProportionToItsLength() {
         assertThat(pollsForResponse(400)).isLessThan(8 * pollsForResponse(100));
+    }
+
+    @Test
+    @ExpectedToFail(value = "each value of the sum so far is a case of its own", withExceptions = AssertionError.class)
+    void aSumOfLoadsOfDifferentSizesCostsLittle() {
+        List<Integer> sizes = new Random(1).ints(40, 1, 10_000_000).boxed().toList();
+        Model model = Models.parse("""
+                module Bay(size) { place idle = 1, load
+                  transition fill : idle -> size * load  transition clear : size * load -> idle }
+                configuration Yard { %s invariant bears : %s 0 <= %d }""".formatted(
+                        IntStream.range(0, sizes.size())
+                                .mapToObj(bay -> "instance b%d : Bay(%d) ".formatted(bay, sizes.get(bay)))
+                                .collect(Collectors.joining()),
+                        repeat(sizes.size(), "b%1$d.load + "),
+                        sizes.stream().mapToInt(size -> size).sum()));
+
+        compose(model, Tuning.DEFAULT, PLENTY_BYTES, 300);
+    }
+
+    /** All that a composition has built hangs on what polls its budget. The pool has had that memory back. */
+    @Test
+    @ExpectedToFail(value = "its levels hold their meter, and that its poll", withExceptions = AssertionError.class)
+    void aGraphThatWaitsToBeKeptDoesNotHoldOnToItsComposition() {
+        List<AtomicLong> polls = new ArrayList<>(List.of(new AtomicLong()));
+        WeakReference<AtomicLong> heldByBudget = new WeakReference<>(polls.getFirst());
+        ComposedGraph graph = graphCounting(polls.removeFirst());
+
+        System.gc();
+
+        assertThat(heldByBudget.get()).isNull();
+        assertThat(graph.markings()).isNotEmpty();
+    }
+
+    private static ComposedGraph graphCounting(AtomicLong polls) {
+        Model model = Models.parse("""
+                module M { place a = 1, b  transition go : a[1, inf] -> b  transition back : b[1, inf] -> a }
+                configuration Main { instance one : M  instance two : M }""");
+        return new Composer(Store.NONE, new MemoryPool(PLENTY_BYTES))
+                .compose(Task.of(model), _ -> polls.incrementAndGet())
+                .graph();
     }
 
     private static long pollsForResponse(int steps) {

@@ -8,17 +8,18 @@ import com.google.common.collect.Maps;
 import com.google.common.collect.SetMultimap;
 import com.google.common.collect.Sets;
 import com.google.common.graph.Traverser;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.reachline.language.Edits;
+import org.reachline.language.ModuleInvariants;
 import org.reachline.language.ParsedModel;
 import org.reachline.language.text.Allowance;
 import org.reachline.model.Configuration;
@@ -41,9 +42,6 @@ final class Weakenings {
     private final Map<String, Configuration> oldNets;
     private final Map<String, Configuration> nets;
 
-    /** The names of the places in all configurations of the revision. */
-    private final Supplier<Set<String>> allPlaces;
-
     /** The configurations of each statement. */
     private final SetMultimap<String, String> found = LinkedHashMultimap.create();
 
@@ -58,8 +56,6 @@ final class Weakenings {
         oldNets = Maps.uniqueIndex(old.model().configurations(), Configuration::name);
         nets = Maps.uniqueIndex(revised.model().configurations(), Configuration::name);
         lostProperties = lostProperties(old, revised);
-        allPlaces = Suppliers.memoize(() ->
-                nets.values().stream().flatMap(net -> places(net).stream()).collect(Collectors.toSet()));
     }
 
     /**
@@ -75,7 +71,7 @@ final class Weakenings {
         for (Configuration net : revised.model().configurations()) {
             if (entered.contains(net.name())) {
                 weakenings.compareWithBases(net, templates);
-                weakenings.compareNewInstances(net, edits);
+                weakenings.compareNewInstances(net, templates, edits.invariants());
             }
         }
         weakenings.comparePlacesOfProperties(entered);
@@ -87,7 +83,8 @@ final class Weakenings {
                                 : "nothing is checked, unlike perhaps before,",
                         before.name());
             } else if (entered.contains(before.name())) {
-                weakenings.compareInvariants(before, before.invariants(), requireNonNull(nets.get(before.name())));
+                Configuration after = requireNonNull(nets.get(before.name()));
+                weakenings.report(missing(before, before.invariants(), after), after);
             }
         }
         Sets.difference(nets.keySet(), Sets.difference(oldEntered, entered)).forEach(weakenings::compareRules);
@@ -107,43 +104,47 @@ final class Weakenings {
     }
 
     /**
-     * A new configuration is held to those invariants of its bases whose places it has, and the bases to those that they
-     * had before. A place that no configuration has any more may have been renamed.
+     * A new configuration is held to those invariants of its bases whose places it has, and to those that they had before.
+     * Where a base has gained places, the ones that it lacks may have been renamed.
      */
     private void compareWithBases(Configuration added, Templates templates) {
         Set<String> places = places(added);
         for (String name : templates.basesOfNew(added.name())) {
             Configuration base = requireNonNull(nets.get(name));
-            compareInvariants(base, invariantsOver(base, places::contains), added);
+            report(missing(base, invariantsOver(base, places), added), added);
             for (String former : templates.formerNames(name)) {
                 Configuration before = requireNonNull(oldNets.get(former));
-                compareInvariants(
-                        before,
-                        invariantsOver(
-                                before,
-                                place -> places.contains(place)
-                                        || !allPlaces.get().contains(place)),
-                        base);
+                List<Invariant> meaningful =
+                        places(before).containsAll(places(base)) ? invariantsOver(before, places) : before.invariants();
+                report(missing(before, missing(before, meaningful, base), added), base);
             }
         }
     }
 
-    private static List<Invariant> invariantsOver(Configuration net, Predicate<String> places) {
+    private static List<Invariant> invariantsOver(Configuration net, Set<String> places) {
         return net.invariants().stream()
                 .filter(invariant -> invariant
                         .formula()
                         .places()
-                        .allMatch(place -> places.test(net.places().get(place).name())))
+                        .allMatch(
+                                place -> places.contains(net.places().get(place).name())))
                 .toList();
     }
 
-    /** A new instance is held to the invariants that its module had before. */
-    private void compareNewInstances(Configuration net, Edits edits) {
-        Configuration before = oldNets.get(net.name());
-        Map<String, String> oldModules = before == null ? Map.of() : modulesByPath(before);
+    /** A new instance is held to the invariants that its module had before. One that is inherited is not new. */
+    private void compareNewInstances(Configuration net, Templates templates, ModuleInvariants invariants) {
+        if (invariants.lost().isEmpty()) {
+            return;
+        }
+        SetMultimap<String, String> oldModules = LinkedHashMultimap.create();
+        Stream.concat(
+                        Stream.of(net.name()),
+                        templates.basesOfNew(net.name()).stream().flatMap(base -> templates.formerNames(base).stream()))
+                .flatMap(name -> Stream.ofNullable(oldNets.get(name)))
+                .forEach(before -> modulesByPath(before).forEach(oldModules::put));
         modulesByPath(net).forEach((path, module) -> {
-            if (!module.equals(oldModules.get(path))) {
-                for (String invariant : edits.lostInvariants().get(module)) {
+            if (Collections.disjoint(invariants.formerNames().get(module), oldModules.get(path))) {
+                for (String invariant : invariants.lost().get(module)) {
                     found.put("invariant " + invariant + " of " + module + " is gone or changed", net.name());
                 }
             }
@@ -183,25 +184,27 @@ final class Weakenings {
     }
 
     /** An invariant stays if another says the same of places with the same names, or of renamed ones. */
-    private void compareInvariants(Configuration before, List<Invariant> invariants, Configuration after) {
-        Set<String> names = new HashSet<>();
+    private static List<Invariant> missing(Configuration before, List<Invariant> invariants, Configuration after) {
         Set<Formula> formulas = new HashSet<>();
         Set<String> spelled = new HashSet<>();
         for (Invariant invariant : after.invariants()) {
-            names.add(invariant.name());
             formulas.add(invariant.formula());
             spelled.add(spell(invariant.formula(), after));
         }
         Supplier<Boolean> onlyRenamed = Suppliers.memoize(() -> PlaceRenaming.keepsPositions(before, after));
-        for (Invariant invariant : invariants) {
-            if (!spelled.contains(spell(invariant.formula(), before))
-                    && !(formulas.contains(invariant.formula()) && onlyRenamed.get())) {
-                lostInvariants.add(new Finding(Counterexample.Kind.INVARIANT, invariant.name(), null, after.name()));
-                found.put(
-                        "invariant " + invariant.name()
-                                + (names.contains(invariant.name()) ? " is changed" : " is gone"),
-                        after.name());
-            }
+        return invariants.stream()
+                .filter(invariant -> !spelled.contains(spell(invariant.formula(), before))
+                        && !(formulas.contains(invariant.formula()) && onlyRenamed.get()))
+                .toList();
+    }
+
+    private void report(List<Invariant> missing, Configuration net) {
+        Set<String> names = net.invariants().stream().map(Invariant::name).collect(Collectors.toSet());
+        for (Invariant invariant : missing) {
+            lostInvariants.add(new Finding(Counterexample.Kind.INVARIANT, invariant.name(), null, net.name()));
+            found.put(
+                    "invariant " + invariant.name() + (names.contains(invariant.name()) ? " is changed" : " is gone"),
+                    net.name());
         }
     }
 

@@ -1,10 +1,10 @@
 package org.reachline.language;
 
-import com.google.common.collect.ImmutableListMultimap;
 import com.google.common.collect.MapDifference;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -24,13 +24,10 @@ import org.reachline.language.text.Definitions;
  * @param modules the modules and configurations that were added, removed or changed in meaning, sorted. One whose
  *     places, transitions or parameters were only renamed is not among them.
  * @param descriptions a line for each statement that differs, up to a limit
- * @param lostInvariants for each module that both have, the names of its old invariants that no new one spells
  */
-public record Edits(
-        List<String> modules, List<String> descriptions, ImmutableListMultimap<String, String> lostInvariants) {
-    public static final Edits NONE = new Edits(List.of(), List.of(), ImmutableListMultimap.of());
+public record Edits(List<String> modules, List<String> descriptions, ModuleInvariants invariants) {
+    public static final Edits NONE = new Edits(List.of(), List.of(), ModuleInvariants.UNCHANGED);
 
-    private static final String INVARIANT = "invariant ";
     private static final int MOST_DESCRIPTIONS = 40;
     private static final int LONGEST_DESCRIPTION = 400;
 
@@ -40,7 +37,7 @@ public record Edits(
         Definitions after = ModelReader.definitions(revised);
         SortedSet<String> modules = new TreeSet<>();
         List<String> lines = new ArrayList<>();
-        ImmutableListMultimap.Builder<String, String> lostInvariants = ImmutableListMultimap.builder();
+        Map<Definitions.Title, Map<String, String>> allRenames = new HashMap<>();
         for (Definitions.Title title :
                 Sets.union(after.blocks().keySet(), before.blocks().keySet())) {
             Definition was = before.blocks().get(title);
@@ -60,26 +57,13 @@ public record Edits(
                     renames = Map.of();
                     changes = unrenamed;
                 }
-                if (title.keyword().equals("module")) {
-                    lostInvariants.putAll(title.name(), lostInvariants(was, renames, is));
-                }
             }
+            allRenames.put(title, renames);
             renames.forEach((from, to) -> lines.add(title.name() + ": renamed " + from + " to " + to));
             changes.forEach(change -> lines.add(title.name() + ": " + change));
         }
         lines.addAll(changes(before.outside(), Map.of(), after.outside()));
-        return new Edits(List.copyOf(modules), shortened(lines), lostInvariants.build());
-    }
-
-    private static List<String> lostInvariants(Definition was, Map<String, String> renames, Definition is) {
-        Set<String> kept = Set.copyOf(invariants(is, Map.of()).values());
-        return Maps.filterValues(invariants(was, renames), formula -> !kept.contains(formula)).keySet().stream()
-                .map(start -> start.substring(INVARIANT.length()))
-                .toList();
-    }
-
-    private static Map<String, String> invariants(Definition module, Map<String, String> renames) {
-        return Maps.filterKeys(module.statements().apply(renames), start -> start.startsWith(INVARIANT));
+        return new Edits(List.copyOf(modules), shortened(lines), ModuleInvariants.between(before, after, allRenames));
     }
 
     /** Pairs the names that went with those that came, if they are as many. */

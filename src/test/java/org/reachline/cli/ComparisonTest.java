@@ -53,6 +53,11 @@ final class ComparisonTest {
             switch againB : B -> B keep all  switch againC : C -> C keep all
             """;
 
+    private static final String PRESS = """
+            module %1$s { place a = 1  transition x : a[1, inf] -> a  %2$s }
+            configuration A { instance m : %1$s  %3$s }
+            """;
+
     private static final String ENDLESS =
             "module M { place p  transition t : -> p } configuration A { instance m : M } ";
 
@@ -291,6 +296,68 @@ final class ComparisonTest {
                             .out())
                     .contains("invariant one of Press is gone or changed in A");
         }
+    }
+
+    @Test
+    void aNewModeThatInheritsEveryInvariantChecksNoLess() throws IOException {
+        String text = PARTS + """
+                module Safe { place a = 1  transition x : a[1, inf] -> a  %s }
+                configuration Line { instance m : Safe  %s }
+                configuration A extends Line { }
+                """;
+        String inModule = text.formatted("invariant one : a == 1", "");
+        String inLine = text.formatted("", "invariant one : m.a == 1");
+        String split = inLine.replace(
+                "Line { instance m : Safe", "Core { instance m : Safe } configuration Line extends Core {");
+        String mode = "configuration B extends Line { }  switch go : A -> B";
+
+        check(inModule, inLine + mode, "--new-only").expect(0);
+        check(inLine, (split + mode).replace("Line", "Base"), "--new-only").expect(0);
+    }
+
+    @Test
+    void aNewModeIsHeldToItsTemplateThoughAnInstanceThereHasANewName() throws IOException {
+        String text = PARTS + """
+                configuration Line { instance %s : Belt  %s }
+                configuration A extends Line { %s }
+                configuration Setup { instance m : Belt }
+                """;
+        String old = text.formatted("m", "invariant one : m.a <= 1", "");
+        String moved = text.formatted("n", "", "invariant one : n.a <= 1");
+
+        assertThat(check(old, moved + "configuration B extends Line { }  switch go : A -> B", "--new-only")
+                        .expect(3)
+                        .out())
+                .contains("invariant one is gone in Line");
+    }
+
+    @Test
+    void aNewInstanceIsHeldToWhatItsModuleHadUnderAnotherName() throws IOException {
+        String old = PRESS.formatted("Press", "invariant one : a == 1", "");
+        String moved = "invariant one : m.a == 1  ";
+
+        check(old, PRESS.formatted("Stamp", "", moved), "--new-only").expect(0);
+        check(old, PRESS.formatted("Stamp", "invariant one : a == 1", "instance n : Stamp"), "--new-only")
+                .expect(0);
+        assertThat(check(old, PRESS.formatted("Stamp", "", moved + "instance n : Stamp"), "--new-only")
+                        .expect(3)
+                        .out())
+                .contains("invariant one of Stamp is gone or changed in A");
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "a module under a new name is known only by its members",
+            withExceptions = AssertionError.class)
+    void aNewInstanceIsHeldToWhatItsModuleHadUnderAnotherNameAndWithOtherMembers() throws IOException {
+        check(
+                        PRESS.formatted("Press", "invariant one : a == 1", ""),
+                        PRESS.formatted(
+                                "Stamp",
+                                "transition y : a[2, inf] -> a",
+                                "invariant one : m.a == 1  instance n : Stamp"),
+                        "--new-only")
+                .expect(3);
     }
 
     @Test

@@ -45,7 +45,9 @@ class EditsTest {
                 }
                 """;
 
-        assertThat(between(old, same)).isEqualTo(Edits.NONE);
+        Edits edits = between(old, same);
+        assertThat(edits.modules()).isEmpty();
+        assertThat(edits.descriptions()).isEmpty();
     }
 
     @Test

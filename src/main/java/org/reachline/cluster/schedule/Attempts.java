@@ -158,6 +158,7 @@ final class Attempts {
             case TaskEnding.NoVerdict(NoVerdictException.Reason reason, String cause, var _) -> {
                 switch (reason) {
                     case OUT_OF_MEMORY -> ranOutOfMemory(attempt, ending);
+                    case OVER_BUDGET -> exceededBudget(attempt, ending);
                     case DISK_FULL -> ranOutOfDisk(attempt, cause, ending);
                     case CANCELLED -> broke(attempt, cause, ending);
                     default -> finish(attempt, ending);
@@ -255,6 +256,7 @@ final class Attempts {
     /** A run fails only once it has had all the present nodes that it may have, and no others are expected back. */
     private void ranOutOfMemory(Attempt attempt, TaskEnding ending) {
         Run run = attempt.run;
+        run.diskFailedIt |= run.retries.maySpill();
         int nodes = attempt.occupancy().hosts().size();
         boolean nodesMissing = fleet.awaitsNodes(environment.nowMillis());
         boolean moreNodes = run.mayTakeMoreNodes()
@@ -268,8 +270,20 @@ final class Attempts {
         }
     }
 
+    /** The disk has limits of its own. They are final unless the run went there for want of a larger node. */
+    private void exceededBudget(Attempt attempt, TaskEnding ending) {
+        Run run = attempt.run;
+        boolean firstOnDisk = run.retries.maySpill() && !run.diskFailedIt;
+        run.diskFailedIt |= firstOnDisk;
+        if (firstOnDisk && couldHaveLargerNodes(attempt)) {
+            ranOutOfMemory(attempt, ending);
+        } else {
+            finish(attempt, ending);
+        }
+    }
+
     private boolean couldHaveLargerNodes(Attempt attempt) {
-        long leastBytes = attempt.run.leastNodeBytes(fleet);
+        long leastBytes = attempt.run.leastNodeBytes(fleet, environment.nowMillis());
         return attempt.hosts().stream().anyMatch(host -> host.memoryBytes() < leastBytes)
                 || attempt.run.awaitsLargerNode(fleet, environment.nowMillis());
     }

@@ -56,7 +56,7 @@ final class Fleet {
     private int expectedNodes;
     private long expectedUntilMillis = Long.MIN_VALUE;
 
-    private record Missing(long memoryBytes, long untilMillis) {}
+    private record Missing(String origin, long memoryBytes, long untilMillis) {}
 
     Fleet(Peer leader) {
         this.leader = leader;
@@ -83,7 +83,7 @@ final class Fleet {
         // Their size is not known, so any may be the largest.
         Stream.concat(former.up().stream(), justLost.stream())
                 .filter(node -> !hosts.containsKey(node.name()))
-                .forEach(node -> missing.put(node.name(), new Missing(Long.MAX_VALUE, nowMillis + RETURN_MILLIS)));
+                .forEach(node -> missing.put(node.name(), new Missing(originOf(node), Long.MAX_VALUE, nowMillis + RETURN_MILLIS)));
     }
 
     /** Tells whether nodes are missing that may still come back. */
@@ -91,9 +91,10 @@ final class Fleet {
         return hosts.size() < expectedNodes && nowMillis < expectedUntilMillis;
     }
 
-    /** Tells whether a node with more than this memory is missing, and may still come back. */
-    boolean awaitsNodeLargerThan(long memoryBytes, long nowMillis) {
+    /** Tells whether a node with more than this memory is missing, and may still come back. Some origins do not count. */
+    boolean awaitsNodeLargerThan(long memoryBytes, Predicate<String> ignored, long nowMillis) {
         return missing.values().stream()
+                .filter(node -> !ignored.test(node.origin()))
                 .anyMatch(node -> nowMillis < node.untilMillis() && node.memoryBytes() > memoryBytes);
     }
 
@@ -112,7 +113,10 @@ final class Fleet {
 
     /** Names what a node shares its faults with: its machine, unless the leader shows that machine to be up. */
     String originOf(Host host) {
-        Peer peer = host.peer();
+        return originOf(host.peer());
+    }
+
+    private String originOf(Peer peer) {
         return peer.machine().equals(leader.machine()) ? "node " + peer.name() : "machine " + peer.machine();
     }
 
@@ -147,7 +151,7 @@ final class Fleet {
         usableUntilMillis = Long.MIN_VALUE;
         Host host = requireNonNull(hosts.remove(name));
         missing.values().removeIf(node -> nowMillis >= node.untilMillis());
-        missing.put(name, new Missing(host.memoryBytes(), nowMillis + RETURN_MILLIS));
+        missing.put(name, new Missing(originOf(host), host.memoryBytes(), nowMillis + RETURN_MILLIS));
         return host;
     }
 

@@ -7,6 +7,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.SequencedSet;
 import java.util.Set;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.reachline.cluster.jobs.CheckpointLedger;
 import org.reachline.cluster.protocol.Order;
@@ -50,6 +51,9 @@ final class Run {
 
     /** How often it has given its nodes to another spread run. */
     int turns;
+
+    /** Whether it has lacked memory although it could go to disk. Only larger nodes can help it then, steady or not. */
+    boolean diskFailedIt;
 
     private @Nullable Sightings sightings;
 
@@ -132,12 +136,23 @@ final class Run {
         return Math.min(spread(), roomyAmong(fleet.withDisk()).size());
     }
 
+    /** Tells the origins that its spread does without, however large their nodes are: the shunned, if the others are enough. */
+    Predicate<String> passedOver(Fleet fleet, long nowMillis) {
+        Predicate<String> shunned = origin -> suspicion.shuns(origin, nowMillis);
+        boolean doesWithout = !diskFailedIt
+                && suspicion.narrowed(nowMillis)
+                && roomyAmong(fleet.withDisk()).stream().map(fleet::originOf).filter(shunned.negate()).count() >= spread();
+        return doesWithout ? shunned : _ -> false;
+    }
+
     /**
      * Returns the memory of each node in the best {@link #fullSpread} that is present. All get equal parts, so the smallest
      * counts. It is 0 for a run that is not spread, or whose links keep breaking.
      */
-    private long bestNodeBytes(Fleet fleet) {
+    private long bestNodeBytes(Fleet fleet, long nowMillis) {
+        Predicate<String> passedOver = passedOver(fleet, nowMillis);
         return roomyAmong(fleet.withDisk()).stream()
+                .filter(host -> !passedOver.test(fleet.originOf(host)))
                 .map(Host::memoryBytes)
                 .sorted(Comparator.reverseOrder())
                 .limit(retries.keepsBreaking() ? 0 : spread())
@@ -146,15 +161,15 @@ final class Run {
     }
 
     /** Returns the memory below which a node is smaller than those of its best spread. */
-    long leastNodeBytes(Fleet fleet) {
-        return (long) (LIKE_SIZE * (double) bestNodeBytes(fleet));
+    long leastNodeBytes(Fleet fleet, long nowMillis) {
+        return (long) (LIKE_SIZE * (double) bestNodeBytes(fleet, nowMillis));
     }
 
     /** Whether a missing node would give its spread more memory than those that are present. */
     boolean awaitsLargerNode(Fleet fleet, long nowMillis) {
         return spread() > 0
                 && !retries.keepsBreaking()
-                && fleet.awaitsNodeLargerThan((long) ((double) bestNodeBytes(fleet) / LIKE_SIZE), nowMillis);
+                && fleet.awaitsNodeLargerThan((long) ((double) bestNodeBytes(fleet, nowMillis) / LIKE_SIZE), passedOver(fleet, nowMillis), nowMillis);
     }
 
     /** Whether more nodes would give it more memory. */

@@ -88,7 +88,7 @@ final class SpreadRuns {
                 }
                 int ownRuns = running.count(run.payer().owner);
                 Predicate<Run> isBehind = one -> running.count(one.payer().owner) >= ownRuns;
-                long leastBytes = leastNodeBytes(run);
+                long leastBytes = leastNodeBytes(run, nowMillis);
                 left.remove(run);
                 if (smallerThan(leastBytes, usable).isEmpty()) {
                     left.removeIf(isBehind);
@@ -177,7 +177,7 @@ final class SpreadRuns {
      */
     private Offer offerTo(Run run, List<Host> usable, long nowMillis) {
         List<Host> hanging = fleet.toRelieve();
-        long leastBytes = leastNodeBytes(run);
+        long leastBytes = leastNodeBytes(run, nowMillis);
         Predicate<Host> tooSmall = host -> host.memoryBytes() < leastBytes;
         int plainNodes = (int) run.roomyAmong(fleet.offCatalog(fleet.withDisk())).stream()
                 .filter(tooSmall.negate())
@@ -192,7 +192,8 @@ final class SpreadRuns {
         if (needsAll) {
             nodes = run.fullSpread(fleet);
             responsive.retainAll(Set.copyOf(fleet.withDisk()));
-            responsive.removeIf(tooSmall);
+            Predicate<String> passedOver = run.passedOver(fleet, nowMillis);
+            responsive.removeIf(tooSmall.or(host -> passedOver.test(fleet.originOf(host))));
         }
         if (run.suspicion.narrowed(nowMillis)) {
             List<Host> allowed = run.allowedAmong(needsAll ? responsive : usable, fleet, nowMillis);
@@ -204,8 +205,8 @@ final class SpreadRuns {
         return new Offer(run.roomyAmong(hosts), nodes);
     }
 
-    private long leastNodeBytes(Run run) {
-        return needsMemory(run) ? run.leastNodeBytes(fleet) : 0;
+    private long leastNodeBytes(Run run, long nowMillis) {
+        return needsMemory(run) ? run.leastNodeBytes(fleet, nowMillis) : 0;
     }
 
     private static List<Host> smallerThan(long memoryBytes, List<Host> hosts) {

@@ -189,7 +189,7 @@ final class Suspicion {
         shunnedUntilMillis.put(loss.origin(), loss.atMillis() + SHUNNING_MILLIS);
     }
 
-    private boolean shuns(String origin, long nowMillis) {
+    boolean shuns(String origin, long nowMillis) {
         return nowMillis < shunnedUntilMillis.getOrDefault(origin, Long.MIN_VALUE);
     }
 

@@ -11,6 +11,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import org.reachline.check.Status;
 import org.reachline.cluster.protocol.TaskEnding;
+import org.reachline.transport.Peer;
 import org.reachline.task.CheckOptions;
 import org.reachline.task.NoVerdictException;
 import org.reachline.task.Progress;
@@ -225,6 +226,49 @@ class LackOfMemoryTest {
 
         assertThat(client.result().status()).isEqualTo(Status.COMPLETE);
         assertThat(cluster.attempts).hasSizeLessThan(6).noneMatch(attempt -> attempt.spec.maySpill());
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 3})
+    void aSpreadTaskGoesToDiskBesideALargerNodeThatKeepsCrashing(int nodes) {
+        Simulation cluster = Simulation.settled(3);
+        submitBesideCrashingNode(cluster, nodes, 20);
+
+        assertThat(cluster.attempts)
+                .filteredOn(attempt -> attempt.spec.maySpill())
+                .first()
+                .matches(attempt -> attempt.spec.members().size() == nodes)
+                .matches(attempt -> attempt.spec.members().stream()
+                        .allMatch(member -> cluster.members.contains(member.peer())));
+    }
+
+    /** Simulated searches gain nothing by the disk, like those with properties. */
+    @Test
+    void aSpreadTaskThatTheDiskDoesNotHelpStillGetsTheLargerNodeThatKeptCrashing() {
+        Simulation cluster = Simulation.settled(3);
+        SimulatedClient client = submitBesideCrashingNode(cluster, 1, 3);
+        cluster.finish(HOUR_MILLIS);
+
+        assertThat(client.result().status()).isEqualTo(Status.COMPLETE);
+    }
+
+    /** The large node crashes whenever it has got the task, and otherwise every 5 s, for a minute. */
+    private static SimulatedClient submitBesideCrashingNode(Simulation cluster, int nodes, double filled) {
+        SimulatedNode large = cluster.addNode(new Peer("large", "host", 3, "own-machine"), 4);
+        cluster.time.pass(1_000);
+        SimulatedClient client = cluster.submit("ann", spread(nodes), List.of(filling(cluster, filled)));
+        long untilMillis = cluster.time.nowMillis() + 60_000;
+        while (cluster.time.nowMillis() < untilMillis) {
+            var _ = cluster.time.runUntil(
+                    () -> cluster.attempts.stream()
+                            .anyMatch(attempt ->
+                                    attempt.running() && attempt.group.members().contains(large.life())),
+                    5_000);
+            large.kill();
+            cluster.time.pass(3_000);
+            large.restart();
+        }
+        return client;
     }
 
     @ParameterizedTest

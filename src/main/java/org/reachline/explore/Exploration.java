@@ -7,6 +7,7 @@ import org.reachline.markings.MarkingDiagram;
 import org.reachline.shard.Sighting;
 import org.reachline.task.Outcome;
 import org.reachline.task.Progress;
+import org.reachline.transport.Peer;
 
 /** A running attempt. Thread-safe. */
 public interface Exploration {
@@ -52,6 +53,9 @@ public interface Exploration {
      * wins.
      */
     void resize(List<Assignment.Member> members);
+
+    /** Says that a node which a {@link #resize} took away is gone. That interrupts the attempt only if it still needs the node. */
+    default void lose(Peer leaver) {}
 
     /** Makes the workers rest, or search on. A paused attempt keeps its states, and can still be resized or suspended. */
     void pause(boolean paused);

@@ -23,6 +23,7 @@ import org.reachline.task.NoVerdictException;
 import org.reachline.task.Outcome;
 import org.reachline.task.Progress;
 import org.reachline.task.Work;
+import org.reachline.transport.Peer;
 
 /**
  * One attempt on its coordinator: the planner's run, whose exploration, if it needs one, is on the attempt's group.
@@ -86,6 +87,14 @@ final class PlannedAttempt implements Engine.Coordinator {
         // back.
         nodes = run.progress().phase() == Progress.Phase.TRACING ? Math.max(nodes, members.size()) : members.size();
         run.resize(members);
+    }
+
+    /** A search that starts later has never had the node. */
+    @Override
+    public void lose(Peer leaver) {
+        if (exploration.isDone()) {
+            exploration.join().lose(leaver);
+        }
     }
 
     @Override

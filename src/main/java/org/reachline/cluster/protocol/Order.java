@@ -49,6 +49,9 @@ public sealed interface Order extends Message {
     /** Move an attempt to this group, in place. Its first member stays. */
     record Resize(long attempt, List<Assignment.Member> members) implements Order {}
 
+    /** A node that was taken from an attempt is lost. Only its coordinator knows whether that had handed everything over. */
+    record LeaverLost(long attempt, Peer node) implements Order {}
+
     /** End an attempt at a checkpoint. */
     record Suspend(long attempt) implements Order {}
 

@@ -1,8 +1,10 @@
 package org.reachline.cluster.schedule;
 
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.Set;
 import org.reachline.cluster.protocol.Order;
 import org.reachline.task.Progress;
 
@@ -26,6 +28,10 @@ final class Attempt {
     boolean crowded;
 
     private final Host coordinator;
+
+    /** All the nodes that it has had, and that are not lost. Those that it has left may still hold its states. */
+    private final Set<Host> visited = new HashSet<>();
+
     private List<Seat> seats = List.of();
     private int cores;
     private Optional<Occupancy> beforeTracing = Optional.empty();
@@ -106,11 +112,19 @@ final class Attempt {
         }
         seats.forEach(seat -> seat.host().attempts.remove(this));
         seats = List.copyOf(group);
+        visited.addAll(hosts());
         cores = Seat.coresOf(seats);
         run.memory.regroup(nowMillis);
         seats.forEach(seat -> seat.host().attempts.put(this, seat.threads()));
         holdCores(1);
         run.history.hold(cores, nowMillis);
+    }
+
+    /** Tells its coordinator of the loss of a node that is not in its group, if it ever was. */
+    void loseLeaver(Host host) {
+        if (visited.remove(host)) {
+            coordinator.send(new Order.LeaverLost(number, host.peer()));
+        }
     }
 
     /** Its cores count as free from now on, although it uses them until its checkpoint is written. */

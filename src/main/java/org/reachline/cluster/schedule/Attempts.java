@@ -192,6 +192,9 @@ final class Attempts {
                 run.broken = null;
                 run.retries.memberLost(nowMillis);
             }
+            if (attempt != null && !host.attempts.containsKey(attempt)) {
+                attempt.loseLeaver(host);
+            }
             if (attempt != null && host.attempts.containsKey(attempt)) {
                 boolean alone = attempt.seats().size() == 1;
                 run.suspicion.blame(loss, nowMillis - attempt.startedMillis, alone);

@@ -19,6 +19,7 @@ import org.reachline.explore.CheckpointLog;
 import org.reachline.explore.InterruptedAttemptException;
 import org.reachline.shard.Sighting;
 import org.reachline.task.Progress;
+import org.reachline.transport.Peer;
 
 /**
  * An attempt that this worker coordinates, and all that the leader must be told of it. It lives on the environment's
@@ -82,6 +83,10 @@ final class CoordinatedAttempt implements CheckpointLog {
     void resize(List<Assignment.Member> members) {
         spec = spec.withMembers(members);
         coordinator.ifPresent(running -> running.resize(members));
+    }
+
+    void lose(Peer leaver) {
+        coordinator.ifPresent(running -> running.lose(leaver));
     }
 
     void suspend() {

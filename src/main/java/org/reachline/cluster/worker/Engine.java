@@ -60,6 +60,9 @@ public interface Engine {
 
         void resize(List<Assignment.Member> members);
 
+        /** See {@link org.reachline.explore.Exploration#lose}. */
+        void lose(Peer leaver);
+
         void suspend();
 
         void cancel();

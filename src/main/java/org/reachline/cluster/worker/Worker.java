@@ -129,6 +129,7 @@ public final class Worker {
             }
             case Order.Resize resize ->
                 attempt(resize.attempt()).ifPresent(attempt -> attempt.resize(resize.members()));
+            case Order.LeaverLost(long number, Peer node) -> attempt(number).ifPresent(attempt -> attempt.lose(node));
             case Order.Suspend(long number) -> attempt(number).ifPresent(CoordinatedAttempt::suspend);
             case Order.Committed(long number, int index) ->
                 attempt(number).ifPresent(attempt -> attempt.committed(index));

@@ -29,6 +29,7 @@ import org.reachline.task.Outcome;
 import org.reachline.task.Progress;
 import org.reachline.task.Share;
 import org.reachline.task.Witness;
+import org.reachline.transport.Peer;
 
 /**
  * Leads one attempt. It starts workers from the newest usable checkpoint, and new ones from an older checkpoint if files
@@ -116,6 +117,13 @@ public final class Coordinator extends Actor {
 
     public Exploration exploration() {
         return handle;
+    }
+
+    /** Every wave passes through the ready workers, so none would be answered while one of them is on a lost node. */
+    void lose(Peer node) {
+        if (Seat.nodesOf(roster.ready()).contains(node) || waves.awaits(node)) {
+            receive(Message.Failure.interrupted("node " + node.name() + " was lost while it left"));
+        }
     }
 
     private void startFrom(Manifest manifest) {

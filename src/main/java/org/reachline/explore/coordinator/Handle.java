@@ -6,7 +6,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import org.reachline.explore.Assignment;
 import org.reachline.explore.Exploration;
-import org.reachline.explore.group.Actor;
 import org.reachline.explore.group.Silence;
 import org.reachline.explore.message.Message;
 import org.reachline.markings.MarkingDiagram;
@@ -14,10 +13,11 @@ import org.reachline.shard.Sighting;
 import org.reachline.task.NoVerdictException;
 import org.reachline.task.Outcome;
 import org.reachline.task.Progress;
+import org.reachline.transport.Peer;
 
 /** All that passes between a coordinator and whoever started it. Thread-safe. */
 final class Handle implements Exploration {
-    private final Actor coordinator;
+    private final Coordinator coordinator;
     private final CompletableFuture<Outcome> outcome = new CompletableFuture<>();
     private final CompletableFuture<Outcome> published;
     private final AtomicLong busyWorkerNanos = new AtomicLong();
@@ -36,7 +36,7 @@ final class Handle implements Exploration {
     record Loan(CompletableFuture<Void> granted, CompletableFuture<Void> returned) {}
 
     /** The outcome is held back until {@code freed} completes. */
-    Handle(Actor coordinator, List<Assignment.Member> members, CompletableFuture<Void> freed) {
+    Handle(Coordinator coordinator, List<Assignment.Member> members, CompletableFuture<Void> freed) {
         this.coordinator = coordinator;
         this.members = members;
         published = freed.thenCompose(_ -> outcome);
@@ -80,6 +80,11 @@ final class Handle implements Exploration {
     @Override
     public void resize(List<Assignment.Member> wanted) {
         members = List.copyOf(wanted);
+    }
+
+    @Override
+    public void lose(Peer leaver) {
+        coordinator.execute(() -> coordinator.lose(leaver));
     }
 
     @Override

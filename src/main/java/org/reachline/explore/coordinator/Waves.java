@@ -15,6 +15,7 @@ import org.reachline.explore.message.Message;
 import org.reachline.explore.message.Order;
 import org.reachline.explore.message.Seat;
 import org.reachline.explore.message.Status;
+import org.reachline.transport.Peer;
 
 /**
  * Sends the coordinator's waves, keeps its one timer, and notices when another node stops answering. A single node loses
@@ -69,6 +70,11 @@ final class Waves {
 
     private static int branchesFor(List<Seat> workers) {
         return Math.max(FEW_WORKERS, (int) Math.sqrt(workers.size()));
+    }
+
+    /** Whether a wave that is not yet answered went to a worker on this node. */
+    boolean awaits(Peer node) {
+        return awaited.values().stream().anyMatch(wave -> Seat.nodesOf(wave.workers()).contains(node));
     }
 
     void accept(Message.Report report) {

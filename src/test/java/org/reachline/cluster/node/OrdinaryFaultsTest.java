@@ -183,6 +183,26 @@ class OrdinaryFaultsTest {
     }
 
     @Test
+    void theLossOfANodeThatATaskHasLeftIsOnlyToldToItsCoordinator() {
+        Simulation cluster = Simulation.settled(6);
+        submitWide(cluster, 0);
+        SimulatedAttempt wide = cluster.attempts.getLast();
+        cluster.time.pass(3_000);
+        assertThat(wide.group.cores()).isEqualTo(6);
+        cluster.submit("bob", options(5, 0), List.of(SimulatedTask.of(1, 1e9)));
+        assertThat(cluster.time.runUntil(() -> wide.group.cores() == 1, 20_000)).isTrue();
+        SimulatedNode leaver = cluster.nodes.reversed().stream()
+                .filter(node -> !wide.group.members().contains(node.life()))
+                .findFirst()
+                .orElseThrow();
+        leaver.kill();
+        cluster.time.pass(1_000);
+
+        assertThat(wide.lostLeavers).containsExactly(leaver.peer);
+        assertThat(wide.running()).isTrue();
+    }
+
+    @Test
     void aSpreadTaskDoesWithoutANodeWhoseDiskHangs() {
         Simulation cluster = Simulation.settled(4);
         cluster.nodes.getLast().diskHangs = true;

@@ -2,6 +2,7 @@ package org.reachline.cluster.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.SortedMap;
@@ -18,6 +19,7 @@ import org.reachline.task.NoVerdictException;
 import org.reachline.task.OwnerTime;
 import org.reachline.task.Progress;
 import org.reachline.task.Progress.Phase;
+import org.reachline.transport.Peer;
 
 /**
  * An attempt that prepares, composes, restores, searches and traces at the pace of its {@link SimulatedGroup}, takes checkpoints,
@@ -44,6 +46,9 @@ final class SimulatedAttempt implements Engine.Coordinator {
 
     /** Whether it has stopped working without saying so. */
     boolean hung;
+
+    /** The lost nodes that it was told of. */
+    final List<Peer> lostLeavers = new ArrayList<>();
 
     private final Simulation simulation;
     private final SimulatedNode.Life coordinator;
@@ -132,6 +137,11 @@ final class SimulatedAttempt implements Engine.Coordinator {
     public void resize(List<Assignment.Member> members) {
         assertThat(members.getFirst().peer()).isEqualTo(coordinator.node().peer);
         group.resize(members);
+    }
+
+    @Override
+    public void lose(Peer leaver) {
+        lostLeavers.add(leaver);
     }
 
     @Override

@@ -8,11 +8,13 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.reachline.explore.Assignment;
 import org.reachline.explore.Exploration;
+import org.reachline.explore.InterruptedAttemptException;
 import org.reachline.shard.packed.PackedSpace;
 import org.reachline.task.Progress;
 import org.reachline.task.Task;
 import org.reachline.testing.Models;
 import org.reachline.testing.Outcomes;
+import org.reachline.transport.Peer;
 
 class ShrinkingTest {
     /** A grid, and then a long chain. */
@@ -43,6 +45,40 @@ class ShrinkingTest {
         assertThat(world.coverage.joined.entrySet())
                 .as("two at first, and then their replacements")
                 .anyMatch(workers -> workers.getCount() > 2);
+    }
+
+    @Test
+    void theLossOfANodeThatStillHoldsStatesInterruptsTheSearchAtOnce() {
+        Simulation world = new Simulation(1, task, 0, 3);
+        Exploration exploration = startAndShrink(world);
+        Peer leaver = world.peers.getLast();
+        world.node(leaver).pause(Duration.ofDays(1).toNanos());
+        exploration.lose(leaver);
+        world.timeline.runUntil(exploration.outcome()::isDone, Duration.ofSeconds(10));
+
+        assertThat(exploration.outcome()).isCompletedExceptionally();
+        assertThat(exploration.outcome().exceptionNow()).isInstanceOf(InterruptedAttemptException.class);
+    }
+
+    @Test
+    void theLossOfANodeThatHasHandedItsStatesOverCostsNothing() {
+        Simulation world = new Simulation(1, task, 0, 3);
+        Exploration exploration = startAndShrink(world);
+        Peer leaver = world.peers.getLast();
+        world.timeline.runUntil(() -> exploration.progress().states() > 2_000, Duration.ofHours(1));
+        assertThat(exploration.progress().phase()).isEqualTo(Progress.Phase.SEARCHING);
+        world.node(leaver).crash();
+        exploration.lose(leaver);
+        world.timeline.runUntil(exploration.outcome()::isDone, Duration.ofHours(1));
+
+        Outcomes.assertRight(task, exploration.outcome().getNow(null));
+    }
+
+    private static Exploration startAndShrink(Simulation world) {
+        Exploration exploration = world.startCalmly(world.peers, List.of());
+        world.timeline.runUntil(() -> exploration.progress().states() > 20, Duration.ofHours(1));
+        exploration.resize(List.of(new Assignment.Member(world.peers.getFirst(), 1)));
+        return exploration;
     }
 
     @Test

@@ -38,6 +38,9 @@ final class Swapper implements AutoCloseable {
     private long sampledBytes;
     private long censusBytes;
 
+    /** How many unsorted batches a turn takes in. What it only passes on fills its tables too, and no split helps that. */
+    private int mostSorted = Integer.MAX_VALUE;
+
     Swapper(Supplier<MemoryShards> newTables, SpillBudget budget, BatchStore store, Slices slices) {
         this.newTables = newTables;
         this.budget = budget;
@@ -96,7 +99,7 @@ final class Swapper implements AutoCloseable {
         parts = UNDIVIDED;
         sampledBytes = 0;
         try {
-            turn = new Turn(slice, counting, newTables.get(), slices, store);
+            turn = new Turn(slice, counting, mostSorted, newTables.get(), slices, store);
             slices.confine(turn.tables, slice);
         } catch (NoVerdictException failure) {
             endTurn();
@@ -123,9 +126,15 @@ final class Swapper implements AutoCloseable {
             if (divisible) {
                 split(current.slice);
             } else if (!budget.payForRetry(tableBytes)) {
-                throw failure;
+                if (current.sorted() < 2) {
+                    throw failure;
+                }
+                mostSorted = current.sorted() / 2;
             }
             return;
+        }
+        if (slices.unsorted.isEmpty()) {
+            mostSorted = Integer.MAX_VALUE;
         }
         if (expanding) {
             long newStates = LongStream.of(current.slice.states).sum() - statesBefore;

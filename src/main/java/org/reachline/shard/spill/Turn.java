@@ -16,6 +16,7 @@ final class Turn implements AutoCloseable {
     final Slice slice;
     final MemoryShards tables;
     private final boolean counting;
+    private final int mostSorted;
     private final Slices slices;
     private final BatchStore store;
     private final List<Slices.Addressed> sent = new ArrayList<>();
@@ -29,10 +30,11 @@ final class Turn implements AutoCloseable {
     private boolean ending;
     private @Nullable Iterator<byte[]> snapshot;
 
-    /** The tables are empty. */
-    Turn(Slice slice, boolean counting, MemoryShards tables, Slices slices, BatchStore store) {
+    /** The tables are empty. It ends early if there are more than {@code mostSorted} unsorted batches. */
+    Turn(Slice slice, boolean counting, int mostSorted, MemoryShards tables, Slices slices, BatchStore store) {
         this.slice = slice;
         this.counting = counting;
+        this.mostSorted = mostSorted;
         this.tables = tables;
         this.slices = slices;
         this.store = store;
@@ -47,6 +49,11 @@ final class Turn implements AutoCloseable {
     /** Returns how many portions of work it has expanded. */
     int expansions() {
         return expansions;
+    }
+
+    /** Returns how many of the unsorted batches it has begun to take in. */
+    int sorted() {
+        return sorted;
     }
 
     /** Makes it save, whatever else it could do. */
@@ -81,6 +88,8 @@ final class Turn implements AutoCloseable {
             snapshot = tables.snapshot();
         } else if (absorbed < slice.inbox.size()) {
             tables.absorb(store.read(slice.inbox.get(absorbed++)));
+        } else if (sorted == mostSorted && sorted < slices.unsorted.size()) {
+            ending = true;
         } else if (sorted < slices.unsorted.size()) {
             tables.absorb(store.read(slices.unsorted.get(sorted++)));
             // What is outgoing keeps no order, so it leaves before more joins it.

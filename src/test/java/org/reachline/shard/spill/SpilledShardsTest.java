@@ -3,8 +3,11 @@ package org.reachline.shard.spill;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.reflect.Reflection;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.IntConsumer;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
@@ -91,6 +94,43 @@ class SpilledShardsTest {
         beforeTurn = turn -> pool.reserve(turn == 1 ? pool.limitBytes() : 0);
         assertThatThrownBy(() -> explore(counters(3, 64, true))).hasMessageStartingWith("out of memory: the limit");
         pool.release(pool.limitBytes());
+    }
+
+    /** So it is when a checkpoint is sorted by a slice of one marking, whose tables keep the sets of all that passes. */
+    @Test
+    void aSliceThatCannotBeSplitTakesInFewerBatchesAtATime() {
+        StateSpace space = counters(2, 8, true);
+        byte[] encoding = space.chooseEncoding();
+        List<byte[]> entries = new ArrayList<>();
+        try (MemoryShards tables = space.newShards(encoding, pool, 0)) {
+            tables.assign(ShardMap.even(new byte[0], 1), -1);
+            tables.addEntries();
+            tables.drain((_, batch) -> entries.add(batch));
+        }
+        try (SpilledShards shards = new SpilledShards(
+                1,
+                () -> fullAfter(3, space.newShards(encoding, pool, 0)),
+                files,
+                new SpillBudget(space.task(), pool, 1, freeSwaps))) {
+            shards.assign(ShardMap.even(new byte[0], 1), 0);
+            IntStream.range(0, 20).forEach(_ -> entries.forEach(shards::absorb));
+            while (shards.expand()) {
+                assertThat(shards.hasOutgoing()).isFalse();
+            }
+
+            assertThat(shards.states()).containsExactly(8 * 8);
+        }
+    }
+
+    /** Returns tables that run out of memory once they have absorbed so many batches. */
+    private MemoryShards fullAfter(int batches, MemoryShards tables) {
+        AtomicInteger absorbed = new AtomicInteger();
+        return Reflection.newProxy(MemoryShards.class, (_, method, arguments) -> {
+            if (method.getName().equals("absorb") && absorbed.incrementAndGet() > batches) {
+                pool.reserve(pool.limitBytes() + 1);
+            }
+            return method.invoke(tables, arguments);
+        });
     }
 
     @Test

@@ -141,7 +141,11 @@ final class Run {
         Predicate<String> shunned = origin -> suspicion.shuns(origin, nowMillis);
         boolean doesWithout = !diskFailedIt
                 && suspicion.narrowed(nowMillis)
-                && roomyAmong(fleet.withDisk()).stream().map(fleet::originOf).filter(shunned.negate()).count() >= spread();
+                && roomyAmong(fleet.withDisk()).stream()
+                                .map(fleet::originOf)
+                                .filter(shunned.negate())
+                                .count()
+                        >= spread();
         return doesWithout ? shunned : _ -> false;
     }
 
@@ -169,7 +173,10 @@ final class Run {
     boolean awaitsLargerNode(Fleet fleet, long nowMillis) {
         return spread() > 0
                 && !retries.keepsBreaking()
-                && fleet.awaitsNodeLargerThan((long) ((double) bestNodeBytes(fleet, nowMillis) / LIKE_SIZE), passedOver(fleet, nowMillis), nowMillis);
+                && fleet.awaitsNodeLargerThan(
+                        (long) ((double) bestNodeBytes(fleet, nowMillis) / LIKE_SIZE),
+                        passedOver(fleet, nowMillis),
+                        nowMillis);
     }
 
     /** Whether more nodes would give it more memory. */

@@ -74,7 +74,8 @@ final class Waves {
 
     /** Whether a wave that is not yet answered went to a worker on this node. */
     boolean awaits(Peer node) {
-        return awaited.values().stream().anyMatch(wave -> Seat.nodesOf(wave.workers()).contains(node));
+        return awaited.values().stream()
+                .anyMatch(wave -> Seat.nodesOf(wave.workers()).contains(node));
     }
 
     void accept(Message.Report report) {

@@ -11,10 +11,10 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import org.reachline.check.Status;
 import org.reachline.cluster.protocol.TaskEnding;
-import org.reachline.transport.Peer;
 import org.reachline.task.CheckOptions;
 import org.reachline.task.NoVerdictException;
 import org.reachline.task.Progress;
+import org.reachline.transport.Peer;
 
 /** A lack of memory is final only for a task that has had all its nodes to itself, and no retry is made in vain. */
 class LackOfMemoryTest {
@@ -238,8 +238,8 @@ class LackOfMemoryTest {
                 .filteredOn(attempt -> attempt.spec.maySpill())
                 .first()
                 .matches(attempt -> attempt.spec.members().size() == nodes)
-                .matches(attempt -> attempt.spec.members().stream()
-                        .allMatch(member -> cluster.members.contains(member.peer())));
+                .matches(attempt ->
+                        attempt.spec.members().stream().allMatch(member -> cluster.members.contains(member.peer())));
     }
 
     /** Simulated searches gain nothing by the disk, like those with properties. */

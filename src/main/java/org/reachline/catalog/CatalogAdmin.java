@@ -9,6 +9,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
@@ -176,6 +177,11 @@ public final class CatalogAdmin {
                         successors,
                         absent,
                         census.certificates(),
+                        census.replies().values().stream()
+                                .map(Request.Look.Reply::standing)
+                                .filter(Objects::nonNull)
+                                .filter(Standing::holdsLog)
+                                .toList(),
                         census.toldBy(founder).orElse(null),
                         best.filter(copy -> !canWrite.test(copy.member())).orElse(null)));
         awaitLeader(members, leader -> leader.group().generation() == successors.generation());

@@ -11,6 +11,7 @@ import java.util.OptionalLong;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.reachline.catalog.disk.CatalogFolder;
+import org.reachline.catalog.disk.FenceFile;
 import org.reachline.catalog.guard.Floor;
 import org.reachline.catalog.guard.Survey;
 import org.reachline.catalog.protocol.Group;
@@ -66,8 +67,8 @@ public final class CatalogMember implements Catalog, AutoCloseable {
             Tuning tuning,
             Function<Survey, Optional<Floor>> admission)
             throws IOException {
-        Custody custody =
-                new Custody(transport, new CatalogFolder(folder.toAbsolutePath().normalize()), listing);
+        Path root = folder.toAbsolutePath().normalize();
+        Custody custody = new Custody(transport, new CatalogFolder(root), listing);
         if (!custody.hasCopy()
                 && listing.members().stream()
                         .anyMatch(peer -> peer.name().equals(transport.self().name()))) {
@@ -79,6 +80,7 @@ public final class CatalogMember implements Catalog, AutoCloseable {
                 transport,
                 custody,
                 new IdleCopy(transport, listing, tuning.checkEvery()),
+                new Fences(transport, new FenceFile(root)),
                 tuning,
                 replica -> new Surveyor(transport, replica, listing, admission));
         CatalogMember member = new CatalogMember(keeper);

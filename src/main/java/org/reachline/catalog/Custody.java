@@ -176,7 +176,7 @@ final class Custody {
     }
 
     void seed(Request.Restart request, Table contents) throws IOException {
-        seed(firstRoster(request, contents), contents, "this node");
+        seed(request, firstRoster(request, contents), contents, "this node");
     }
 
     /** Starts a generation from another node's copy, and tells when that last changed. */
@@ -195,7 +195,7 @@ final class Custody {
             }
             Roster first = lender.roster().followedBy(firstRoster(request, contents));
             noteWritesLeftOut(first);
-            seed(first, contents, lender.member().name());
+            seed(request, first, contents, lender.member().name());
             return contents.changedAtMillis();
         }
     }
@@ -228,8 +228,9 @@ final class Custody {
                 .recoveredFrom(contents.position());
     }
 
-    private void seed(Roster first, Table contents, String source) throws IOException {
-        folder.seed(roster().map(old -> old.followedBy(first)).orElse(first), contents);
+    private void seed(Request.Restart request, Roster first, Table contents, String source) throws IOException {
+        Roster roster = roster().map(old -> old.followedBy(first)).orElse(first);
+        folder.seed(roster, contents, new Handover(transport, request, roster)::fenceOldMembers);
         hasCopy = true;
         LOG.warn(
                 "Recovered the catalog from {}'s copy, with the members {}",

@@ -51,6 +51,7 @@ final class Keeper implements AutoCloseable {
     private final Transport transport;
     private final Custody custody;
     private final IdleCopy idle;
+    private final Fences fences;
     private final Tuning tuning;
     private final Function<Replica, Surveyor> surveyors;
     private final ScheduledThreadPoolExecutor thread = new SchedulingThread("catalog-keeper");
@@ -58,13 +59,21 @@ final class Keeper implements AutoCloseable {
     private final Set<Peer> callers = ConcurrentHashMap.newKeySet();
     private volatile @Nullable Standing news;
     private volatile @Nullable Run run;
+    private volatile long founding;
     private boolean pruned;
     private String lastTrouble = "";
 
-    Keeper(Transport transport, Custody custody, IdleCopy idle, Tuning tuning, Function<Replica, Surveyor> surveyors) {
+    Keeper(
+            Transport transport,
+            Custody custody,
+            IdleCopy idle,
+            Fences fences,
+            Tuning tuning,
+            Function<Replica, Surveyor> surveyors) {
         this.transport = transport;
         this.custody = custody;
         this.idle = idle;
+        this.fences = fences;
         this.tuning = tuning;
         this.surveyors = surveyors;
         thread.setExecuteExistingDelayedTasksAfterShutdownPolicy(false);
@@ -102,8 +111,30 @@ final class Keeper implements AutoCloseable {
         return custody.toLend(generation);
     }
 
-    /** Tells where this node stands, also between two runs. */
+    /** Keeps this node from acknowledging anything that a new generation would supersede. Waits for no disk. */
+    void fence(Request.Fence fence) {
+        if (hasCopy()) {
+            fences.add(fence);
+            replica().ifPresent(this::fenceIfCovered);
+        }
+    }
+
+    /** Tells whether this node is making a generation, or has come as far. */
+    boolean founds(long generation) throws IOException {
+        return founding == generation || custody.latestGeneration() >= generation;
+    }
+
+    /** Tells where this node stands, also between two runs. The next recovery must rank above one that it waits for. */
     Request.Look.Reply look() throws IOException {
+        Request.Look.Reply reply = lookAtCopy();
+        Standing own = reply.standing();
+        return own == null
+                ? reply
+                : new Request.Look.Reply(
+                        own.notBefore(fences.latestOver(own.roster())), reply.damaged(), reply.callers());
+    }
+
+    private Request.Look.Reply lookAtCopy() throws IOException {
         Optional<Replica> running =
                 replica().filter(replica -> replica.failure().isEmpty());
         if (running.isPresent() || !hasCopy()) {
@@ -140,10 +171,13 @@ final class Keeper implements AutoCloseable {
     CompletableFuture<Long> restart(Request.Restart request) {
         return CompletableFuture.supplyAsync(
                 () -> {
+                    founding = request.successors().generation();
                     try {
                         return startGeneration(request);
                     } catch (IOException e) {
                         throw new UncheckedIOException(e);
+                    } finally {
+                        founding = 0;
                     }
                 },
                 thread);
@@ -176,6 +210,9 @@ final class Keeper implements AutoCloseable {
         Duration pause = STEP;
         try {
             step();
+            if (!hasCopy()) {
+                fences.clear();
+            }
         } catch (IOException | RuntimeException | OutOfMemoryError e) {
             pause = PAUSE_AFTER_FAILURE;
             if (!lastTrouble.equals(e.toString())) {
@@ -216,7 +253,20 @@ final class Keeper implements AutoCloseable {
         custody.setAside(failure.get());
     }
 
+    private void fenceIfCovered(Replica replica) {
+        if (fences.cover(replica.roster())) {
+            replica.guard().fence();
+        }
+    }
+
     private void maintain(Run current) throws IOException {
+        Roster own = current.replica().roster();
+        fences.maintain(own);
+        if (current.replica().guard().isFenced() && !fences.cover(own)) {
+            LOG.info("The recovery that this catalog member waited for was given up");
+            stop();
+            return;
+        }
         Optional<Survey> survey = current.surveyor().survey();
         Optional<Departure> departure = survey.flatMap(Survey::departure);
         Optional<Roster> replacement = survey.flatMap(Survey::replacement);
@@ -245,6 +295,7 @@ final class Keeper implements AutoCloseable {
             idle.forget();
             return;
         }
+        fences.load();
         try {
             callers.addAll(custody.giveWayIfMistaken(copy.get()));
             if (!hasCopy()) {
@@ -255,6 +306,7 @@ final class Keeper implements AutoCloseable {
             idle.forget();
             pruned = false;
             run = new Run(replica, surveyors.apply(replica));
+            fenceIfCovered(replica);
         } catch (IOException e) {
             idle.noteFailedStart(copy.get(), e);
             if (!idle.canBeReplaced(copy.get())) {

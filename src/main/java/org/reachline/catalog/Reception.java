@@ -48,8 +48,9 @@ final class Reception implements AutoCloseable {
     private CompletableFuture<byte[]> decodeAndAnswer(byte[] bytes) {
         Request<?> request = Cbor.read(bytes, Request.class);
         Executor thread = switch (request) {
-            case Request.Ping _, Request.Probe _, Request.Restart _ -> Runnable::run;
-            case Request.Look _, Request.Measure _, Request.ListFiles _, Request.ReadFile _ -> reader;
+            case Request.Ping _, Request.Probe _, Request.Fence _, Request.Restart _ -> Runnable::run;
+            case Request.Look _, Request.Outcome _, Request.Measure _, Request.ListFiles _, Request.ReadFile _ ->
+                reader;
             case Request.Ask _,
                     Request.Tail _,
                     Request.Raft _,
@@ -82,6 +83,11 @@ final class Reception implements AutoCloseable {
                 case Request.ReadFile part ->
                     CompletableFuture.completedFuture(
                             Loan.read(keeper.toLend(part.generation()).copy(), part));
+                case Request.Fence fence -> {
+                    keeper.fence(fence);
+                    yield CompletableFuture.completedFuture(true);
+                }
+                case Request.Outcome(long generation) -> CompletableFuture.completedFuture(keeper.founds(generation));
                 case Request.Restart restart -> keeper.restart(restart);
             };
             return reply.thenApply(Cbor::write);

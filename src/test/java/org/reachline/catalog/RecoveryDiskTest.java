@@ -321,7 +321,7 @@ class RecoveryDiskTest {
                             early.successors().generation() + 5000,
                             early.successors().members());
                     arguments[2] = Cbor.write(new Request.Restart(
-                            later, early.absent(), early.certificates(), early.seen(), early.lender()));
+                            later, early.absent(), early.certificates(), early.copies(), early.seen(), early.lender()));
                 }
             }
             return method.invoke(link, arguments);

@@ -80,7 +80,7 @@ class SupersededCopyTest {
             // The source is not admitted, so it tells b of the new generation and never sends it.
             List<Peer> successors = List.of(peer("a"), peer(successor), peer("e"));
             Standing seen = await(() -> group.standing("a"));
-            new Request.Restart(new Group(generation, successors), List.of(), Set.of(), seen, null)
+            new Request.Restart(new Group(generation, successors), List.of(), Set.of(), List.of(), seen, null)
                     .send(group.network.join("operator"), peer("a"), Duration.ofMinutes(1))
                     .join();
             awaitTrue(() -> Files.exists(CopyFiles.aside(group, "b").resolve("1/1")));

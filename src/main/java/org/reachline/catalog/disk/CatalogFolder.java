@@ -31,6 +31,11 @@ public record CatalogFolder(Path folder) {
     private static final int MOST_SET_ASIDE = 20;
     private static final int DEPARTURE_VERSION = 1;
 
+    /** What must succeed before a new generation, which is written by then, takes its place. */
+    public interface Consent {
+        void require() throws IOException;
+    }
+
     /** Returns the copy of the latest generation, if this node has one. */
     public Optional<Copy> current() throws IOException {
         return copies().stream().findFirst();
@@ -56,6 +61,10 @@ public record CatalogFolder(Path folder) {
 
     /** Starts a generation with a table's contents, in place of any earlier generation. */
     public void seed(Roster roster, Table contents) throws IOException {
+        seed(roster, contents, () -> {});
+    }
+
+    public void seed(Roster roster, Table contents, Consent consent) throws IOException {
         Copy copy = emptyCopy(roster.group());
         List<Copy> earlier = copies();
         Copy draft = new Copy(draftFolder());
@@ -63,6 +72,7 @@ public record CatalogFolder(Path folder) {
         try (Closeable _ = () -> Folders.deleteIfExists(draft.folder())) {
             draft.snapshots().writeCopy(contents, roster.group().start());
             draft.writeRoster(roster);
+            consent.require();
             Files.move(draft.folder(), copy.folder(), StandardCopyOption.ATOMIC_MOVE);
         }
         DurableFiles.sync(folder);

@@ -21,6 +21,7 @@ public final class Guard {
     private long ticket = random.nextLong();
     private @Nullable Floor floor;
     private long promisedTerm;
+    private boolean fenced;
 
     /** Tells this run of the member from all others. */
     public long run() {
@@ -35,7 +36,7 @@ public final class Guard {
     /** Admits this member. A later survey may lower the floor's log, if the only holder of that log has lost it. */
     public synchronized void admit(Floor found) {
         promisedTerm = Math.max(promisedTerm, found.term());
-        floor = new Floor(promisedTerm, found.log());
+        floor = fenced ? null : new Floor(promisedTerm, found.log());
     }
 
     /** Promises to follow no earlier term, and to give no other vote in this one. Tells whether it could. */
@@ -50,6 +51,16 @@ public final class Guard {
     /** Takes the admission back, since it rested on the answers of other members than the present ones. */
     public synchronized void suspend() {
         floor = null;
+    }
+
+    /** Takes the admission back for the rest of this run, since a recovery is about to supersede its copy. */
+    public synchronized void fence() {
+        fenced = true;
+        floor = null;
+    }
+
+    public synchronized boolean isFenced() {
+        return fenced;
     }
 
     public synchronized long ticket() {

@@ -1,5 +1,7 @@
 package org.reachline.catalog.protocol;
 
+import static java.util.Objects.requireNonNull;
+
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import com.google.common.base.Throwables;
 import java.time.Duration;
@@ -169,10 +171,46 @@ public sealed interface Request<R> {
     }
 
     /**
+     * Tells a node to acknowledge nothing more in a generation that a new one is about to supersede. The reply waits for
+     * no disk.
+     *
+     * @param founder the node that makes the new generation
+     * @param first the roster with which that starts
+     */
+    record Fence(Peer founder, Roster first) implements Request<Boolean> {
+        public Fence {
+            requireNonNull(founder);
+            requireNonNull(first);
+        }
+
+        public long generation() {
+            return first.group().generation();
+        }
+
+        public boolean covers(Roster copy) {
+            return copy.group().generation() < generation() && copy.sharesCatalogWith(first);
+        }
+
+        @Override
+        public Class<Boolean> replyType() {
+            return Boolean.class;
+        }
+    }
+
+    /** A fenced member's question whether the founder has made a generation, or may yet. A no is final. */
+    record Outcome(long generation) implements Request<Boolean> {
+        @Override
+        public Class<Boolean> replyType() {
+            return Boolean.class;
+        }
+    }
+
+    /**
      * Asks a node to start a new generation. The reply is the time of that copy's last change, or 0.
      *
      * @param absent the former members that are not among the successors
      * @param certificates those by which the successors' copies know the catalog
+     * @param copies where all stood that had a log when the recovery was planned
      * @param seen where the asked node stood when the recovery was planned, if it had a copy
      * @param lender the node whose copy to start from, if not from its own
      */
@@ -180,23 +218,19 @@ public sealed interface Request<R> {
             Group successors,
             List<Peer> absent,
             Set<String> certificates,
+            List<Standing> copies,
             @Nullable Standing seen,
             @Nullable Standing lender)
             implements Request<Long> {
         /** Tells whether the asked node's copy has since gained what this recovery would give up. */
         public boolean isOvertakenBy(Standing own) {
             if (seen == null || !seen.holdsLog()) {
-                return own.holdsLog() && (lender == null || isAhead(own, lender));
+                return own.holdsLog() && (lender == null || own.isAheadOf(lender));
             }
             return own.holdsLog()
                     && (lender == null
                             ? own.group().generation() > seen.group().generation()
-                            : isAhead(own, seen) && isAhead(own, lender));
-        }
-
-        private static boolean isAhead(Standing own, Standing other) {
-            int order = Long.compare(own.group().generation(), other.group().generation());
-            return order == 0 ? own.last().compareTo(other.last()) > 0 : order > 0;
+                            : own.isAheadOf(seen) && own.isAheadOf(lender));
         }
 
         @Override

@@ -57,6 +57,12 @@ public record Standing(
         return !last.equals(Position.NONE);
     }
 
+    /** Tells whether it is of a later generation, or its log ends later. */
+    public boolean isAheadOf(Standing other) {
+        int order = Long.compare(group.generation(), other.group.generation());
+        return order == 0 ? last.compareTo(other.last) > 0 : order > 0;
+    }
+
     /** Tells whether it holds nothing but what {@code cluster form} wrote. */
     public boolean wasOnlyFormed() {
         return group.generation() == Group.FIRST_GENERATION && last.equals(group.start());

@@ -160,7 +160,10 @@ public final class Replica implements AutoCloseable {
     /** Tells whether this member is admitted, and holds all that it may have held before it started. */
     public boolean hasCaughtUp() {
         try {
-            return isServing() && last().compareTo(guard.floor().orElseThrow().log()) >= 0;
+            return isServing()
+                    && guard.floor()
+                            .filter(floor -> last().compareTo(floor.log()) >= 0)
+                            .isPresent();
         } catch (IllegalStateException logHasJustClosed) {
             return false;
         }
@@ -239,6 +242,7 @@ public final class Replica implements AutoCloseable {
                     roster().group().names());
             checkState(!glance().wentOnWithout(caller.roster()), "this member has missed a change of members");
             byte[] reply = gate.answer(call);
+            requireNoFence();
             learn(caller);
             return new Request.Raft.Reply(guard.ticket(), copy.freeBytes(), reply);
         }
@@ -250,6 +254,7 @@ public final class Replica implements AutoCloseable {
         if (hasFailed()) {
             throw new IOException("this member has stopped: " + failure);
         }
+        requireNoFence();
     }
 
     /** Makes sure that this member no longer leads in a term. */
@@ -365,6 +370,13 @@ public final class Replica implements AutoCloseable {
     void fail(String reason) {
         if (failure == null) {
             failure = reason;
+        }
+    }
+
+    /** A write may have waited for the disk since before the fence, and then the recovery has not seen it. */
+    private void requireNoFence() throws IOException {
+        if (guard.isFenced()) {
+            throw new IOException("this member waits for a recovery");
         }
     }
 

@@ -224,10 +224,14 @@ public final class CatalogAdmin {
             try {
                 return reply.get(CHANGE_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
             } catch (ExecutionException e) {
-                throw new IOException(
-                        "the catalog was not recovered: "
-                                + Throwables.getRootCause(e).getMessage(),
-                        e);
+                String cause = Throwables.getRootCause(e).getMessage();
+                if (new Request.Ping().sendToAll(transport, List.of(node), Census.TIMEOUT).isEmpty()) {
+                    throw new IOException(
+                            "the catalog was not recovered: %s. Its members may wait for %s, which was to start it anew. Run this again, with or without that node"
+                                    .formatted(cause, node.name()),
+                            e);
+                }
+                throw new IOException("the catalog was not recovered: " + cause, e);
             } catch (TimeoutException e) {
                 if (new Request.Probe()
                                 .sendToAll(transport, List.of(node), STEP_TIMEOUT)

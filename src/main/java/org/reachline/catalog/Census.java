@@ -162,7 +162,7 @@ record Census(Map<Peer, Request.Look.Reply> replies, Set<Peer> ofOtherRelease, O
 
     Optional<Standing> leader() {
         return standings()
-                .filter(standing -> standing.leads() && standing.admitted() && !copies().isStale(standing))
+                .filter(standing -> standing.leads() && counts(standing))
                 .max(Comparator.comparingLong(
                                 (Standing leader) -> leader.group().generation())
                         .thenComparingLong(Standing::term));
@@ -202,9 +202,19 @@ record Census(Map<Peer, Request.Look.Reply> replies, Set<Peer> ofOtherRelease, O
         return !isBestOnlyOutside()
                 && isMajority(member -> able.test(member)
                         && standings()
-                                .anyMatch(standing -> standing.member().name().equals(member.name())
-                                        && standing.admitted()
-                                        && !copies().isStale(standing)));
+                                .anyMatch(standing ->
+                                        standing.member().name().equals(member.name()) && counts(standing)));
+    }
+
+    private boolean counts(Standing copy) {
+        return copy.admitted() && !copies().isStale(copy) && !hasMoved(copy);
+    }
+
+    /** The only member leads at any address, but requests go to the one that its copy has stored. */
+    private boolean hasMoved(Standing copy) {
+        return copy.group().names().equals(List.of(copy.member().name()))
+                && !copy.group().meets(List.of(copy.member()))
+                && !answers(copy.group().members().getFirst());
     }
 
     /**

@@ -225,7 +225,9 @@ public final class CatalogAdmin {
                 return reply.get(CHANGE_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
             } catch (ExecutionException e) {
                 String cause = Throwables.getRootCause(e).getMessage();
-                if (new Request.Ping().sendToAll(transport, List.of(node), Census.TIMEOUT).isEmpty()) {
+                if (new Request.Ping()
+                        .sendToAll(transport, List.of(node), Census.TIMEOUT)
+                        .isEmpty()) {
                     throw new IOException(
                             "the catalog was not recovered: %s. Its members may wait for %s, which was to start it anew. Run this again, with or without that node"
                                     .formatted(cause, node.name()),

@@ -19,7 +19,7 @@ import org.reachline.transport.Transport;
 /**
  * What the nodes' disks can do for a recovery. A new generation would wait for ever for a member that cannot take its copy.
  *
- * @param freeBytes by name, of the nodes that finished a write
+ * @param freeBytes by name, of the nodes whose write has ended, and 0 if it failed
  * @param neededBytes the room that a member must have
  * @param overdue the nodes that run, and whose reply the census lacked
  */
@@ -39,7 +39,7 @@ record DiskCheck(Map<String, Long> freeBytes, long neededBytes, Set<Peer> overdu
     }
 
     boolean finishesWrites(Peer node) {
-        return freeBytes.containsKey(node.name());
+        return freeBytesOf(node) > 0;
     }
 
     boolean canWrite(Peer node) {

@@ -78,6 +78,26 @@ class RecoveryDiskTest {
         }
     }
 
+    /** No write has ended the follower's run, so it is still admitted. */
+    @Test
+    void aFollowerThatCannotStoreItsVoteMakesNoMajorityAgainstARecovery() throws Exception {
+        try (TestGroup group = new TestGroup(root, 3)) {
+            group.put("job", "kept");
+            group.awaitAllCaughtUp();
+            String leader = group.leader();
+            String full = group.except(leader).getFirst();
+            String sound = group.except(leader).getLast();
+            group.network.cut(full, sound);
+            group.network.cut(sound, full);
+            group.stop(leader);
+            disks.fail(List.of(full), Set.of(Operation.FORCE), 1);
+            group.network.heal();
+
+            assertThat(group.admin().recover(List.of(), false).members()).containsExactly(peer(sound));
+            assertThat(group.get("job")).isEqualTo("kept");
+        }
+    }
+
     /** With many writes, the other member's log ends before the snapshot of the best one. */
     @ParameterizedTest
     @ValueSource(ints = {1, 30})

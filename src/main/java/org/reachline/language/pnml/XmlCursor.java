@@ -27,7 +27,6 @@ import org.reachline.model.Location;
  */
 final class XmlCursor {
     private static final int MOST_CHARACTERS_IN_A_TEXT = 1 << 20;
-    private static final int CHARACTERS_PER_ELEMENT = 100;
     private static final XMLInputFactory FACTORY = factory();
 
     private final String file;
@@ -135,27 +134,19 @@ final class XmlCursor {
         return read(new LimitedTotal(Limit.XML_NODE), false);
     }
 
-    /** Reads the element just entered to its end, and leaves nothing out. It may be as large as a model. */
+    /** Reads the element just entered to its end, and leaves nothing out. */
     Element readWhole() throws XMLStreamException {
-        return readWhole(new LimitedTotal(Limit.ELEMENTS));
+        return readWhole(new LimitedTotal(Limit.XML_NODE));
     }
 
-    private Element readWhole(LimitedTotal elements) throws XMLStreamException {
-        Element start = start();
-        LimitedTotal textSize = new LimitedTotal(Limit.XML_NODE);
+    private Element readWhole(LimitedTotal size) throws XMLStreamException {
+        Element start = start(size);
         StringBuilder text = new StringBuilder();
         List<Element> children = new ArrayList<>();
-        elements.spend(
-                1
-                        + start.attributes().size()
-                        + start.words().mapToLong(String::length).sum() / CHARACTERS_PER_ELEMENT,
-                start.location());
-        while (nextChild(text, textSize)) {
-            children.add(readWhole(elements));
+        while (nextChild(text, size)) {
+            children.add(readWhole(size));
         }
-        elements.spend(text.length() / CHARACTERS_PER_ELEMENT, start.location());
-        return new Element(
-                start.name(), Map.copyOf(start.attributes()), text.toString(), List.copyOf(children), start.location());
+        return new Element(start.name(), start.attributes(), text.toString(), children, start.location());
     }
 
     private Element start(LimitedTotal size) {

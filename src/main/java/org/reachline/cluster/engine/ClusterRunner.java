@@ -36,6 +36,7 @@ final class ClusterRunner implements TaskRunner {
 
     private final String job;
     private final Engine.TaskRequests requests;
+    private final OpenRequests open;
     private final Planner planner;
     private final Executor lookups;
     private final Multiset<Integer> unshared = ConcurrentHashMultiset.create();
@@ -44,6 +45,7 @@ final class ClusterRunner implements TaskRunner {
     ClusterRunner(String job, Engine.TaskRequests requests, Planner planner, Executor lookups) {
         this.job = job;
         this.requests = requests;
+        open = new OpenRequests(requests);
         this.planner = planner;
         this.lookups = lookups;
     }
@@ -121,7 +123,7 @@ final class ClusterRunner implements TaskRunner {
         private synchronized void ask(TaskSpec task, Consumer<Order.Reply> onReply) {
             if (!answer.isDone()) {
                 asked = Optional.of(task.run());
-                var _ = requests.ask(task, confirmed)
+                var _ = open.join(task, confirmed, this)
                         .thenAcceptAsync(onReply, lookups)
                         .exceptionally(failure -> {
                             fail(failure);
@@ -180,7 +182,7 @@ final class ClusterRunner implements TaskRunner {
         }
 
         private synchronized void withdraw() {
-            asked.ifPresent(requests::withdraw);
+            asked.ifPresent(run -> open.leave(run, this));
         }
     }
 }

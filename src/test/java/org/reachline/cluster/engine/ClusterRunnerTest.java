@@ -32,6 +32,8 @@ final class ClusterRunnerTest {
             CanonicalTask.of(Task.of(Models.parse(Models.PUSHER))).bytes();
     private final Planner planner = new Planner(Store.NONE, new MemoryPool(0));
     private final List<String> runs = new ArrayList<>();
+    private final List<String> confirmed = new ArrayList<>();
+    private final List<String> withdrawn = new ArrayList<>();
     private final List<CompletableFuture<Order.Reply>> replies = new ArrayList<>();
 
     private final Engine.TaskRequests leader = new Engine.TaskRequests() {
@@ -43,11 +45,17 @@ final class ClusterRunnerTest {
         }
 
         @Override
-        public void confirm(String run) {}
+        public void confirm(String run) {
+ confirmed.add(run);
+ }
 
         @Override
-        public void withdraw(String run) {}
+        public void withdraw(String run) {
+            withdrawn.add(run);
+        }
     };
+
+    private final ClusterRunner oneJob = new ClusterRunner("job", leader, planner, Runnable::run);
 
     @AfterEach
     void stop() {
@@ -74,6 +82,49 @@ final class ClusterRunnerTest {
 
         assertThat(runs).hasSize(2).doesNotHaveDuplicates();
         assertThat(run.answer()).isCompleted();
+    }
+
+    /** The old model's task keeps its graph, and the same task as a follow-up of the new model does not. */
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void twoTasksOfAJobThatNameOneRunAreBothAnswered(boolean firstKeepsGraph) {
+        TaskRun first = startInOneJob(firstKeepsGraph);
+        TaskRun second = startInOneJob(!firstKeepsGraph);
+
+        reply(false, firstKeepsGraph);
+        if (!firstKeepsGraph) {
+            assertThat(second.answer()).isNotDone();
+            reply(false, true);
+        }
+
+        assertThat(runs).doesNotHaveDuplicates();
+        assertThat(first.answer()).isCompleted();
+        assertThat(second.answer()).isCompleted();
+    }
+
+    @Test
+    void aRunIsWithdrawnOnlyByTheLastTaskOfAJobThatWantsIt() {
+        TaskRun first = startInOneJob(true);
+        TaskRun second = startInOneJob(false);
+
+        first.cancel();
+        assertThat(withdrawn).isEmpty();
+        second.confirm();
+        second.cancel();
+
+        assertThat(confirmed).isEqualTo(runs);
+        assertThat(withdrawn).isEqualTo(runs);
+        startInOneJob(false);
+        assertThat(runs).hasSize(2);
+    }
+
+    @Test
+    void aJobMayAskAgainForARunThatWasAnswered() {
+        startInOneJob(false);
+        reply(false, false);
+
+        assertThat(startInOneJob(false).answer()).isNotDone();
+        assertThat(runs).hasSize(2);
     }
 
     @Test
@@ -111,6 +162,10 @@ final class ClusterRunnerTest {
 
     private TaskRun start(long checkpointMillis, boolean keepGraph) {
         return start(new CheckOptions(true, CheckOptions.Method.AUTO, 0, 1_000, false, checkpointMillis, 0, keepGraph));
+    }
+
+    private TaskRun startInOneJob(boolean keepGraph) {
+        return oneJob.start(task, new CheckOptions(true, CheckOptions.Method.AUTO, 0, 1_000, false, 5_000, 0, keepGraph));
     }
 
     private TaskRun start(CheckOptions options) {

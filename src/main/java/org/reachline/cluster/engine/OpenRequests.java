@@ -41,7 +41,9 @@ final class OpenRequests {
     /** Withdraws a run if nobody else awaits its reply. */
     synchronized void leave(String run, TaskRun asker) {
         Request request = open.get(run);
-        if (request != null && request.askers().remove(asker) && request.askers().isEmpty()) {
+        if (request != null
+                && request.askers().remove(asker)
+                && request.askers().isEmpty()) {
             open.remove(run);
             requests.withdraw(run);
         }

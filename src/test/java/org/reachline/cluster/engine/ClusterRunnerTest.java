@@ -46,8 +46,8 @@ final class ClusterRunnerTest {
 
         @Override
         public void confirm(String run) {
- confirmed.add(run);
- }
+            confirmed.add(run);
+        }
 
         @Override
         public void withdraw(String run) {
@@ -165,7 +165,8 @@ final class ClusterRunnerTest {
     }
 
     private TaskRun startInOneJob(boolean keepGraph) {
-        return oneJob.start(task, new CheckOptions(true, CheckOptions.Method.AUTO, 0, 1_000, false, 5_000, 0, keepGraph));
+        return oneJob.start(
+                task, new CheckOptions(true, CheckOptions.Method.AUTO, 0, 1_000, false, 5_000, 0, keepGraph));
     }
 
     private TaskRun start(CheckOptions options) {

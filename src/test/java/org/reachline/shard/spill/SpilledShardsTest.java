@@ -23,6 +23,7 @@ import org.reachline.graph.OutgrownException;
 import org.reachline.graph.Tally;
 import org.reachline.shard.MemoryShards;
 import org.reachline.shard.Portions;
+import org.reachline.shard.Scout;
 import org.reachline.shard.ShardMap;
 import org.reachline.shard.StateSpace;
 import org.reachline.shard.packed.PackedSpace;
@@ -174,6 +175,35 @@ class SpilledShardsTest {
         beforeTurn = turn -> assertThat(turn).isLessThan(1_000);
 
         assertThat(explore(new PackedSpace(task)).states()).isEqualTo(1001 * 1000 + 1001 + 1000);
+    }
+
+    /** Each counter runs through its values hundreds of times, and only their difference changes seldom. The scout finds it. */
+    @Test
+    @ExpectedToFail(value = "slices are cut by single bits, not by regions", withExceptions = AssertionError.class)
+    void aDeepLineWithRegionsTakesFewTurns() {
+        StateSpace space = new ClockSetSpace(Task.of(Models.parse("""
+                module Line {
+                  place filling = 1, full, labels = 101, mounted = 1, splicing, table, open = 1, placing, count, closing
+                  transition fill : filling[3, 5] -> full
+                  transition release : full + labels -> filling + table when table < 6
+                  transition run_out : mounted -> splicing when not labels
+                  transition splice : splicing[7, 9] -> mounted + 101 * labels
+                  transition pick : open + table -> placing when count < 300
+                  transition placed : placing[4, 6] -> open + count
+                  transition close : open + 300 * count -> closing
+                  transition sealed : closing[20, 24] -> open }
+                configuration Plant { instance line : Line }
+                """)), new Portions(1 << 10, 1 << 12));
+        Scout scout =
+                space.scout(space.chooseEncoding(), new MemoryPool(256 << 20)).orElseThrow();
+        try (scout) {
+            while (scout.advance()) {
+                // Each call does a part.
+            }
+        }
+        beforeTurn = turn -> assertThat(turn).isLessThan(1_000);
+
+        assertThat(explore(space, scout.encoding().orElseThrow()).states()).isEqualTo(4_911_248);
     }
 
     /** Returns counters that run down independently. As sets, their markings have one state each. */

@@ -14,5 +14,5 @@
 
 A mark of an index alone was dropped: a deposed leader's uncommitted tail could pass it.
 
-A damaged snapshot is [mended from a spare](bug-sole-snapshot-damaged.md). Left open: a damaged entry that the snapshot covers also costs the entries
-behind it in the same file.
+A damaged snapshot is [mended from a spare](bug-sole-snapshot-damaged.md). A damaged entry that the snapshot covers
+[no longer costs those behind it](bug-remain-covered-damage-costs-later-entries.md).

@@ -6,6 +6,7 @@ import static org.reachline.catalog.TestGroup.awaitTrue;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -61,6 +62,56 @@ class DamageTest {
                 }
                 CopyFiles.damage(group, name, "damaged");
             }
+            assertStallsUntilRecovered(group);
+        }
+    }
+
+    /** The offsets are those of the file's header, and of the length and the body of its first entry. */
+    @ParameterizedTest
+    @CsvSource({"0, false", "8, false", "12, false", "12, true"})
+    void damageThatTheSnapshotCoversCostsNothing(int offset, boolean inClosedFile) throws IOException {
+        try (TestGroup group = new TestGroup(root, 1)) {
+            putAroundSnapshot(group);
+            if (inClosedFile) {
+                restartAndWrite(group);
+            }
+            group.stop("a");
+            TestGroup.flipByte(CopyFiles.holding(group, "a", "precious"), offset);
+            for (int start = 0; start < 2; start++) {
+                group.start(group.names);
+                assertThat(group.get("late")).isEqualTo("damaged");
+                assertThat(group.get("early")).isEqualTo("kept");
+                group.stop(group.names);
+            }
+        }
+    }
+
+    @Test
+    void aCrashWhileCoveredDamageIsCutOutCostsNothing() throws IOException {
+        try (TestGroup group = new TestGroup(root, 1)) {
+            putAroundSnapshot(group);
+            group.stop("a");
+            CopyFiles.damage(group, "a", "precious");
+            Path file = CopyFiles.holding(group, "a", "?recious");
+            byte[] bytes = Files.readAllBytes(file);
+            restartAndWrite(group);
+            group.stop("a");
+            Files.write(file, bytes, StandardOpenOption.CREATE_NEW);
+
+            group.start("a");
+
+            assertThat(group.get("late")).isEqualTo("damaged");
+            assertThat(group.get("latest")).isEqualTo("behind the damage");
+        }
+    }
+
+    @Test
+    void damageOnBothSidesOfTheSnapshotCostsOnlyWhatLiesBehindTheLater() throws Exception {
+        try (TestGroup group = new TestGroup(root, 1)) {
+            putAroundSnapshot(group);
+            group.stop("a");
+            CopyFiles.damage(group, "a", "precious");
+            CopyFiles.damage(group, "a", "damaged");
             assertStallsUntilRecovered(group);
         }
     }
@@ -270,6 +321,19 @@ class DamageTest {
         awaitTrue(() -> Files.notExists(first)
                 && Files.notExists(
                         first.getParent().resolveSibling("spare-snapshot").resolve(first.getFileName())));
+    }
+
+    /** Leaves a file of the log with one value that the snapshot covers, and two that it does not. */
+    private static void putAroundSnapshot(TestGroup group) {
+        group.put("job", "precious");
+        Path first = CopyFiles.named(group, "a", "/snapshots/");
+        // So many small entries are worth a snapshot, and do not fill a file.
+        for (int entry = 0; entry < 128; entry++) {
+            group.put("filler", "");
+        }
+        awaitTrue(() -> Files.notExists(first));
+        group.put("early", "kept");
+        group.put("late", "damaged");
     }
 
     /** A new term closes the log's open file. */

@@ -5,6 +5,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.reachline.catalog.protocol.Position;
 import org.reachline.store.Folders;
@@ -13,7 +14,7 @@ import org.reachline.store.Folders;
  * The log's files as they were read, sorted by what is to become of them. Reading changes nothing.
  *
  * @param covered the files that hold nothing beyond the snapshot
- * @param kept the files that continue the snapshot; the last may end in damage
+ * @param kept the files that continue the snapshot; the first may begin, and the last may end in damage
  * @param dropped the files from the first gap or damage on that add no entry
  * @param end the last entry before any gap or damage, or else the snapshot's
  * @param formerIndex how far the files' names show that the log once went
@@ -48,14 +49,34 @@ record LogFiles(List<SegmentFile> covered, List<Kept> kept, List<SegmentFile> dr
                 continue;
             }
             Position sound = follows ? reader.read(file).end() : Position.NONE;
+            Optional<Kept> part = Optional.empty();
             if (sound.index() > end.index()) {
-                kept.add(new Kept(file, sound));
-                end = sound;
+                part = Optional.of(new Kept(file, sound));
+            } else if (kept.isEmpty() && file.first() <= snapshot.index() && sound.index() < snapshot.index()) {
+                part = behind(snapshot, file, reader);
+            }
+            if (part.isPresent()) {
+                kept.add(part.get());
+                end = part.get().end();
             } else {
                 dropped.add(file);
             }
         }
         return new LogFiles(covered, kept, dropped, end, formerIndex);
+    }
+
+    /** Returns the entries of a file that continue the snapshot, if only damage that the snapshot covers hides them. */
+    private static Optional<Kept> behind(Position snapshot, SegmentFile file, Reader reader) throws IOException {
+        SegmentFile rest = file.from(snapshot.index() + 1);
+        SegmentFile.Contents contents = reader.read(rest);
+        boolean continues =
+                !contents.entries().isEmpty() && contents.entries().getFirst().getTerm() >= snapshot.term();
+        return continues ? Optional.of(new Kept(rest, contents.end())) : Optional.empty();
+    }
+
+    /** Tells whether damage that the snapshot covers was passed over. Ratis cannot read such a file. */
+    boolean skipsDamage() {
+        return kept.stream().anyMatch(part -> part.file().skipsStart());
     }
 
     /** Reads the kept files again, and returns their entries that name the members. */

@@ -74,6 +74,14 @@ final class LogRenewal {
         if (contents.hasRest()) {
             noteCut(file, contents);
         }
+        if (file.skipsStart()) {
+            LOG.warn("{} is damaged in a part that the snapshot covers, which is dropped", file.path());
+            // A start that finds both files drops the new one, and writes it again.
+            DurableFiles.write(file.closedAt(end.index()), SegmentFile.bytesOf(contents.entries()));
+            Files.delete(file.path());
+            DurableFiles.sync(file.path().resolveSibling("."));
+            return;
+        }
         DurableFiles.write(file.path(), Arrays.copyOf(contents.bytes().array(), contents.soundLength()));
         if (file.last() != end.index()) {
             Files.move(file.path(), file.closedAt(end.index()), StandardCopyOption.ATOMIC_MOVE);

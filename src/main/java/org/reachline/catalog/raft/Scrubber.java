@@ -9,7 +9,6 @@ import java.util.function.LongSupplier;
 import org.reachline.catalog.disk.Copy;
 import org.reachline.catalog.disk.DamageException;
 import org.reachline.catalog.disk.ReadFailure;
-import org.reachline.catalog.protocol.Position;
 
 /**
  * Checks a running member's files, so that rot is found while other members have a sound copy. Each turn takes the log,
@@ -60,9 +59,9 @@ final class Scrubber {
         for (int look = 0; look < LOOKS; look++) {
             long settled = lastSettledIndex.getAsLong();
             try {
-                Position end = LogFiles.read(logFolder, machine.snapshotPosition(), SegmentFile::read)
-                        .end();
-                if (Math.max(end.index(), machine.snapshotPosition().index()) >= settled) {
+                LogFiles log = LogFiles.read(logFolder, machine.snapshotPosition(), SegmentFile::read);
+                long end = Math.max(log.end().index(), machine.snapshotPosition().index());
+                if (end >= settled && !log.skipsDamage()) {
                     return true;
                 }
             } catch (ReadFailure _) {

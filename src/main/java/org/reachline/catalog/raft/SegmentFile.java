@@ -28,12 +28,16 @@ import org.reachline.store.Checksum;
  * follow. Ratis's own reader throws the same exception for bad bytes as for a failed read, so this one reads the whole
  * file first, and judges only bytes in memory.
  *
+ * @param first the index of the first entry that is read: as its name has it, unless it {@link #skipsStart}
  * @param last the index of its last entry, as its name has it; {@link #OPEN} while it may still grow
  */
-record SegmentFile(Path path, long first, long last) {
+record SegmentFile(Path path, long first, long last, boolean skipsStart) {
     private static final long OPEN = Long.MAX_VALUE;
     private static final Pattern NAME = Pattern.compile("log_(?:inprogress_(\\d{1,18})|(\\d{1,18})-(\\d{1,18}))");
     private static final byte[] HEADER = "RaftLog1".getBytes(US_ASCII);
+
+    /** An entry's length and its term come before its index. */
+    private static final int MAX_BYTES_BEFORE_INDEX = 16;
 
     /** A file's bytes, and the entries that lie before any damage. */
     record Contents(ByteBuffer bytes, int soundLength, List<LogEntryProto> entries) {
@@ -62,8 +66,8 @@ record SegmentFile(Path path, long first, long last) {
         }
         return Optional.of(
                 name.group(1) != null
-                        ? new SegmentFile(path, Long.parseLong(name.group(1)), OPEN)
-                        : new SegmentFile(path, Long.parseLong(name.group(2)), Long.parseLong(name.group(3))));
+                        ? new SegmentFile(path, Long.parseLong(name.group(1)), OPEN, false)
+                        : new SegmentFile(path, Long.parseLong(name.group(2)), Long.parseLong(name.group(3)), false));
     }
 
     static Path openFrom(Path folder, long first) {
@@ -84,6 +88,11 @@ record SegmentFile(Path path, long first, long last) {
 
     boolean isOpen() {
         return last == OPEN;
+    }
+
+    /** Returns this file as one that begins with a later entry, whatever damage lies before that. */
+    SegmentFile from(long index) {
+        return new SegmentFile(path, index, last, true);
     }
 
     Path closedAt(long index) {
@@ -117,19 +126,45 @@ record SegmentFile(Path path, long first, long last) {
     }
 
     private Contents parse(byte[] bytes) {
-        List<LogEntryProto> entries = new ArrayList<>();
-        int soundLength = 0;
-        if (Arrays.equals(Arrays.copyOf(bytes, HEADER.length), HEADER)) {
-            soundLength = HEADER.length;
-            ByteBuffer rest = ByteBuffer.wrap(bytes).position(soundLength);
-            for (long index = first; index <= last; index++) {
-                Optional<LogEntryProto> entry = nextEntry(rest);
-                if (entry.isEmpty() || entry.get().getIndex() != index) {
-                    break;
+        if (skipsStart) {
+            return search(bytes);
+        }
+        return Arrays.equals(Arrays.copyOf(bytes, HEADER.length), HEADER)
+                ? parseFrom(bytes, HEADER.length)
+                : new Contents(ByteBuffer.wrap(bytes), 0, List.of());
+    }
+
+    /**
+     * Finds the first entry by the bytes of its index, since damage may have hit the lengths that lead to it. A value
+     * could look like an entry, so the entries that reach furthest into the file are taken.
+     */
+    private Contents search(byte[] bytes) {
+        byte[] index = LogEntryProto.newBuilder().setIndex(first).build().toByteArray();
+        Contents best = new Contents(ByteBuffer.wrap(bytes), 0, List.of());
+        for (int at = 0; at + index.length <= bytes.length; at = Math.max(at + 1, best.soundLength())) {
+            if (Arrays.equals(bytes, at, at + index.length, index, 0, index.length)) {
+                for (int start = Math.max(0, at - MAX_BYTES_BEFORE_INDEX); start < at; start++) {
+                    Contents found = parseFrom(bytes, start);
+                    if (!found.entries().isEmpty() && found.soundLength() > best.soundLength()) {
+                        best = found;
+                    }
                 }
-                entries.add(entry.get());
-                soundLength = rest.position();
             }
+        }
+        return best;
+    }
+
+    private Contents parseFrom(byte[] bytes, int start) {
+        List<LogEntryProto> entries = new ArrayList<>();
+        int soundLength = start;
+        ByteBuffer rest = ByteBuffer.wrap(bytes).position(start);
+        for (long index = first; index <= last; index++) {
+            Optional<LogEntryProto> entry = nextEntry(rest);
+            if (entry.isEmpty() || entry.get().getIndex() != index) {
+                break;
+            }
+            entries.add(entry.get());
+            soundLength = rest.position();
         }
         return new Contents(ByteBuffer.wrap(bytes), soundLength, entries);
     }

@@ -41,11 +41,11 @@ final class Processes {
     /** Returns a node's process. One that has since taken its id, or has ended and not been reaped, is not it. */
     Optional<ProcessHandle> find(Peer node) {
         try {
-            String folder = data(node).toString();
+            String option = " --data " + data(node) + " ";
             return ProcessHandle.of(Long.parseLong(Files.readString(idFile(node))))
                     .filter(process -> process.info()
                             .commandLine()
-                            .filter(line -> line.contains(folder))
+                            .filter(line -> line.contains(option))
                             .isPresent());
         } catch (IOException | NumberFormatException neverStarted) {
             return Optional.empty();

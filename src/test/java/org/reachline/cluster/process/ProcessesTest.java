@@ -1,0 +1,40 @@
+package org.reachline.cluster.process;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.reachline.transport.Peer;
+
+class ProcessesTest {
+    @TempDir
+    Path root;
+
+    @ParameterizedTest
+    @CsvSource({
+        "--data, %s/node-1, true",
+        "--data, %s/node-10, false",
+        "--data, /copy%s/node-1, false",
+        "--follow, %s/node-1, false"
+    })
+    void onlyTheNodeOfAFolderPassesForItByItsId(String option, String folder, boolean found) throws IOException {
+        Process process =
+                new ProcessBuilder("sh", "-c", "read line", "node", option, folder.formatted(root), "--name").start();
+        try {
+            Files.writeString(
+                    Files.createDirectory(root.resolve("pids")).resolve("node-1"), String.valueOf(process.pid()));
+
+            assertThat(new Processes(root, List.of())
+                            .find(new Peer("node-1", "127.0.0.1", 1, "machine"))
+                            .isPresent())
+                    .isEqualTo(found);
+        } finally {
+            process.destroyForcibly();
+        }
+    }
+}

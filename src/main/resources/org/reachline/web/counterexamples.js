@@ -24,7 +24,9 @@ export function counterexamples(job, result, asked) {
       return say(`No path to show: ${propertyFailures(result).find((one) => one.finding === finding).message}.`);
     stage.replaceChildren(element("p", { className: "quiet" }, "Replaying…"));
     try {
-      const story = await get(`${jobPath(job)}/timeline`, { finding });
+      // A name can be too long for a request.
+      const counterexample = tracesOf(result).indexOf(findings.get(finding));
+      const story = await get(`${jobPath(job)}/timeline`, { counterexample });
       const onStep = (current) => remember(jobAddress(job, { finding, step: current }));
       if (choice.value === finding)
         stage.replaceChildren(timeline(story, findings.get(finding).loop ?? null, step, onStep));
@@ -60,6 +62,13 @@ function firstOfRule(rule, findings, result) {
 function besides(failures, { configurations }) {
   const whole = ofWholeModel(failures, configurations);
   return whole.length ? `But the model as a whole fails ${whole.join(", ")}.` : "Nothing was found in it.";
+}
+
+// Returns all counterexamples in the order in which the API counts them, with the paths to planned ends.
+function tracesOf(result) {
+  const traces = result.configurations?.flatMap((row) => row.counterexamples) ?? result.counterexamples;
+  const ofProperties = propertyFailures(result).map(({ counterexample }) => counterexample);
+  return [...(traces ?? [result.counterexample]), ...ofProperties].filter(Boolean);
 }
 
 // Returns each finding's counterexample by its name, the new ones first, and of those the ones with a path.

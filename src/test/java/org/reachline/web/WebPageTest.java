@@ -425,6 +425,22 @@ class WebPageTest {
     }
 
     @Test
+    void aFindingWithTheLongestNamesIsShownAndNoOther() {
+        String name = "\u7dda".repeat(1_000);
+        addJob(Models.sources("""
+                module M { place a = 3, b  transition t : a[1, inf] -> b }
+                configuration C { instance m : M  invariant few : m.b < 1 }
+                allow deadlock in C
+                property pathless : EF m.b == 4
+                property %s : AG m.b < 2
+                """.formatted(name)));
+
+        open("/#/jobs/job?finding=" + name);
+
+        assertThat(find("#caption, #remark").getText()).startsWith("Step 2 of 2");
+    }
+
+    @Test
     void aFindingIsNotTakenForAnotherThatStartsWithItsName() {
         String formula = """
                 <property><id>%s</id><formula><all-paths><globally><integer-le><tokens-count><place>q</place></tokens-count>

@@ -64,7 +64,12 @@ final class SourceCollector {
         try {
             return load(path, ImportPaths.resolve("", path.toString()));
         } catch (IOException e) {
-            throw new ModelException(path.toString(), "cannot read the file: " + reason(e));
+            // Java has put this character for such bytes, in the arguments and in the working folder's name.
+            boolean garbled = e instanceof NoSuchFileException
+                    && path.toAbsolutePath().toString().contains("\uFFFD");
+            throw new ModelException(
+                    path.toString(),
+                    "cannot read the file: " + reason(e) + (garbled ? ", or its full path is not UTF-8" : ""));
         }
     }
 

@@ -19,6 +19,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.reachline.check.Result;
 import org.reachline.check.Status;
 import org.reachline.cluster.ClusterFile;
@@ -50,6 +51,24 @@ class LauncherTest {
 
             assertThat(run.expect(3).err()).contains("Invalid maximum heap size", "Java virtual machine failed");
         }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"., $latin/pusher.tnces", "$latin, pusher.tnces"})
+    void aModelWhosePathIsNotUtf8IsNotJustCalledMissing(String from, String model) throws Exception {
+        Run run = besideLatinFolder("cd %s; $reachline check %s $small".formatted(from, model));
+
+        assertThat(run.expect(2).err()).contains("not UTF-8");
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "Java puts a replacement character for each byte of an argument that is not UTF-8",
+            withExceptions = AssertionError.class)
+    void aReportIsWrittenWhereItWasAskedForThoughThePathIsNotUtf8() throws Exception {
+        Run run = besideLatinFolder("$reachline check pusher.tnces $small --junit $latin.xml; ls -b; test -f $latin.xml");
+
+        run.expect(0);
     }
 
     @Test
@@ -290,6 +309,16 @@ class LauncherTest {
 
     private static JsonNode nodes() throws Exception {
         return json(reachline("cluster", "ps", "--data", "cluster", "--json"));
+    }
+
+    /** Runs a script in a new folder. That and its folder {@code $latin} both hold the pusher. */
+    private static Run besideLatinFolder(String script) throws Exception {
+        String setUp = """
+                reachline=$PWD/reachline latin=$'caf\\xe9'
+                cd "$(mktemp -d -p "$PWD")" && mkdir $latin && cp "$0" . && cp "$0" $latin || exit 9
+                small="--threads 1 --memory 64m --data $PWD/data"
+                """;
+        return launch(List.of("bash", "-c", setUp + script), pusher);
     }
 
     private static JsonNode json(Run run) throws IOException {

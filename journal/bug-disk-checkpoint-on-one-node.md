@@ -13,3 +13,5 @@
 Left open: a copy that is present but has rotted is found only when it is read.
 
 The first test had one seed, and passed without the fix too. It now has six, and looks at the states with which the next attempt begins.
+
+A model judged the remainder by the promises, and did not rerun it. They say that a task with a damaged checkpoint falls back to an older one, so it has no line in the README.

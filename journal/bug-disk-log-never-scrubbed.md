@@ -9,3 +9,5 @@
 - **Cost:** A read of the log each minute. A member that mends its log must be admitted again, as after any restart.
 
 Left open: the check reads through the page cache, so it misses rot under pages that are still cached.
+
+A model rechecked that by reading: it is still so. No promise says when rot is found, and the first read from the disk finds it, so it has no line in the README.

@@ -7,3 +7,5 @@ Case `gate-old-command-loses-finding`. Found by a tester that is a model. It cam
 - **Fix:** A result with a deadlock that is not planned, or a violated invariant, is served. With `--against` it needs a new finding, since `--new-only` would pass a known one.
 - **Test:** `MisreadJobsTest.anEarlierCommandGetsAFindingBesideWhatIsUndecidedUnlessItMayBePlannedOrKnown`.
 - **Left:** Beside a failed property alone, something undecided is still refused, since the first release passes over properties.
+
+A model rechecked that by reading: it is still so. The changelog says it, and the command is told to upgrade, so it has no line in the README.

@@ -14,3 +14,6 @@ The question from all entries stays, since the exit may be open only from one wh
 **Cost.** Only where paths have given way: one more task for such a group.
 
 **Left.** There is one round of questions, so a route that needs a first exit's path to choose the entry of a second may stay without its trace.
+
+A recheck showed it: a trace of 230,010 steps is left out if the entry's own route has given way too. It is there without the first rivals, or without the switch back.
+`LongTracesTest.anExitIsSoughtFromAnEntryWhoseOwnRouteGaveWay` is expected to fail. No fix was tried.

@@ -16,3 +16,5 @@ The loss of the verdicts did not repeat: once the further task had counted, its 
 **Cost.** A task that is ended early is not stored, so the next check runs it again.
 
 **Left.** The further tasks for time locks, standstills and cycles still trace all that they meet. A time limit takes their verdicts from the interim answer.
+
+A model rechecked that by reading: `OpenFaults` still waits for its whole tasks. That costs time only, and the manual claims an early end only for the task of the properties.

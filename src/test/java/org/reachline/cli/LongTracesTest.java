@@ -108,6 +108,29 @@ final class LongTracesTest {
     }
 
     @Test
+    @ExpectedToFail(
+            value = "paths that gave way are asked for only once, before it is known which entry has a whole route",
+            withExceptions = AssertionError.class)
+    void anExitIsSoughtFromAnEntryWhoseOwnRouteGaveWay() throws IOException {
+        assertThat(traceLengths("""
+                module Tool { place ok = 1 }
+                configuration Before { instance o : Order(100000) }
+                configuration Start { instance o : Order(130000)  instance t : Tool }
+                configuration A { instance o : Order(9)  instance t : Tool }
+                configuration B { instance o : Order(1) }
+                configuration C { instance o : Order(2)  invariant some : o.todo }
+                configuration D { instance o : Order(3) }
+                configuration E { instance o : Order(4) }
+                initial Before
+                switch toD : Before -> D when o.made >= 90000  switch toE : Before -> E when o.made >= 95000
+                switch start : Before -> Start when not o.todo
+                switch begin : Start -> A when not o.todo keep t
+                switch toB : A -> B when o.made >= 1  switch toC : A -> C when o.made >= 5
+                switch back : C -> A when not o.todo
+                """)).containsExactly(230_010);
+    }
+
+    @Test
     void anUrgentExitThatLeadsToNoFindingLeavesRoomForOneThatDoes() throws IOException {
         assertThat(traceLengths(SHIFT + """
                 configuration A { instance s : Shift }

@@ -1,5 +1,6 @@
 package org.reachline.web;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.ObjectArrays;
@@ -19,6 +20,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.reachline.check.Against;
 import org.reachline.check.PropertyResult;
 import org.reachline.check.Result;
@@ -29,6 +31,7 @@ import org.reachline.cli.Main;
 import org.reachline.cluster.ClusterFile;
 import org.reachline.cluster.JobPage;
 import org.reachline.cluster.JobSummary;
+import org.reachline.cluster.Submission;
 import org.reachline.cluster.protocol.JobUpdates;
 import org.reachline.language.ModelReader;
 import org.reachline.language.Sources;
@@ -147,6 +150,21 @@ class MisreadJobsTest {
             assertThat(result.failedProperties()).map(PropertyResult::name).containsExactly(Undecided.OF_QUERY);
         });
         assertThat(watchAsEarlierCommand("asked", 0).status()).isEqualTo(Status.REFUSED);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "the steps are told from the model, which is read by today's rules",
+            withExceptions = AssertionError.class)
+    void aStoredFindingHasItsTimelineThoughItsModelIsNowRefused() throws Exception {
+        String model = LAMP.replace("-> lit", "->");
+        add("old", Models.sources(model));
+        Sources refused = Models.sources(model + "module Unused { place p = 2147483647 + 1 }");
+        jobs.submissions.put("old", new Submission("old", "ada", "old.tnces", refused, CheckOptions.DEFAULT));
+
+        HttpResponse<byte[]> reply = send(request("/api/v1/jobs/old/timeline?counterexample=0"));
+
+        assertThat(reply.statusCode()).as(new String(reply.body(), UTF_8)).isEqualTo(200);
     }
 
     private Result watchAsEarlierCommand(String job, long waitMillis) throws Exception {

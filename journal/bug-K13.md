@@ -7,3 +7,5 @@ Case `K13`. A model found it in the project's journal ([one-memory-budget](one-m
   And the successor tables of untimed tasks (`encoding`) are charged to no account.
 - **Fix:** None was tried. The only hard guarantee known is to keep all tables on the heap, which would limit them to 32 GiB.
 - **Test:** None shows it. `MemoryPoolTest` holds the bound at each request.
+
+A later look by a model found `MemoryPool` unchanged. No fifth try was made, so there is still no test that is expected to fail.

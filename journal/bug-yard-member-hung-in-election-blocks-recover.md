@@ -9,3 +9,5 @@ The form `FROZEN=leader` of the case `yard-frozen-follower-blocks-recover`, foun
 - **Test:** `HungDiskTest.whatOnlyAMemberThatHangsInAnElectionHoldsIsRecovered`. The tester's script was not kept. A new one, on four processes with a preloaded library that holds up writes, failed before and passes now.
 - **Not done:** No lock at all. A look could then pair the leader's role with its successor's term.
 - **Left:** A look that sees a leader in the instant before it is deposed and hangs still waits, as does one whose reads hang. The command then changes nothing.
+
+A model did not rerun the remainder. The manual says that a recovery changes nothing beside a node that cannot tell what it holds, so it has no line in the README.

@@ -66,7 +66,8 @@ class LauncherTest {
             value = "Java puts a replacement character for each byte of an argument that is not UTF-8",
             withExceptions = AssertionError.class)
     void aReportIsWrittenWhereItWasAskedForThoughThePathIsNotUtf8() throws Exception {
-        Run run = besideLatinFolder("$reachline check pusher.tnces $small --junit $latin.xml; ls -b; test -f $latin.xml");
+        Run run =
+                besideLatinFolder("$reachline check pusher.tnces $small --junit $latin.xml; ls -b; test -f $latin.xml");
 
         run.expect(0);
     }

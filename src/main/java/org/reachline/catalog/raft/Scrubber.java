@@ -60,7 +60,8 @@ final class Scrubber {
             long settled = lastSettledIndex.getAsLong();
             try {
                 LogFiles log = LogFiles.read(logFolder, machine.snapshotPosition(), SegmentFile::read);
-                long end = Math.max(log.end().index(), machine.snapshotPosition().index());
+                long end =
+                        Math.max(log.end().index(), machine.snapshotPosition().index());
                 if (end >= settled && !log.skipsDamage()) {
                     return true;
                 }

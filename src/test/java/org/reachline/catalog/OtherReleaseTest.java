@@ -20,6 +20,7 @@ import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import org.opentest4j.AssertionFailedError;
@@ -52,14 +53,17 @@ class OtherReleaseTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"c", "d"})
-    void anEmptyCatalogThatAnEarlierReleaseStartedBesideTheMembersSupersedesNothing(String node) throws IOException {
+    @CsvSource({"c, false", "d, false", "c, true", "d, true"})
+    void anEmptyCatalogThatAnEarlierReleaseStartedBesideTheMembersSupersedesNothing(String node, boolean allGetItsFile)
+            throws IOException {
         try (TestGroup group = new TestGroup(root, 3)) {
             group.put("job/1", "kept");
             group.awaitAllCaughtUp();
             group.stop(group.names);
             List<Peer> rewritten = startEmptyAsAnEarlierRelease(group, node);
-            group.start(group.except(node));
+            for (String name : group.except(node)) {
+                group.start(name, allGetItsFile ? rewritten : group.peers());
+            }
             group.except(node).forEach(name -> await(() -> group.standing(name)));
 
             group.start(node, rewritten);

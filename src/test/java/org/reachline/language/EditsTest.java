@@ -48,6 +48,7 @@ class EditsTest {
         Edits edits = between(old, same);
         assertThat(edits.modules()).isEmpty();
         assertThat(edits.descriptions()).isEmpty();
+        assertThat(edits.invariants().lost().entries()).isEmpty();
     }
 
     @Test

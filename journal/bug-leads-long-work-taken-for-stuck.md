@@ -15,3 +15,5 @@ A thread that waits still makes no progress, and neither does a restore that onl
 **Not shown.** No model was found whose composition is silent for 120 s. The longest silence seen was some tens of seconds, for the canonical form of 40 modes with 312,000 kept places.
 
 **Cost.** A loop without end inside one piece of work was ended after 2 minutes. Like any other that keeps a core busy, it now takes `cancel` or `--time-limit`.
+
+**Checked** by `check`, a model, by reading. The simulated coordinator's processor clock now runs only while it is occupied. That weakens no earlier test, since a worker ignores whether a busy coordinator computes.

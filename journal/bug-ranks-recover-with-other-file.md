@@ -12,3 +12,4 @@ Case `ranks-recover-with-other-file`. It is what the fixes of two cases left, wh
 - **Cost:** A generation's folder has a name of 18 or 19 digits. The high bits last until 2060, and then terms rank as before.
 - **Left:** Recoveries that know nothing of each other have only their machines' clocks in common. If the later one's clock is behind by more than the time between them, it ranks lower.
   `GenerationsTest.aLaterOneRanksHigherThoughItsClockIsBehindAndItKnowsNothingOfTheFirst` is expected to fail.
+- **Checked** by `check`, a model, by reading. `aRecoverySupersedesAllThatItsOperatorHasNoted` now starts from a note that is a day ahead. That keeps it as strict: from an empty note, the clock alone would pass it now.

@@ -15,3 +15,5 @@ Case `safe-old-command-start-empty`. Found by the tester `safe`, which is a mode
 - **Left, if that catalog has taken a job:** Both have acknowledged writes, and one must give way. This is [a recovery beside a majority](bug-operator-K7-recover-beside-majority.md).
 - **Left, if the members are down or silent at that start:** The node sees just what it sees after a rightful recovery, so it must serve, and may take a job at any moment. Giving way later while it still has none
   would need all returning members to hold their copies until it has decided. That was not tried. `OtherReleaseTest.anEmptyOneThatIsUpgradedWhileTheMembersAreDownSupersedesNothing` is expected to fail.
+- **Checked** by `check`, a model that wrote neither fix nor tests. The former test, which was expected to fail, started the node before the members. That order lives on in the one that is still expected to fail, and fails there on the lost job.
+  The passing test that took its name no longer gave the members the rewritten connection file, so it now runs with either file. All four forms fail with the commit before the fix.

@@ -8,3 +8,4 @@ Case `sieve-renamed-module-drops-invariant`, found by a tester that is a model. 
 - **Test:** `ComparisonTest.aNewInstanceIsHeldToWhatItsModuleHadUnderAnotherName`, seen to fail without the fix.
 - **Open:** A module that gets a new name and other members at once is taken for a new one. Its old instances are still held to their invariants.
   `ComparisonTest.aNewInstanceIsHeldToWhatItsModuleHadUnderAnotherNameAndWithOtherMembers` is expected to fail.
+- **Checked** by `check`, a model. `EditsTest.commentsOrderAndDefaultsAreNoEdit` compared the whole `Edits`, and then left out its new part, `ModuleInvariants`. It now also demands that no invariant counts as lost.

@@ -13,3 +13,8 @@ Case `winch-failed-recover-supersedes-later`, found by a tester that is a model.
   Test: `aLenderThatIsStoppedBeforeItsDiskHasRoomStillWaitsForTheFounder`, expected to fail.
 - **Thought through, and not built:** A fence that runs out brings the loss back, since a silent founder may have made the generation. A founder that gives its generation up on finding an old leader would also give way to
   old disks that the recovery was meant to supersede.
+- **Checked** by `check`, a model that wrote neither fix nor tests. The replacements are as strict.
+  - The changed script differs in one line: it reports whether the lender resumes, and no longer demands it. With f9ae9630 the lender resumes and 154 of 168 jobs are lost (exit code 1).
+    With b39cbbb5 it waits, and 0 of 161 are lost. If the operator does not run the command again either, the founder serves on its return, and 0 of 20 are lost.
+  - The script alone would not notice a lender that never serves again by itself, nor one that resumes without a loss. The tests demand more: that it stalls, and that it serves again if the recovery is given up.
+  - Both tests fail with the commit before the fix, because the lender leads. They lose the founder's first call instead of killing it inside the command, so only the script sees the command's exit code 3.

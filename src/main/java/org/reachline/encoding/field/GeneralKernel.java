@@ -12,6 +12,9 @@ import org.reachline.semantics.Stepper;
 
 /** Expands any configuration by unpacking each state and packing each successor. One thread uses it at a time. */
 final class GeneralKernel implements Kernel {
+    /** With this many steps, a state is held to the limit before the rest take any room. */
+    private static final int MANY_STEPS = 1 << 18;
+
     private final Packing packing;
     private final BitLayout layout;
     private final Stepper stepper;
@@ -55,7 +58,9 @@ final class GeneralKernel implements Kernel {
         int[] edges = block.edges();
         edges[index] = 0;
         stepper.visitSteps(source, (_, transitions, count) -> {
-            StateBlock.checkEdges(++edges[index]);
+            if (++edges[index] == MANY_STEPS) {
+                checkEdges();
+            }
             for (int member = 0; member < count; member++) {
                 fired.set(transitions[member]);
             }
@@ -67,6 +72,15 @@ final class GeneralKernel implements Kernel {
             if (!packing.append(target, hint, out)) {
                 throw new OutgrownException(packing.unpack(block, index));
             }
+            out.thinIfCrowded(0, packed.length);
+            return true;
+        });
+    }
+
+    private void checkEdges() {
+        long[] edges = {0};
+        new Stepper(packing.nets().get(source.configuration())).visitSteps(source, (_, _, _) -> {
+            StateBlock.checkEdges(++edges[0]);
             return true;
         });
     }

@@ -10,6 +10,9 @@ import org.reachline.semantics.Net;
  * not affect each other, so the steps are all ways to take one step, or none, from each cluster of those that can.
  */
 final class ConcurrentFiring implements Firing {
+    /** With more steps than this, a state is held to the limit before the rest take any room. */
+    private static final int MANY_STEPS = 1 << 16;
+
     private final PartTables tables;
     private final StepMemory memory;
 
@@ -46,6 +49,7 @@ final class ConcurrentFiring implements Firing {
             }
             edges[index] += fire(block, index, count, out);
             StateBlock.checkEdges(edges[index]);
+            out.thinIfCrowded(0, block.words());
         }
     }
 
@@ -55,26 +59,46 @@ final class ConcurrentFiring implements Firing {
         int start = out.length();
         block.copy(index, out.reserve(words), start);
         out.setLength(start + words);
+        long ways = 1;
         for (int left = rankCount; left > 0; ) {
-            int length = takeCluster(block, index, left);
+            int length = takeCluster(block, index, ranks, left);
             left -= length / 2;
-            StepMemory.Effect[][] steps = memory.steps(key, length, block, index);
-            int end = out.length();
-            StateBlock.checkEdges((end - start) / words * (steps.length + 1L) - 1);
-            for (StepMemory.Effect[] step : steps) {
-                Arrays.fill(change, 0);
-                memory.apply(step, block, index, change, 0);
-                appendChanged(start, end, out);
+            StepMemory.Known known = memory.steps(key, length, block, index);
+            ways *= known.count() + 1L;
+            if (ways > MANY_STEPS) {
+                checkEdges(block, index, left, ways);
             }
+            int end = out.length();
+            StepMemory.Effect[][] steps = known.steps();
+            if (steps == null) {
+                memory.visit(known, block, index, step -> append(step, block, index, start, end, out));
+            } else {
+                for (StepMemory.Effect[] step : steps) {
+                    append(step, block, index, start, end, out);
+                }
+            }
+            out.thinIfCrowded(start, words);
         }
         int last = out.length() - words;
         System.arraycopy(out.words(), last, out.words(), start, words);
         out.setLength(last);
-        return (last - start) / words;
+        return (int) (ways - 1);
+    }
+
+    /** Checks the number of steps that the clusters of the ranks that are left make of the ways so far. */
+    private void checkEdges(StateBlock block, int index, int rankCount, long waysSoFar) {
+        int[] rest = Arrays.copyOf(ranks, rankCount);
+        long ways = waysSoFar;
+        for (int left = rankCount; left > 0 && ways - 1 <= StateBlock.MAX_EDGES; ) {
+            int length = takeCluster(block, index, rest, left);
+            left -= length / 2;
+            ways *= memory.steps(key, length, block, index).count() + 1L;
+        }
+        StateBlock.checkEdges(ways - 1);
     }
 
     /** Moves the cluster of the first of some ranks into the key, and returns the key's length. */
-    private int takeCluster(StateBlock block, int index, int rankCount) {
+    private int takeCluster(StateBlock block, int index, int[] ranks, int rankCount) {
         long parts = reaches[ranks[0]];
         for (long before = 0; before != parts; ) {
             before = parts;
@@ -97,7 +121,10 @@ final class ConcurrentFiring implements Firing {
         return length;
     }
 
-    private void appendChanged(int start, int end, StateBuffer out) {
+    /** Appends what a step makes of each result from the word {@code start} up to {@code end}. */
+    private void append(StepMemory.Effect[] step, StateBlock block, int index, int start, int end, StateBuffer out) {
+        Arrays.fill(change, 0);
+        memory.apply(step, block, index, change, 0);
         long[] successors = out.reserve(end - start);
         int distance = out.length() - start;
         for (int word = 0; word < change.length; word++) {
@@ -106,5 +133,6 @@ final class ConcurrentFiring implements Firing {
             }
         }
         out.setLength(end + distance);
+        out.thinIfCrowded(end, change.length);
     }
 }

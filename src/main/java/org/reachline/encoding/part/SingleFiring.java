@@ -43,22 +43,39 @@ final class SingleFiring implements Firing {
 
     private void fireCascades(PartTables.Bank bank, StateBlock block, long[] enabled, StateBuffer out) {
         int count = picks.list(enabled, block.size(), ~bank.lone());
-        int words = block.words();
         for (int pick = 0; pick < count; pick++) {
             int index = picks.state(pick);
             int rank = bank.firstRank() + picks.bit(pick);
             PartTables.Starter starter = tables.starters()[rank];
-            StepMemory.Effect[][] steps =
-                    memory.steps(rank, starter.situations().of(block, index), block, index);
-            block.edges()[index] += steps.length - 1;
-            for (StepMemory.Effect[] step : steps) {
-                long[] successors = out.reserve(words);
-                int start = out.length();
-                block.copy(index, successors, start);
-                successors[start] = (successors[start] & ~hintMask) | starter.hint();
-                memory.apply(step, block, index, successors, start);
-                out.setLength(start + words);
+            StepMemory.Known known = memory.steps(rank, starter.situations().of(block, index), block, index);
+            block.edges()[index] += known.count() - 1;
+            if (block.edges()[index] > Integer.MAX_VALUE / 2) {
+                // The memory has held each transition to the limit. Their sum only must not overflow.
+                StateBlock.checkEdges(block.edges()[index]);
+            }
+            StepMemory.Effect[][] steps = known.steps();
+            if (steps == null) {
+                memory.visit(known, block, index, step -> {
+                    append(step, starter, block, index, out);
+                    out.thinIfCrowded(0, block.words());
+                });
+            } else {
+                for (StepMemory.Effect[] step : steps) {
+                    append(step, starter, block, index, out);
+                }
+                if (steps.length > 1) {
+                    out.thinIfCrowded(0, block.words());
+                }
             }
         }
+    }
+
+    private void append(StepMemory.Effect[] step, PartTables.Starter starter, StateBlock block, int index, StateBuffer out) {
+        long[] successors = out.reserve(block.words());
+        int start = out.length();
+        block.copy(index, successors, start);
+        successors[start] = (successors[start] & ~hintMask) | starter.hint();
+        memory.apply(step, block, index, successors, start);
+        out.setLength(start + block.words());
     }
 }

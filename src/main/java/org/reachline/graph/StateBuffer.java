@@ -44,7 +44,8 @@ public final class StateBuffer {
     }
 
     private void thin(int start, int stateWords) {
-        // A slot has the end of a state that stays, or 0. The table is small beside the states, and takes only the first.
+        // A slot has the end of a state that stays, or 0. The table is small beside the states, and takes only the
+        // first.
         int[] ends = new int[Integer.highestOneBit((length - start) / stateWords / 2 + 2)];
         int room = ends.length / 2;
         int kept = start;
@@ -69,7 +70,8 @@ public final class StateBuffer {
             hash = HashCommon.murmurHash3(hash + words[word]);
         }
         int slot = (int) hash & (ends.length - 1);
-        while (ends[slot] != 0 && !Arrays.equals(words, ends[slot] - stateWords, ends[slot], words, at, at + stateWords)) {
+        while (ends[slot] != 0
+                && !Arrays.equals(words, ends[slot] - stateWords, ends[slot], words, at, at + stateWords)) {
             slot = (slot + 1) & (ends.length - 1);
         }
         return slot;

@@ -70,7 +70,8 @@ final class SingleFiring implements Firing {
         }
     }
 
-    private void append(StepMemory.Effect[] step, PartTables.Starter starter, StateBlock block, int index, StateBuffer out) {
+    private void append(
+            StepMemory.Effect[] step, PartTables.Starter starter, StateBlock block, int index, StateBuffer out) {
         long[] successors = out.reserve(block.words());
         int start = out.length();
         block.copy(index, successors, start);

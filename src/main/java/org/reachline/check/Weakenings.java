@@ -105,7 +105,7 @@ final class Weakenings {
 
     /**
      * A new configuration is held to those invariants of its bases whose places it has, and to those that they had before.
-     * Where a base has gained places, the ones that it lacks may have been renamed.
+     * Where it or a base has places that are new, the ones that it lacks may have been renamed.
      */
     private void compareWithBases(Configuration added, Templates templates) {
         Set<String> places = places(added);
@@ -114,8 +114,9 @@ final class Weakenings {
             report(missing(base, invariantsOver(base, places), added), added);
             for (String former : templates.formerNames(name)) {
                 Configuration before = requireNonNull(oldNets.get(former));
-                List<Invariant> meaningful =
-                        places(before).containsAll(places(base)) ? invariantsOver(before, places) : before.invariants();
+                List<Invariant> meaningful = places(before).containsAll(Sets.union(places, places(base)))
+                        ? invariantsOver(before, places)
+                        : before.invariants();
                 report(missing(before, missing(before, meaningful, base), added), base);
             }
         }

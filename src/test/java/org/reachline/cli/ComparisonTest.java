@@ -332,6 +332,19 @@ final class ComparisonTest {
     }
 
     @Test
+    void aNewModeIsHeldToItsTemplateThoughAnInstanceHasMovedToTheHeirsUnderANewName() throws IOException {
+        String text = PARTS + """
+                configuration Line { instance lamp : Belt  %s }
+                configuration A extends Line { %s }
+                """;
+        String old = text.formatted("instance m : Belt  invariant one : m.a <= 1", "");
+        String moved = text.formatted("", "instance n : Belt  invariant one : n.a <= 1");
+        String mode = "configuration B extends Line { instance n : Belt }  switch go : A -> B";
+
+        assertThat(check(old, moved + mode, "--new-only").expect(3).out()).contains("invariant one is gone in Line");
+    }
+
+    @Test
     void aNewInstanceIsHeldToWhatItsModuleHadUnderAnotherName() throws IOException {
         String old = PRESS.formatted("Press", "invariant one : a == 1", "");
         String moved = "invariant one : m.a == 1  ";

@@ -15,6 +15,7 @@ import org.reachline.cluster.jobs.JobLedger;
 import org.reachline.cluster.jobs.JobNotes;
 import org.reachline.cluster.jobs.LedgerLimits;
 import org.reachline.cluster.jobs.NodeLedger;
+import org.reachline.cluster.jobs.Numbering;
 import org.reachline.cluster.jobs.RetentionLedger;
 import org.reachline.cluster.protocol.Environment;
 import org.reachline.cluster.protocol.Order;
@@ -55,13 +56,14 @@ public final class Leader {
             LedgerLimits limits,
             MeterRegistry meters) {
         JobLedger jobs = new JobLedger(catalog, environment, limits);
+        CheckpointLedger checkpoints = new CheckpointLedger(catalog);
         this.lead = new Lead(
                 self,
-                catalog.term(),
+                new Numbering(catalog, environment, checkpoints),
                 catalogMembers,
                 environment,
                 jobs,
-                new CheckpointLedger(catalog),
+                checkpoints,
                 new JobNotes(catalog),
                 meters);
 

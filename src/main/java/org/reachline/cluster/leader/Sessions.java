@@ -55,7 +55,6 @@ final class Sessions {
         this.lead = lead;
         this.environment = lead.environment();
         this.scheduler = scheduler;
-        this.lastNumber = lead.firstNumber();
         this.lookedMillis = environment.nowMillis();
     }
 
@@ -75,7 +74,11 @@ final class Sessions {
             sender.answer(new Packet.NameTaken(namesake.get()));
             return;
         }
-        Packet offer = new Packet.Offer(lead.self(), seek.session(), ++lastNumber);
+        if (!lead.numbering().catchUpWith(seek.session())) {
+            return;
+        }
+        lastNumber = Math.max(lastNumber, lead.numbering().first()) + 1;
+        Packet offer = new Packet.Offer(lead.self(), seek.session(), lastNumber);
         if (seek.fromNewProcess()) {
             metNewProcess = true;
             environment.send(seek.worker(), offer);
@@ -184,7 +187,7 @@ final class Sessions {
 
     private void open(long number, Report.Hello hello, Sender sender) {
         String node = hello.peer().name();
-        long latest = latestByNode.getOrDefault(node, lead.firstNumber());
+        long latest = latestByNode.getOrDefault(node, lead.numbering().first());
         if (number <= latest || number > lastNumber || namesake(hello.peer()).isPresent()) {
             return;
         }

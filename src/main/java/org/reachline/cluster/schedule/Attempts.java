@@ -12,6 +12,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
 import org.reachline.cluster.jobs.CheckpointLedger;
+import org.reachline.cluster.jobs.Numbering;
 import org.reachline.cluster.protocol.AttemptSpec;
 import org.reachline.cluster.protocol.Environment;
 import org.reachline.cluster.protocol.Order;
@@ -41,6 +42,7 @@ final class Attempts {
     private final ActivityLog log;
     private final CheckpointLedger checkpoints;
     private final MeterRegistry meters;
+    private final Numbering numbering;
     private final Map<Long, Attempt> byNumber = new LinkedHashMap<>();
     private long lastNumber;
 
@@ -51,7 +53,7 @@ final class Attempts {
         this.fleet = fleet;
         this.runs = runs;
         this.log = log;
-        this.lastNumber = lead.firstNumber();
+        this.numbering = lead.numbering();
     }
 
     Collection<Attempt> all() {
@@ -68,7 +70,8 @@ final class Attempts {
     }
 
     void start(Run run, List<Seat> seats, List<Host> usable) {
-        Attempt attempt = seat(run, ++lastNumber, run.payer(), seats);
+        lastNumber = Math.max(lastNumber, numbering.first()) + 1;
+        Attempt attempt = seat(run, lastNumber, run.payer(), seats);
         // A run keeps its spares, so that its next attempt need not copy its checkpoint again.
         List<Peer> spares = fleet.spares(seats, usable, run.name().hashCode() + run.retries.turn());
         attempt.narrowed = run.suspicion.narrowed(environment.nowMillis())

@@ -37,6 +37,34 @@ class ChangeOfLeaderTest {
         assertThat(cluster.attempts).hasSize(1);
     }
 
+    /** A power cut leaves the higher numbers only in the checkpoints' marks. Without one, only the workers have them. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aTaskGoesOnUnderACatalogWithLowerTerms(boolean powerCut) {
+        Simulation cluster = Simulation.settled(5);
+        cluster.catalog.elect(cluster.members.getFirst(), 5_000);
+        cluster.time.pass(10_000);
+        SimulatedClient client = cluster.submit("ann", NO_REUSE, List.of(SimulatedTask.search(0, 1_000, 1)));
+        cluster.time.pass(20_000);
+        if (powerCut) {
+            cluster.nodes.forEach(SimulatedNode::restart);
+        } else {
+            cluster.catalog.durable.keySet().removeIf(key -> key.startsWith("checkpoints/"));
+        }
+        cluster.catalog.elect(cluster.members.getLast(), 100);
+        cluster.time.pass(20_000);
+        cluster.nodes.forEach(SimulatedNode::restart);
+        cluster.finish(HOUR_MILLIS);
+
+        assertThat(((Result.Complete) client.result()).states()).isEqualTo(1_000_000_000);
+        assertThat(cluster.attempts.stream()
+                        .map(attempt -> attempt.spec.number())
+                        .toList())
+                .hasSizeGreaterThan(1)
+                .doesNotHaveDuplicates()
+                .isSorted();
+    }
+
     @Test
     void aTimeLimitOutlastsDriversAndLeaders() {
         Simulation cluster = Simulation.settled(3);

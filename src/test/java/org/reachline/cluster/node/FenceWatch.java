@@ -6,6 +6,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.reachline.cluster.jobs.CheckpointLedger;
+import org.reachline.cluster.jobs.Numbering;
 import org.reachline.cluster.protocol.AttemptSpec;
 import org.reachline.cluster.protocol.Frame;
 import org.reachline.cluster.protocol.Order;
@@ -13,7 +14,6 @@ import org.reachline.cluster.protocol.Packet;
 import org.reachline.cluster.protocol.Report;
 import org.reachline.cluster.protocol.TaskEnding;
 import org.reachline.cluster.protocol.Vitals;
-import org.reachline.cluster.schedule.Lead;
 import org.reachline.store.Cbor;
 
 /** Watches the leaders from outside: none may accept a checkpoint or an answer from an attempt that it has replaced. */
@@ -139,6 +139,6 @@ final class FenceWatch {
     }
 
     private static long termOf(Frame<?> frame) {
-        return frame.session() >> Lead.COUNT_BITS;
+        return frame.session() >> Numbering.COUNT_BITS;
     }
 }

@@ -2,6 +2,7 @@ package org.reachline.cluster.node;
 
 import com.google.common.collect.Maps;
 import java.io.IOException;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -11,6 +12,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import org.reachline.catalog.Catalog;
 import org.reachline.cluster.schedule.Lead;
+import org.reachline.store.Cbor;
 import org.reachline.transport.Peer;
 
 /**
@@ -36,9 +38,14 @@ final class SimulatedCatalog {
     }
 
     void elect(Peer member) {
+        elect(member, current.term + 1);
+    }
+
+    /** After a recovery, the term may be lower than the last. */
+    void elect(Peer member, long term) {
         Term deposed = current;
         time.after(time.random.nextInt(3_000), () -> deposed.ended.complete(null));
-        current = new Term(member, deposed.term + 1);
+        current = new Term(member, term);
     }
 
     /** Tells whether the process that led has died, so that there must be an election. */
@@ -120,11 +127,17 @@ final class SimulatedCatalog {
 
         @Override
         public CompletableFuture<Void> write(Map<String, byte[]> puts, Set<String> deletes) {
-            fence.writing(term, puts);
+            fence.writing(term + offset(), puts);
             return inOrder(() -> List.of(durable, copy).forEach(table -> {
                 table.putAll(puts);
                 table.keySet().removeAll(deletes);
             }));
+        }
+
+        private long offset() {
+            return get("clock/term-offset")
+                    .map(value -> Cbor.read(Arrays.copyOfRange(value, 1, value.length), Long.class))
+                    .orElse(0L);
         }
 
         private CompletableFuture<Void> inOrder(Runnable effect) {

@@ -6,7 +6,8 @@ Case `safe-old-command-start-empty`. Found by the tester `safe`, which is a mode
   and 3 of 3 results were gone. If the command names no such node, it fails and changes nothing.
 - **Cause:** Earlier commands take this release's nodes for dead, and give that advice: see [vault-other-build-command-says-start-empty](bug-vault-other-build-command-says-start-empty.md). Their words cannot be changed.
 - **Fix:** Before a copy that an earlier release recovered makes its first call, `MistakenRecovery` reads it. If it holds no job, the node looks at the former members. If they have a leader, or all answer and the recovery has
-  no further member, it sets its own copy aside, which loses nothing. That copy gets no number in `set-aside`, or a later recovery could prefer it to the members' earlier generation.
+  no further member, it sets its own copy aside, which loses nothing. A sole member [needs only one sound copy](bug-plumb-empty-recovery-beats-two-running-members.md).
+  That copy gets no number in `set-aside`, or a later recovery could prefer it to the members' earlier generation.
 - **Tests:** `OtherReleaseTest.anEmptyCatalogThatAnEarlierReleaseStartedBesideTheMembersSupersedesNothing`, which fails without the fix, and two in which the recovery must prevail.
   On separate processes, 0 of 3 are lost with the command of 22f48e5, also if it names a member. The latter holds for db93b1b too.
 - **Cost:** The first start of a catalog that an earlier release has recovered checks its snapshot twice. If it has no job, it also waits for two looks at the former members, of up to 3 s each.

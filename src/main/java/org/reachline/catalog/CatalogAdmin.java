@@ -163,7 +163,7 @@ public final class CatalogAdmin {
         // The note, or else the clock, orders this generation after one of which no trace is left here.
         long clock =
                 best.map(copy -> copy.roster().origin()).orElse(Origin.NONE).termClock();
-        List<Long> past = Stream.concat(census.generationsAndTerms(), Stream.of(clock, lastRecovery.read()))
+        List<Long> past = Stream.concat(census.ranksAndTerms(), Stream.of(clock, Generations.rank(lastRecovery.read())))
                 .toList();
         Group successors = new Group(Generations.after(past, Instant.now()), members);
         lastRecovery.write(successors.generation());

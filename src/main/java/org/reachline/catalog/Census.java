@@ -18,6 +18,7 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.reachline.catalog.guard.Copies;
 import org.reachline.catalog.protocol.Departure;
+import org.reachline.catalog.protocol.Generations;
 import org.reachline.catalog.protocol.Position;
 import org.reachline.catalog.protocol.Request;
 import org.reachline.catalog.protocol.Standing;
@@ -163,8 +164,7 @@ record Census(Map<Peer, Request.Look.Reply> replies, Set<Peer> ofOtherRelease, O
     Optional<Standing> leader() {
         return standings()
                 .filter(standing -> standing.leads() && counts(standing))
-                .max(Comparator.comparingLong(
-                                (Standing leader) -> leader.group().generation())
+                .max(Comparator.comparing((Standing leader) -> leader.group().generation(), Generations::compare)
                         .thenComparingLong(Standing::term));
     }
 
@@ -178,14 +178,14 @@ record Census(Map<Peer, Request.Look.Reply> replies, Set<Peer> ofOtherRelease, O
         return ownership.replies().values().stream()
                 .map(Request.Look.Reply::standing)
                 .filter(copy -> copy != null && copy.member().name().equals(node.name()))
-                .max(Comparator.comparingLong((Standing copy) -> copy.group().generation())
+                .max(Comparator.comparing((Standing copy) -> copy.group().generation(), Generations::compare)
                         .thenComparing(Standing::last));
     }
 
     /** Tells whether a recovery has gone on from a copy's generation, or from a later one. */
     boolean supersedes(Standing copy) {
         return holders()
-                .anyMatch(other -> other.group().generation() > copy.group().generation()
+                .anyMatch(other -> other.group().isLaterThan(copy.group())
                         && other.roster().sharesCatalogWith(copy.roster()));
     }
 
@@ -229,9 +229,10 @@ record Census(Map<Peer, Request.Look.Reply> replies, Set<Peer> ofOtherRelease, O
                         : standing.invited().contains(node));
     }
 
-    /** A superseded copy tells, in place of its term, the generation that has superseded it. */
-    Stream<Long> generationsAndTerms() {
-        return standings().flatMap(standing -> Stream.of(standing.group().generation(), standing.term()));
+    /** A superseded copy tells, in place of its term, the rank of the generation that has superseded it. */
+    Stream<Long> ranksAndTerms() {
+        return standings()
+                .flatMap(standing -> Stream.of(Generations.rank(standing.group().generation()), standing.term()));
     }
 
     Optional<Standing> mostComplete() {
@@ -244,14 +245,18 @@ record Census(Map<Peer, Request.Look.Reply> replies, Set<Peer> ofOtherRelease, O
 
     /** Tells whether a sound copy reaches a generation and a position, and no better one can be waited for. */
     boolean hasCopyThatReaches(long generation, Position position) {
-        return new Census(Maps.filterValues(replies, reply -> !reply.damaged()), ofOtherRelease, ownership)
-                .mostComplete()
-                .filter(best -> !copies().isStale(best))
-                .filter(best ->
-                        best.group().generation() >= generation && best.last().compareTo(position) >= 0)
+        return soundCopyThatReaches(generation, position)
                 .filter(best ->
                         leader().isPresent() || best.group().members().stream().allMatch(this::answers))
                 .isPresent();
+    }
+
+    Optional<Standing> soundCopyThatReaches(long generation, Position position) {
+        return new Census(Maps.filterValues(replies, reply -> !reply.damaged()), ofOtherRelease, ownership)
+                .mostComplete()
+                .filter(best -> !copies().isStale(best))
+                .filter(best -> !Generations.isLater(generation, best.group().generation())
+                        && best.last().compareTo(position) >= 0);
     }
 
     boolean holdsCopy(Peer node) {

@@ -13,6 +13,7 @@ import org.reachline.catalog.disk.DiskProbe;
 import org.reachline.catalog.disk.ReadFailure;
 import org.reachline.catalog.disk.Table;
 import org.reachline.catalog.protocol.Departure;
+import org.reachline.catalog.protocol.Generations;
 import org.reachline.catalog.protocol.Group;
 import org.reachline.catalog.protocol.Listing;
 import org.reachline.catalog.protocol.Position;
@@ -109,7 +110,7 @@ final class Custody {
         if (folder.current().isEmpty()) {
             return listing.welcomes(caller, transport.self());
         }
-        return folder.generation() < caller.group().generation()
+        return Generations.isLater(caller.group().generation(), folder.generation())
                 && caller.holdsLog()
                 && roster().map(caller.roster()::sharesCatalogWith)
                         .orElseGet(() -> listing.welcomes(caller, transport.self()));
@@ -140,7 +141,7 @@ final class Custody {
     Optional<StoredCopy> superseded() throws IOException {
         long generation = latestGeneration();
         for (Copy copy : folder.shelved()) {
-            if (copy.generation() < generation) {
+            if (Generations.isLater(generation, copy.generation())) {
                 return Optional.of(stored(copy));
             }
         }
@@ -153,7 +154,8 @@ final class Custody {
                 .filter(departure -> departure.log().equals(Position.NONE))
                 .map(Departure::generation)
                 .orElse(0L);
-        return Math.max(folder.generation(), superseding);
+        long own = folder.generation();
+        return Generations.isLater(superseding, own) ? superseding : own;
     }
 
     /** Reads the entries that continue another member's log. For any thread. */

@@ -7,6 +7,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 import org.reachline.catalog.disk.FenceFile;
+import org.reachline.catalog.protocol.Generations;
 import org.reachline.catalog.protocol.Request;
 import org.reachline.catalog.protocol.Roster;
 import org.reachline.transport.Transport;
@@ -57,9 +58,9 @@ final class Fences {
     long latestOver(Roster copy) {
         return fences.stream()
                 .filter(fence -> fence.covers(copy))
-                .mapToLong(Request.Fence::generation)
-                .max()
-                .orElse(0);
+                .map(Request.Fence::generation)
+                .max(Generations::compare)
+                .orElse(0L);
     }
 
     /** Must be called before a run starts. */

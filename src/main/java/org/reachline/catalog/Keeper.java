@@ -22,6 +22,7 @@ import org.reachline.catalog.disk.ReadFailure;
 import org.reachline.catalog.disk.Table;
 import org.reachline.catalog.guard.Survey;
 import org.reachline.catalog.protocol.Departure;
+import org.reachline.catalog.protocol.Generations;
 import org.reachline.catalog.protocol.Group;
 import org.reachline.catalog.protocol.Position;
 import org.reachline.catalog.protocol.Request;
@@ -121,7 +122,7 @@ final class Keeper implements AutoCloseable {
 
     /** Tells whether this node is making a generation, or has come as far. */
     boolean founds(long generation) throws IOException {
-        return founding == generation || custody.latestGeneration() >= generation;
+        return founding == generation || !Generations.isLater(generation, custody.latestGeneration());
     }
 
     /** Tells where this node stands, also between two runs. The next recovery must rank above one that it waits for. */
@@ -159,7 +160,7 @@ final class Keeper implements AutoCloseable {
         }
         boolean matters = replica()
                 .map(Replica::roster)
-                .map(own -> own.group().generation() < group.generation() && own.sharesCatalogWith(caller.roster()))
+                .map(own -> group.isLaterThan(own.group()) && own.sharesCatalogWith(caller.roster()))
                 .orElse(hasCopy() || group.contains(transport.self()));
         if (matters) {
             news = caller;
@@ -326,9 +327,7 @@ final class Keeper implements AutoCloseable {
                 "this member cannot start on its copy: %s",
                 lastTrouble);
         checkState(
-                replica.stream()
-                        .allMatch(old ->
-                                old.group().generation() < request.successors().generation()),
+                replica.stream().allMatch(old -> request.successors().isLaterThan(old.group())),
                 "the catalog has been recovered since");
         Standing own = look().standing();
         checkState(own == null || !request.isOvertakenBy(own), Custody.OVERTAKEN);

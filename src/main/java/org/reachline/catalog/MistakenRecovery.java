@@ -26,7 +26,7 @@ final class MistakenRecovery {
 
     private MistakenRecovery() {}
 
-    /** Returns the former members if they can go on, and the copy holds no job. Blocks for a while. */
+    /** Returns the former members if they can go on or be recovered, and the copy holds no job. Blocks for a while. */
     static Optional<Group> survivorsOf(StoredCopy stored, Transport transport) throws IOException {
         Roster own = stored.roster();
         if (!own.presumed() || own.group().generation() == Group.FIRST_GENERATION) {
@@ -40,11 +40,16 @@ final class MistakenRecovery {
         boolean alone = Stream.concat(own.group().members().stream(), stored.listing().members().stream())
                 .allMatch(node -> node.name().equals(stored.self().name())
                         || former.stream().map(Peer::name).anyMatch(node.name()::equals));
+        // A sole member that holds no job has nothing to lose, even if the former members need a recovery to go on.
+        boolean sole = alone && own.group().names().equals(List.of(stored.self().name()));
         return others.mostComplete()
-                .filter(best -> best.group().generation() < own.group().generation() && !best.wasOnlyFormed())
+                .filter(best -> own.group().isLaterThan(best.group()) && !best.wasOnlyFormed())
                 .filter(best ->
                         best.roster().certificates().contains(stored.listing().certificate()))
-                .filter(best -> others.hasCopyThatReaches(best.group().generation(), best.last()))
+                .filter(best -> sole
+                        ? others.soundCopyThatReaches(best.group().generation(), best.last())
+                                .isPresent()
+                        : others.hasCopyThatReaches(best.group().generation(), best.last()))
                 .filter(_ -> alone || others.leader().isPresent())
                 .map(Standing::group);
     }

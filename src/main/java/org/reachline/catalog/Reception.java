@@ -130,9 +130,7 @@ final class Reception implements AutoCloseable {
 
     private static void requireFellow(Roster own, Standing caller) {
         checkState(own.sharesCatalogWith(caller.roster()), "this node holds another cluster's catalog");
-        checkState(
-                own.group().generation() >= caller.group().generation(),
-                "this member is moving to the recovered catalog");
+        checkState(!caller.group().isLaterThan(own.group()), "this member is moving to the recovered catalog");
     }
 
     private Catalog.Lead requireLead() throws IOException {

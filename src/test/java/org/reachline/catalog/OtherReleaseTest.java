@@ -98,9 +98,9 @@ class OtherReleaseTest {
     }
 
     @Test
-    void anEmptyOneSupersedesFormerMembersThatCannotGoOn() throws IOException {
+    void aSoleEmptyOneGivesWayToFormerMembersThatNeedARecovery() throws Exception {
         try (TestGroup group = new TestGroup(root, 3)) {
-            group.put("job/1", "given up");
+            group.put("job/1", "kept");
             group.awaitAllCaughtUp();
             group.stop(group.names);
             List<Peer> rewritten = startEmptyAsAnEarlierRelease(group, "d");
@@ -109,7 +109,48 @@ class OtherReleaseTest {
 
             group.start("d", rewritten);
 
-            assertThat(group.leader()).isEqualTo("d");
+            awaitTrue(() -> !group.member("d").isMember() || !group.member("a").isMember());
+            group.admin().recover(List.of(), false);
+            assertThat(group.get("job/1")).isEqualTo("kept");
+        }
+    }
+
+    @Test
+    void anEmptyOneWithOtherMembersSupersedesFormerMembersThatCannotGoOn() throws IOException {
+        try (TestGroup group = new TestGroup(root, 3)) {
+            group.put("job/1", "given up");
+            group.awaitAllCaughtUp();
+            group.stop(group.names);
+            List<Peer> rewritten = startEmptyAsAnEarlierRelease(group, "d");
+            group.start(List.of("a", "b"));
+            List.of("a", "b").forEach(name -> await(() -> group.standing(name)));
+
+            group.start("d", List.of(rewritten.getFirst(), MemoryNetwork.peer("e")));
+
+            awaitTrue(() -> !group.member("d").isMember() || !group.member("a").isMember());
+            assertThat(group.member("d").isMember()).isTrue();
+        }
+    }
+
+    @Test
+    void aLaterRecoveryByAnEarlierReleaseSupersedesOneByThisRelease() throws Exception {
+        try (TestGroup group = new TestGroup(root, 3)) {
+            group.put("job/1", "given up");
+            group.awaitAllCaughtUp();
+            group.stop(group.names);
+            group.start("a");
+            await(() -> group.standing("a"));
+            group.admin().recover(List.of(), false);
+            group.stop("a");
+            TestGroup.awaitClock(Instant.now().getEpochSecond());
+            List<Peer> rewritten = startEmptyAsAnEarlierRelease(group, "d");
+            group.start("d", rewritten);
+            group.put("job/2", "kept");
+
+            group.start("a", rewritten);
+
+            awaitTrue(() -> !group.member("d").isMember() || !group.member("a").isMember());
+            assertThat(group.get("job/2")).isEqualTo("kept");
         }
     }
 

@@ -10,12 +10,14 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.Stream;
 import org.reachline.catalog.protocol.Departure;
+import org.reachline.catalog.protocol.Generations;
 import org.reachline.catalog.protocol.Group;
 import org.reachline.catalog.protocol.Roster;
 import org.reachline.store.Cbor;
@@ -206,7 +208,9 @@ public record CatalogFolder(Path folder) {
     /** Lists copies from the latest generation. */
     private static List<Copy> copiesIn(Path parent) throws IOException {
         List<Copy> copies = new ArrayList<>();
-        for (long generation : numbersIn(parent).toList()) {
+        for (long generation : numbersIn(parent)
+                .sorted(Collections.reverseOrder(Generations::compare))
+                .toList()) {
             Copy copy = new Copy(parent.resolve(Long.toString(generation)));
             if (copy.exists()) {
                 copies.add(copy);

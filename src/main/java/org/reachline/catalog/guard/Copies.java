@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
+import org.reachline.catalog.protocol.Generations;
 import org.reachline.catalog.protocol.Roster;
 import org.reachline.catalog.protocol.Standing;
 
@@ -24,7 +25,7 @@ public record Copies(List<Standing> standings, Set<String> withoutCopy) {
     public Optional<Standing> best(Predicate<Standing> preferred) {
         return standings.stream()
                 .max(Comparator.comparing(Standing::holdsLog)
-                        .thenComparingLong(standing -> standing.group().generation())
+                        .thenComparing(standing -> standing.group().generation(), Generations::compare)
                         .thenComparing(standing -> !isStale(standing))
                         .thenComparing(Standing::last)
                         .thenComparing(preferred::test));

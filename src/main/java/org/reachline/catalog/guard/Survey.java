@@ -66,7 +66,7 @@ public record Survey(Standing own, List<Standing> others, Set<String> withoutCop
      * nothing of this copy's members has no place for it.
      */
     public Optional<Departure> departure() {
-        if (best().holdsLog() && group().generation() > own.group().generation()) {
+        if (best().holdsLog() && group().isLaterThan(own.group())) {
             return Optional.of(Departure.supersededBy(group()));
         }
         return confirmedLeader()
@@ -114,9 +114,7 @@ public record Survey(Standing own, List<Standing> others, Set<String> withoutCop
     /** Returns the floor, if these standings are enough to know one. */
     public Optional<Floor> floor() {
         if (departure().isPresent()
-                || others.stream()
-                        .anyMatch(other ->
-                                other.group().generation() > own.group().generation())) {
+                || others.stream().anyMatch(other -> other.group().isLaterThan(own.group()))) {
             return Optional.empty();
         }
         Optional<Standing> leader = confirmedLeader();

@@ -12,7 +12,7 @@ public record Departure(long generation, Position log) {
 
     public boolean isKnownTo(Standing member) {
         long itsGeneration = member.group().generation();
-        return itsGeneration > generation
+        return Generations.isLater(itsGeneration, generation)
                 || (itsGeneration == generation && member.last().compareTo(log) >= 0);
     }
 }

@@ -8,7 +8,8 @@ import java.util.Collection;
  * nothing of each other rank by the clock. The low bits hold the term at which its log starts. Terms cannot rank them,
  * since each recovery puts those further ahead of the clock.
  *
- * <p>The high bits are 0 in a catalog that was only formed, or that an earlier release recovered.
+ * <p>The high bits are 0 in a catalog that was only formed, or that an earlier release recovered. So numbers are
+ * ordered only by {@link #compare}.
  */
 public final class Generations {
     private static final int TERM_BITS = 33;
@@ -26,7 +27,25 @@ public final class Generations {
         return generation & ((1L << TERM_BITS) - 1);
     }
 
-    /** Returns a generation above some generations and terms, whatever the clock says. Its terms are above theirs too. */
+    /** Returns a number with the high bits filled in. An earlier release's lies one leap after its second, or more. */
+    public static long rank(long generation) {
+        long second = generation - TERM_LEAP - FIRST_SECOND.getEpochSecond();
+        return generation == firstTerm(generation)
+                ? (Math.clamp(second, 0, LAST_SECOND) << TERM_BITS) + generation
+                : generation;
+    }
+
+    /** Is a total order: no two numbers are equal in it. */
+    public static int compare(long one, long other) {
+        int order = Long.compare(rank(one), rank(other));
+        return order == 0 ? Long.compare(one, other) : order;
+    }
+
+    public static boolean isLater(long one, long other) {
+        return compare(one, other) > 0;
+    }
+
+    /** Returns a generation above some ranks and terms, whatever the clock says. Its terms are above theirs too. */
     public static long after(Collection<Long> past, Instant now) {
         long second = Math.clamp(now.getEpochSecond() - FIRST_SECOND.getEpochSecond(), 0, LAST_SECOND);
         long term = 0;

@@ -26,6 +26,10 @@ public record Group(long generation, List<Peer> members) {
                 "two catalog members have one name");
     }
 
+    public boolean isLaterThan(Group other) {
+        return Generations.isLater(generation, other.generation);
+    }
+
     public Optional<Peer> member(String name) {
         return members.stream().filter(member -> member.name().equals(name)).findFirst();
     }

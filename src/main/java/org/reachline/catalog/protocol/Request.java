@@ -188,7 +188,7 @@ public sealed interface Request<R> {
         }
 
         public boolean covers(Roster copy) {
-            return copy.group().generation() < generation() && copy.sharesCatalogWith(first);
+            return first.group().isLaterThan(copy.group()) && copy.sharesCatalogWith(first);
         }
 
         @Override
@@ -229,7 +229,7 @@ public sealed interface Request<R> {
             }
             return own.holdsLog()
                     && (lender == null
-                            ? own.group().generation() > seen.group().generation()
+                            ? own.group().isLaterThan(seen.group())
                             : own.isAheadOf(seen) && own.isAheadOf(lender));
         }
 

@@ -55,7 +55,7 @@ public record Roster(
 
     /** Tells whether this history has no place for a write that a copy with an earlier roster has committed. */
     public boolean leavesOut(Position write, Roster earlier) {
-        return group.generation() > earlier.group.generation()
+        return group.isLaterThan(earlier.group)
                 ? write.compareTo(origin.inherited()) > 0
                 : outdates(earlier) && write.compareTo(since) >= 0;
     }
@@ -123,7 +123,7 @@ public record Roster(
 
     /** A copy without a certificate is known by its members, and supersedes no copy of an earlier generation. */
     private boolean isUnmarkedPastOf(Roster other) {
-        return certificates.isEmpty() && group.generation() <= other.group.generation() && group.meets(other.seen);
+        return certificates.isEmpty() && !group.isLaterThan(other.group) && group.meets(other.seen);
     }
 
     private static <T> Set<T> union(Collection<T> some, Collection<T> more) {

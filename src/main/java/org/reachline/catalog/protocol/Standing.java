@@ -30,14 +30,15 @@ public record Standing(
         return joining == null ? group : group.with(joining);
     }
 
-    public Standing notBefore(long leastTerm) {
+    /** Tells the rank of a generation in place of its term, so that the next recovery ranks above that. */
+    public Standing notBefore(long generation) {
         return new Standing(
                 member,
                 roster,
                 group,
                 joining,
                 strangers,
-                Math.max(term, leastTerm),
+                Math.max(term, Generations.rank(generation)),
                 last,
                 acknowledged,
                 admitted,
@@ -59,7 +60,7 @@ public record Standing(
 
     /** Tells whether it is of a later generation, or its log ends later. */
     public boolean isAheadOf(Standing other) {
-        int order = Long.compare(group.generation(), other.group.generation());
+        int order = Generations.compare(group.generation(), other.group.generation());
         return order == 0 ? last.compareTo(other.last) > 0 : order > 0;
     }
 
@@ -73,8 +74,7 @@ public record Standing(
      * earlier generation and has stored none, or it has only just been formed.
      */
     public boolean mayBePastOf(Roster other) {
-        boolean unproven =
-                roster.presumed() ? group.generation() < other.group().generation() : wasOnlyFormed();
+        boolean unproven = roster.presumed() ? other.group().isLaterThan(group) : wasOnlyFormed();
         return unproven && group.meets(other.seen());
     }
 

@@ -43,6 +43,26 @@ class GenerationsTest {
     }
 
     @Test
+    void thoseOfEarlierReleasesRankAmongTheOthersByTheirSeconds() {
+        long ours = Generations.after(List.of(TERM + 5000), NOW);
+
+        assertThat(List.of(
+                        0L,
+                        Group.FIRST_GENERATION,
+                        TERM + 999,
+                        ours,
+                        TERM + 1001,
+                        Generations.after(List.of(), NOW.plusSeconds(2))))
+                .isSortedAccordingTo(Generations::compare);
+    }
+
+    @Test
+    void twoOfOneSecondAndTermStillHaveAnOrder() {
+        assertThat(Generations.compare(Generations.after(List.of(TERM), NOW), TERM + 1000))
+                .isPositive();
+    }
+
+    @Test
     void oneOfAnEarlierReleaseIsItsOwnFirstTerm() {
         assertThat(new Group(TERM, List.of(peer("a"))).start()).isEqualTo(new Position(TERM, 1));
     }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.reachline.testing.MemoryNetwork.peer;
 
+import com.google.common.reflect.Reflection;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -13,6 +14,7 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.reachline.catalog.disk.CatalogFolder;
 import org.reachline.catalog.protocol.Departure;
 import org.reachline.catalog.protocol.Group;
@@ -25,6 +27,7 @@ import org.reachline.store.Cbor;
 import org.reachline.testing.MemoryNetwork;
 import org.reachline.transport.Peer;
 import org.reachline.transport.Topic;
+import org.reachline.transport.Transport;
 
 /** The nodes here only answer looks, from a script. */
 class CensusTest {
@@ -133,6 +136,44 @@ class CensusTest {
         }
 
         assertThat(look().majorityCounts()).isTrue();
+    }
+
+    @Test
+    void membersDoNotCountIfTheirStoredAddressesAreSilent() {
+        assertThat(lookAtMovedMembers(false, false).needsRecovery(DiskCheck.NONE)).isTrue();
+    }
+
+    @Test
+    void membersCountIfTheirStoredAddressesStillReachThem() {
+        assertThat(lookAtMovedMembers(true, false).needsRecovery(DiskCheck.NONE)).isFalse();
+    }
+
+    @Test
+    @ExpectedToFail(value = "any leader of several members counts", withExceptions = AssertionError.class)
+    void aMovedLeaderOfAMovedMajorityDoesNotBlockARecovery() {
+        assertThat(lookAtMovedMembers(false, true).needsRecovery(DiskCheck.NONE)).isTrue();
+    }
+
+    /** Three of the five run at other addresses than their copies have stored. */
+    private Census lookAtMovedMembers(boolean storedAddressesWork, boolean oneLeads) {
+        List<Peer> moved = MEMBERS.stream()
+                .limit(3)
+                .map(old -> new Peer(old.name(), "elsewhere", old.port(), old.machine()))
+                .toList();
+        Position last = new Position(1, 5);
+        for (Peer self : moved) {
+            boolean leads = oneLeads && self.equals(moved.getFirst());
+            answer(self.name(), new Standing(self, OWN, OWN.group(), null, List.of(), 1, last, last, true, leads));
+        }
+        Transport link = network.join("operator");
+        return Census.take(
+                Reflection.newProxy(
+                        Transport.class,
+                        (_, method, arguments) ->
+                                !storedAddressesWork && method.getName().equals("call") && !moved.contains(arguments[0])
+                                        ? CompletableFuture.failedFuture(new IOException("Connection refused"))
+                                        : method.invoke(link, arguments)),
+                moved);
     }
 
     private Census look() {

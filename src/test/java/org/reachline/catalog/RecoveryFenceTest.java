@@ -173,6 +173,20 @@ class RecoveryFenceTest {
         }
     }
 
+    @Test
+    @ExpectedToFail(value = "the second recovery does not hear of that founder", withExceptions = AssertionError.class)
+    void aRecoveryOnAnotherNodeRemembersTheDeadFounder() throws Exception {
+        try (TestGroup group = soleMemberWithFullDisk()) {
+            recoverOnAFounderThatDies(group);
+            group.start("other");
+
+            group.admin().recover(List.of(peer("other")), false);
+
+            assertThat(await(() -> group.standing("other")).roster().formerMembers())
+                    .contains(peer("new"));
+        }
+    }
+
     private TestGroup soleMemberWithFullDisk() throws IOException {
         TestGroup group = new TestGroup(root, 1);
         group.put("early", "kept");

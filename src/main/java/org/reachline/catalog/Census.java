@@ -203,7 +203,13 @@ record Census(Map<Peer, Request.Look.Reply> replies, Set<Peer> ofOtherRelease, O
                 && isMajority(member -> able.test(member)
                         && standings()
                                 .anyMatch(standing ->
-                                        standing.member().name().equals(member.name()) && counts(standing)));
+                                        isReachedAs(member, standing.member()) && counts(standing)));
+    }
+
+    /** Members call each other at the stored addresses, so one that has moved from there helps to elect nobody. */
+    private boolean isReachedAs(Peer stored, Peer node) {
+        return node.name().equals(stored.name())
+                && (answers(stored) || (node.host().equals(stored.host()) && node.port() == stored.port()));
     }
 
     private boolean counts(Standing copy) {

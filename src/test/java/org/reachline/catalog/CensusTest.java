@@ -140,12 +140,12 @@ class CensusTest {
 
     @Test
     void membersDoNotCountIfTheirStoredAddressesAreSilent() {
-        assertThat(lookAtMovedMembers(false, false).needsRecovery(DiskCheck.NONE)).isTrue();
+        assertThat(lookAtMovedMembers(false, false).majorityCounts()).isFalse();
     }
 
     @Test
     void membersCountIfTheirStoredAddressesStillReachThem() {
-        assertThat(lookAtMovedMembers(true, false).needsRecovery(DiskCheck.NONE)).isFalse();
+        assertThat(lookAtMovedMembers(true, false).majorityCounts()).isTrue();
     }
 
     @Test

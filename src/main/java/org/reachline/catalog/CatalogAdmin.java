@@ -168,7 +168,7 @@ public final class CatalogAdmin {
         Group successors = new Group(Generations.after(past, Instant.now()), members);
         lastRecovery.write(successors.generation());
         List<Peer> absent = knownAnd(former).stream()
-                .filter(node -> !successors.contains(node))
+                .filter(node -> !successors.meets(List.of(node)))
                 .toList();
         Peer founder = best.map(Standing::member).filter(canWrite).orElse(disks.roomiest(members));
         long changedAtMillis = restart(
@@ -229,7 +229,9 @@ public final class CatalogAdmin {
                         .sendToAll(transport, List.of(node), Census.TIMEOUT)
                         .isEmpty()) {
                     throw new IOException(
-                            "the catalog was not recovered: %s. Its members may wait for %s, which was to start it anew. Run this again, with or without that node"
+                            ("the catalog was not recovered: %s. Its members may wait for %s, which was to start it anew. "
+                                            + "Start that node again, and repeat this command with the same words. "
+                                            + "If you go on without it, move its DATA/catalog away before it ever starts again")
                                     .formatted(cause, node.name()),
                             e);
                 }

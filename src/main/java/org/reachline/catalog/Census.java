@@ -202,8 +202,7 @@ record Census(Map<Peer, Request.Look.Reply> replies, Set<Peer> ofOtherRelease, O
         return !isBestOnlyOutside()
                 && isMajority(member -> able.test(member)
                         && standings()
-                                .anyMatch(standing ->
-                                        isReachedAs(member, standing.member()) && counts(standing)));
+                                .anyMatch(standing -> isReachedAs(member, standing.member()) && counts(standing)));
     }
 
     /** Members call each other at the stored addresses, so one that has moved from there helps to elect nobody. */

@@ -235,6 +235,11 @@ final class Surveyor {
             for (Peer former : ask.asker().roster().formerMembers()) {
                 var _ = ask.send(transport, former, TIMEOUT);
             }
+            // The question would make a namesake join as a second member of its name. A fence stops only an older copy.
+            Roster own = ask.asker().roster();
+            for (Peer namesake : own.namesakes()) {
+                var _ = new Request.Fence(transport.self(), own).send(transport, namesake, TIMEOUT);
+            }
         }
     }
 

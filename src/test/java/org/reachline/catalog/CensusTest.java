@@ -151,7 +151,8 @@ class CensusTest {
     @Test
     @ExpectedToFail(value = "any leader of several members counts", withExceptions = AssertionError.class)
     void aMovedLeaderOfAMovedMajorityDoesNotBlockARecovery() {
-        assertThat(lookAtMovedMembers(false, true).needsRecovery(DiskCheck.NONE)).isTrue();
+        assertThat(lookAtMovedMembers(false, true).needsRecovery(DiskCheck.NONE))
+                .isTrue();
     }
 
     /** Three of the five run at other addresses than their copies have stored. */

@@ -208,7 +208,7 @@ public sealed interface Request<R> {
     /**
      * Asks a node to start a new generation. The reply is the time of that copy's last change, or 0.
      *
-     * @param absent the former members that are not among the successors
+     * @param absent the former members that are not among the successors, or are at another address
      * @param certificates those by which the successors' copies know the catalog
      * @param copies where all stood that had a log when the recovery was planned
      * @param seen where the asked node stood when the recovery was planned, if it had a copy

@@ -79,6 +79,13 @@ public record Roster(
         return seen.stream().filter(node -> !group.contains(node)).toList();
     }
 
+    /** Returns the other addresses at which the members' names have been seen. Such a one may still reach the member. */
+    public List<Peer> namesakes() {
+        return seen.stream()
+                .filter(node -> group.contains(node) && !group.meets(List.of(node)))
+                .toList();
+    }
+
     public Roster changedTo(Group members, Position entry) {
         return new Roster(certificates, presumed, members, entry, seen, origin);
     }

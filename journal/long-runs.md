@@ -12,3 +12,7 @@
 
 - **`MethodAgreementTest`, 200,000 seeds of each kind:** passed, in 58 minutes on 4 busy cores.
 - **`.ci/run` on 2 cores:** passed, in 49 minutes.
+
+## On later code of that day
+
+- **`MethodAgreementTest`, 200,000 seeds of each kind, at 603020e, after the last change of an engine:** passed.

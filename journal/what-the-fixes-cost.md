@@ -19,3 +19,6 @@ The same local night took 5.7 s (5.6 to 9.0) on 22f48e5 and 5.8 s (5.6 to 6.7) o
 
 On 4fefcd4, timed in the same way, that night took 6.3 s (6.0 to 6.7) against 6.1 s (5.9 to 9.1). On one thread `fifo_8` took 4.7 s (4.4 to 4.7) against 4.3 s (4.1 to 4.5),
 and `plc_8` 7.0 s (6.6 to 7.9) against 6.6 s (6.3 to 8.0). The ranges overlap, but the pruning of rival transitions may cost some percent.
+
+On 56f265a, timed in the same way, the local night took 6.9 s (6.3 to 8.2) against 5.9 s (5.9 to 6.6), and on the cluster 12.7 s (12.2 to 13.0) against 10.9 s (10.3 to 10.9).
+So the fixes may cost up to a sixth. Other load on the host fell mostly on the new code's runs, which waited 30 to 78 s for a processor against 2 to 6 s. An untimed model in those runs was too large for the limit on both commits.

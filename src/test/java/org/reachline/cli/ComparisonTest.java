@@ -374,6 +374,18 @@ final class ComparisonTest {
     }
 
     @Test
+    @ExpectedToFail(value = "only a new configuration is held to its base", withExceptions = AssertionError.class)
+    void aModeThatIsEnteredForTheFirstTimeIsHeldToItsBase() throws IOException {
+        String text = PARTS + """
+                configuration A { instance m : Belt  instance n : Belt  invariant one : n.a <= 1 }
+                configuration B extends A { %s }
+                """;
+
+        check(text.formatted("remove n"), text.formatted("remove invariant one") + "switch go : A -> B", "--new-only")
+                .expect(3);
+    }
+
+    @Test
     void aPropertyThatARenamedPlaceHasLeftIsNotCalledFixed() throws IOException {
         String text = PARTS + """
                 module Press { place a = 1, %1$s  transition x : a[1, inf] -> %1$s  transition y : %1$s[1, inf] -> a }

@@ -9,3 +9,6 @@ Case `plumb-empty-recovery-beats-two-running-members`. Found by the tester `plum
 - **Tests:** `OtherReleaseTest.aSoleEmptyOneGivesWayToFormerMembersThatNeedARecovery`, which fails without the fix. The case loses 0 of 3.
   An earlier test demanded the loss in just this state. It is now `anEmptyOneWithOtherMembersSupersedesFormerMembersThatCannotGoOn`, and holds the rule that remains.
 - **Cost:** If the empty start was meant, has taken no job, and a former member runs with its copy at the upgrade, the catalog waits for another `catalog recover`.
+
+**Check of the replaced test,** by a model that wrote none of them, by reading only: the old test was wrong, since it demanded this loss. `aSoleEmptyOneGivesWayToFormerMembersThatNeedARecovery` is as strict.
+`anEmptyOneWithOtherMembersSupersedesFormerMembersThatCannotGoOn` is somewhat weaker: it does not demand that the recovered node leads, and only its connection file names another member.

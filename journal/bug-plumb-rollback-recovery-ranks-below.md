@@ -10,3 +10,5 @@ Case `plumb-rollback-recovery-ranks-below`. Found by the tester `plumb`, which i
 - **Weighed and dropped:** Undoing 85900cb9 brings back [a loss](bug-ranks-recover-with-other-file.md) that needs no earlier release. An encoding that interleaves as plain numbers has no room for the first term,
   which would have to be stored and sent apart.
 - **Left, as before 85900cb9:** An earlier release's recovery soon after another of its own looks up to 1,000 s later than it was, for each such one. It outranks a recovery within that time that knows nothing of it.
+
+The remainder, quick recoveries by an earlier release, has `GenerationsTest.aLaterOneRanksAboveTwoInQuickSuccessionByAnEarlierRelease`, which is expected to fail.

@@ -19,6 +19,8 @@ The kernels also wrote one successor for each step of a whole block of states, h
 **Wrong guess.** The limit was thought to be missing from the manual. It was there, but spoke only of concurrent steps.
 
 **Cost.** A list that does not fit costs a few microseconds a step in every state that has it. With a heap of gigabytes it used to be
-remembered, so such a model can be slower there.
+remembered, so such a model can be slower there. 13 receivers in 40 configurations took 36 s against 10 s, in one run on a busy machine.
 
-**Not done.** The different successors of one block still lie in one array on the heap that `--memory` does not count.
+**Open.** A tester, which is a model, saw both on real processes. No node died in its runs.
+- The different successors of one block lie in one array on the heap that `--memory` does not count. 19 receivers with wide states fail with "Java heap space". `WideStepsTest.stepsToManyStatesTakeLittleRoomAtOnce` is expected to fail.
+- Lists of up to 2 KiB are not charged to the room. 64 modes of 16 sensors brought heaps to about 900 MB with `--memory 128m`, as before the fix. This has no test.

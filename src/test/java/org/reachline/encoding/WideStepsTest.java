@@ -3,9 +3,11 @@ package org.reachline.encoding;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.reachline.encoding.probe.Probe;
 import org.reachline.graph.Expander;
 import org.reachline.graph.StateBuffer;
@@ -39,6 +41,19 @@ class WideStepsTest {
         Task task = broadcast(18, 4, firing);
 
         GraphSearch.run(task, open(task, Encoding.Kind.PARTS), 1).assertAgreesWithInterpreter(task, firing);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "the successors of a block lie in one array on the heap",
+            withExceptions = AssertionError.class)
+    void stepsToManyStatesTakeLittleRoomAtOnce() {
+        StateGraph graph = open(broadcast(21, 21, ""), Encoding.Kind.PARTS);
+        StateBuffer out = new StateBuffer();
+
+        graph.newExpander().expand(graph.entry(0), 0, 1, out);
+
+        assertThat(out.length()).isLessThan(3 << 19);
     }
 
     private static StateGraph open(Task task, Encoding.Kind kind) {

@@ -57,6 +57,14 @@ class GenerationsTest {
     }
 
     @Test
+    @ExpectedToFail(value = "each of them looks up to 1,000 s later", withExceptions = AssertionError.class)
+    void aLaterOneRanksAboveTwoInQuickSuccessionByAnEarlierRelease() {
+        long ours = Generations.after(List.of(TERM), NOW.plusSeconds(60));
+
+        assertThat(Generations.compare(ours, TERM + 2000)).isPositive();
+    }
+
+    @Test
     void twoOfOneSecondAndTermStillHaveAnOrder() {
         assertThat(Generations.compare(Generations.after(List.of(TERM), NOW), TERM + 1000))
                 .isPositive();

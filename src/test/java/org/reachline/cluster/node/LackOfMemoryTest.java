@@ -242,6 +242,21 @@ class LackOfMemoryTest {
                         attempt.spec.members().stream().allMatch(member -> cluster.members.contains(member.peer())));
     }
 
+    @Test
+    @ExpectedToFail(
+            value = "a whole machine is shunned, which leaves too few steady nodes",
+            withExceptions = AssertionError.class)
+    void aSpreadTaskGoesToDiskOnTheMachineOfALargerNodeThatKeepsCrashing() {
+        Simulation cluster = Simulation.settled(3);
+        cluster.addNode(new Peer("steady", "host", 5, "own-machine"), 1);
+        submitBesideCrashingNode(cluster, 4, 20);
+
+        assertThat(cluster.attempts)
+                .filteredOn(attempt -> attempt.spec.maySpill())
+                .anyMatch(attempt -> attempt.spec.members().stream()
+                        .noneMatch(member -> member.peer().name().equals("large")));
+    }
+
     /** Simulated searches gain nothing by the disk, like those with properties. */
     @Test
     void aSpreadTaskThatTheDiskDoesNotHelpStillGetsTheLargerNodeThatKeptCrashing() {

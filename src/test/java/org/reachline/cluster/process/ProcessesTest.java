@@ -6,9 +6,11 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.reachline.transport.Peer;
 
 class ProcessesTest {
@@ -23,8 +25,19 @@ class ProcessesTest {
         "--follow, %s/node-1, false"
     })
     void onlyTheNodeOfAFolderPassesForItByItsId(String option, String folder, boolean found) throws IOException {
-        Process process =
-                new ProcessBuilder("sh", "-c", "read line", "node", option, folder.formatted(root), "--name").start();
+        assertFound("-Xmx1g", option, folder, found);
+    }
+
+    @Test
+    @ExpectedToFail(value = "Java reads only the start of a command line", withExceptions = AssertionError.class)
+    void aNodeWithLongOptionsIsFound() throws IOException {
+        assertFound("-Dnote=" + "x".repeat(100_000), "--data", "%s/node-1", true);
+    }
+
+    private void assertFound(String javaOption, String option, String folder, boolean found) throws IOException {
+        Process process = new ProcessBuilder(
+                        "sh", "-c", "read line", javaOption, "node", option, folder.formatted(root), "--name")
+                .start();
         try {
             Files.writeString(
                     Files.createDirectory(root.resolve("pids")).resolve("node-1"), String.valueOf(process.pid()));

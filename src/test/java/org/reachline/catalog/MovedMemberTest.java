@@ -11,8 +11,10 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.assertj.core.api.ThrowingConsumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.reachline.catalog.guard.Survey;
 import org.reachline.testing.MemoryNetwork;
 import org.reachline.transport.Peer;
@@ -48,6 +50,18 @@ class MovedMemberTest {
 
     @Test
     void theCopyAtTheOldAddressServesNothingAfterTheRecovery() throws Exception {
+        besideFencedCopy(_ -> {});
+    }
+
+    @Test
+    @ExpectedToFail(value = "a fenced copy does not name its founder", withExceptions = AssertionError.class)
+    void aRecoveryWithTheOldFileFindsTheRecoveredCatalog() throws Exception {
+        besideFencedCopy(admin ->
+                assertThat(admin.recover(List.of(peer("a")), false).earlier()).isTrue());
+    }
+
+    /** The last step gets an operator who has the old connection file. */
+    private void besideFencedCopy(ThrowingConsumer<CatalogAdmin> lastStep) throws Exception {
         try (TestGroup group = new TestGroup(root, 1);
                 MemoryNetwork oldSite = new MemoryNetwork()) {
             group.put("job", "kept");
@@ -71,6 +85,8 @@ class MovedMemberTest {
                         .filter(lead -> TestGroup.succeeds(lead.confirm()))
                         .isEmpty());
                 assertThat(group.get("job")).isEqualTo("kept");
+                lastStep.accept(new CatalogAdmin(
+                        diverting(oldSite.join("operator"), moved, group.network.join("second-bridge")), List.of(old)));
             }
         }
     }

@@ -7,13 +7,13 @@ import java.util.SplittableRandom;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.reachline.canonical.CanonicalTask;
 import org.reachline.check.TaskSpaces;
 import org.reachline.explore.node.LocalExplorer;
-import org.reachline.task.CheckOptions;
-import org.reachline.task.MemoryPool;
-import org.reachline.task.Outcome;
-import org.reachline.task.Task;
+import org.reachline.model.canonical.CanonicalTask;
+import org.reachline.model.task.CheckOptions;
+import org.reachline.model.task.Outcome;
+import org.reachline.model.task.Task;
+import org.reachline.platform.memory.MemoryPool;
 import org.reachline.testing.Models;
 import org.reachline.testing.Outcomes;
 

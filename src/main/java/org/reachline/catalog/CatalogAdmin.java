@@ -23,8 +23,8 @@ import org.reachline.catalog.protocol.Group;
 import org.reachline.catalog.protocol.Origin;
 import org.reachline.catalog.protocol.Request;
 import org.reachline.catalog.protocol.Standing;
-import org.reachline.transport.Peer;
-import org.reachline.transport.Transport;
+import org.reachline.platform.transport.Peer;
+import org.reachline.platform.transport.Transport;
 
 /**
  * The operator's changes to the catalog's members. Calls block, and throw an IOException that says what is in the way.

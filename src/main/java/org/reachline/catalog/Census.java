@@ -22,9 +22,9 @@ import org.reachline.catalog.protocol.Generations;
 import org.reachline.catalog.protocol.Position;
 import org.reachline.catalog.protocol.Request;
 import org.reachline.catalog.protocol.Standing;
-import org.reachline.transport.OtherProtocolException;
-import org.reachline.transport.Peer;
-import org.reachline.transport.Transport;
+import org.reachline.platform.transport.OtherProtocolException;
+import org.reachline.platform.transport.Peer;
+import org.reachline.platform.transport.Transport;
 
 /**
  * What an outsider sees of the catalog at one moment: the replies of some nodes, and of all members that they name. A

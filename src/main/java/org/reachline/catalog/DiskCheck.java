@@ -13,8 +13,8 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.reachline.catalog.protocol.Request;
 import org.reachline.catalog.protocol.Standing;
-import org.reachline.transport.Peer;
-import org.reachline.transport.Transport;
+import org.reachline.platform.transport.Peer;
+import org.reachline.platform.transport.Transport;
 
 /**
  * What the nodes' disks can do for a recovery. A new generation would wait for ever for a member that cannot take its copy.

@@ -10,7 +10,7 @@ import org.reachline.catalog.disk.FenceFile;
 import org.reachline.catalog.protocol.Generations;
 import org.reachline.catalog.protocol.Request;
 import org.reachline.catalog.protocol.Roster;
-import org.reachline.transport.Transport;
+import org.reachline.platform.transport.Transport;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 

@@ -13,8 +13,8 @@ import org.reachline.catalog.protocol.Position;
 import org.reachline.catalog.protocol.Request;
 import org.reachline.catalog.protocol.Roster;
 import org.reachline.catalog.protocol.Standing;
-import org.reachline.transport.Peer;
-import org.reachline.transport.Transport;
+import org.reachline.platform.transport.Peer;
+import org.reachline.platform.transport.Transport;
 
 /**
  * The founder's last step before a new generation exists. A member that could not write when the copy was chosen may have

@@ -19,8 +19,8 @@ import org.reachline.catalog.protocol.Roster;
 import org.reachline.catalog.protocol.Standing;
 import org.reachline.catalog.raft.StoredCopy;
 import org.reachline.catalog.raft.StoredRoster;
-import org.reachline.transport.Peer;
-import org.reachline.transport.Transport;
+import org.reachline.platform.transport.Peer;
+import org.reachline.platform.transport.Transport;
 
 /**
  * What is known of this node's copy while no run starts on it. Any thread may ask, and one thread takes notes.

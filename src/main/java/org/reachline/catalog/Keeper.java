@@ -31,9 +31,9 @@ import org.reachline.catalog.protocol.Standing;
 import org.reachline.catalog.raft.Replica;
 import org.reachline.catalog.raft.StoredCopy;
 import org.reachline.catalog.raft.Tuning;
-import org.reachline.concurrent.SchedulingThread;
-import org.reachline.transport.Peer;
-import org.reachline.transport.Transport;
+import org.reachline.platform.concurrent.SchedulingThread;
+import org.reachline.platform.transport.Peer;
+import org.reachline.platform.transport.Transport;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 

@@ -13,8 +13,8 @@ import org.reachline.catalog.disk.Copy;
 import org.reachline.catalog.protocol.Request;
 import org.reachline.catalog.protocol.Standing;
 import org.reachline.catalog.raft.StoredCopy;
-import org.reachline.store.DurableFiles;
-import org.reachline.transport.Transport;
+import org.reachline.platform.store.DurableFiles;
+import org.reachline.platform.transport.Transport;
 
 /** Carries the files of a copy from a node that can only read them to one that can start a recovery from them. */
 final class Loan {

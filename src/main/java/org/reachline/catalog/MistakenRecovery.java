@@ -13,8 +13,8 @@ import org.reachline.catalog.protocol.Position;
 import org.reachline.catalog.protocol.Roster;
 import org.reachline.catalog.protocol.Standing;
 import org.reachline.catalog.raft.StoredCopy;
-import org.reachline.transport.Peer;
-import org.reachline.transport.Transport;
+import org.reachline.platform.transport.Peer;
+import org.reachline.platform.transport.Transport;
 
 /**
  * Finds out whether an earlier release has started an empty catalog beside members that are alive. Its command takes the

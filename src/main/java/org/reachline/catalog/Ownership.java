@@ -11,7 +11,7 @@ import java.util.stream.Stream;
 import org.reachline.catalog.protocol.Request;
 import org.reachline.catalog.protocol.Roster;
 import org.reachline.catalog.protocol.Standing;
-import org.reachline.transport.Peer;
+import org.reachline.platform.transport.Peer;
 
 /**
  * Tells this cluster's copies from those of others. That is in doubt after an upgrade or a change of secret, until a

@@ -13,8 +13,8 @@ import org.reachline.catalog.protocol.Request;
 import org.reachline.catalog.protocol.Roster;
 import org.reachline.catalog.protocol.Standing;
 import org.reachline.catalog.raft.Replica;
-import org.reachline.concurrent.ThreadPools;
-import org.reachline.store.Cbor;
+import org.reachline.platform.concurrent.ThreadPools;
+import org.reachline.platform.store.Cbor;
 
 /**
  * Answers the calls to a node's part of the catalog, off the I/O thread. Those of members go one at a time, and may wait

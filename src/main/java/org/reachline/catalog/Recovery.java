@@ -3,7 +3,7 @@ package org.reachline.catalog;
 import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
-import org.reachline.transport.Peer;
+import org.reachline.platform.transport.Peer;
 
 /**
  * What a recovery kept, and so what it may have lost: whatever was acknowledged after {@code lastChange} and reached

@@ -4,7 +4,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.reachline.catalog.protocol.Group;
-import org.reachline.store.Cbor;
+import org.reachline.platform.store.Cbor;
 
 /**
  * Which node has been added in place of which member. While a replacement is under way both are members, and only this

@@ -13,12 +13,12 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
-import org.reachline.language.Edits;
-import org.reachline.language.ModelReader;
-import org.reachline.language.ParsedModel;
-import org.reachline.language.Sources;
-import org.reachline.warning.Rewording;
-import org.reachline.warning.Warning;
+import org.reachline.model.language.Edits;
+import org.reachline.model.language.ModelReader;
+import org.reachline.model.language.ParsedModel;
+import org.reachline.model.language.Sources;
+import org.reachline.semantics.warning.Rewording;
+import org.reachline.semantics.warning.Warning;
 
 /**
  * How a revision compares with an old model. The lists of findings are sorted.

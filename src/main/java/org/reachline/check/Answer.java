@@ -4,9 +4,9 @@ import java.math.BigInteger;
 import java.util.List;
 import java.util.Set;
 import org.reachline.compose.ComponentUse;
-import org.reachline.task.Outcome;
-import org.reachline.task.Share;
-import org.reachline.task.Work;
+import org.reachline.model.task.Outcome;
+import org.reachline.model.task.Share;
+import org.reachline.model.task.Work;
 
 /**
  * A task's outcome and how it was got.

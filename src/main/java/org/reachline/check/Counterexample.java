@@ -5,7 +5,7 @@ import com.fasterxml.jackson.annotation.JsonProperty;
 import java.util.Comparator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import org.reachline.language.text.Allowance;
+import org.reachline.model.language.text.Allowance;
 
 /**
  * A path from the model's initial state to a state with a fault, in the names of the user's model.

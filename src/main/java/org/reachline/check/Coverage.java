@@ -5,9 +5,9 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.collect.Maps;
 import java.util.Map;
 import java.util.Set;
-import org.reachline.language.ParsedModel;
-import org.reachline.language.text.Allowance;
 import org.reachline.model.Configuration;
+import org.reachline.model.language.ParsedModel;
+import org.reachline.model.language.text.Allowance;
 
 /** Tells which absent findings a complete result rules out. The others it says nothing about. */
 final class Coverage {

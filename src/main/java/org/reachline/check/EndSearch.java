@@ -4,11 +4,11 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.IntPredicate;
-import org.reachline.interpreter.Interpreter;
-import org.reachline.interpreter.SearchBudget;
-import org.reachline.language.text.DependencyOrder;
 import org.reachline.model.State;
-import org.reachline.task.NoVerdictException;
+import org.reachline.model.language.text.DependencyOrder;
+import org.reachline.platform.failure.NoVerdictException;
+import org.reachline.semantics.interpreter.Interpreter;
+import org.reachline.semantics.interpreter.SearchBudget;
 
 /**
  * Decides, for one standstill at a time, whether it only leads to a planned end. One thread uses it at a time.

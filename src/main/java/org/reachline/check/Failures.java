@@ -1,9 +1,10 @@
 package org.reachline.check;
 
 import java.util.List;
-import org.reachline.concurrent.Completions;
-import org.reachline.task.NoVerdictException;
-import org.reachline.task.Witness;
+import org.reachline.model.task.FailureWithWitnesses;
+import org.reachline.model.task.Witness;
+import org.reachline.platform.concurrent.Completions;
+import org.reachline.platform.failure.NoVerdictException;
 import org.slf4j.LoggerFactory;
 
 /** The ways in which a run fails. */
@@ -37,7 +38,9 @@ public final class Failures {
 
     /** Returns what was found before the failure. */
     public static List<Witness> witnesses(Throwable failure) {
-        return cause(failure) instanceof NoVerdictException noVerdict ? noVerdict.witnesses() : List.of();
+        return cause(failure) instanceof NoVerdictException noVerdict
+                ? FailureWithWitnesses.witnessesOf(noVerdict)
+                : List.of();
     }
 
     /** Returns a message for the user. */

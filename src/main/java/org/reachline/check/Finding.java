@@ -3,7 +3,7 @@ package org.reachline.check;
 import static java.util.Objects.requireNonNull;
 
 import org.jspecify.annotations.Nullable;
-import org.reachline.language.text.Allowance;
+import org.reachline.model.language.text.Allowance;
 
 /**
  * One thing that a check holds against a model. Revisions are compared by these.

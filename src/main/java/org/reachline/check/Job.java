@@ -1,7 +1,7 @@
 package org.reachline.check;
 
 import java.util.concurrent.CompletableFuture;
-import org.reachline.task.Progress;
+import org.reachline.model.task.Progress;
 
 /** The check of one model. Thread-safe, and no method blocks. */
 public interface Job {

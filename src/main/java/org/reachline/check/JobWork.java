@@ -3,7 +3,7 @@ package org.reachline.check;
 import com.fasterxml.jackson.databind.PropertyNamingStrategies.SnakeCaseStrategy;
 import com.fasterxml.jackson.databind.annotation.JsonNaming;
 import java.time.Duration;
-import org.reachline.task.Work;
+import org.reachline.model.task.Work;
 
 /**
  * What a job really did, and the wall time that it took.

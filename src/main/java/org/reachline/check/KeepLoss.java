@@ -8,13 +8,13 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import org.reachline.language.text.Allowance;
 import org.reachline.model.Configuration;
 import org.reachline.model.Formula;
 import org.reachline.model.Instance;
 import org.reachline.model.Model;
 import org.reachline.model.State;
 import org.reachline.model.Switch;
+import org.reachline.model.language.text.Allowance;
 
 /**
  * What a {@code keep all} switch may lose: the state of the instances that it does not keep only because they have other

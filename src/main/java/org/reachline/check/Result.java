@@ -13,8 +13,8 @@ import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import org.reachline.task.Progress;
-import org.reachline.warning.Warning;
+import org.reachline.model.task.Progress;
+import org.reachline.semantics.warning.Warning;
 
 /** What a user gets back for one model. Jackson reads and writes it in the documented JSON form. It holds no map, so that it can be turned from CBOR into JSON without being decoded. */
 @JsonTypeInfo(

@@ -4,10 +4,11 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.reachline.explore.Assignment;
-import org.reachline.shard.Sighting;
-import org.reachline.task.NoVerdictException;
-import org.reachline.task.Progress;
-import org.reachline.task.Witness;
+import org.reachline.explore.shard.Sighting;
+import org.reachline.model.task.FailureWithWitnesses;
+import org.reachline.model.task.Progress;
+import org.reachline.model.task.Witness;
+import org.reachline.platform.failure.NoVerdictException;
 
 /** A task that is being answered. Thread-safe, and no method blocks. */
 public interface TaskRun {
@@ -37,7 +38,7 @@ public interface TaskRun {
         if (!(Failures.cause(failure) instanceof NoVerdictException limit) || Failures.isCancellation(limit)) {
             return Optional.empty();
         }
-        List<Witness> paths = limit.witnesses().stream()
+        List<Witness> paths = FailureWithWitnesses.witnessesOf(limit).stream()
                 .filter(witness -> !witness.traceLeftOut())
                 .toList();
         return interim().map(known -> known.withOutcome(known.outcome().withWitnesses(paths)));

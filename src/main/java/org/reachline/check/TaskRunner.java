@@ -3,9 +3,9 @@ package org.reachline.check;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import org.reachline.shard.Sighting;
-import org.reachline.task.CheckOptions;
-import org.reachline.task.Witness;
+import org.reachline.explore.shard.Sighting;
+import org.reachline.model.task.CheckOptions;
+import org.reachline.model.task.Witness;
 
 /** Answers tasks, on this machine or on a cluster. Thread-safe, and never waits for a task or another node. */
 @FunctionalInterface

@@ -4,7 +4,7 @@ import java.util.List;
 import java.util.function.Function;
 import org.reachline.explore.Assignment;
 import org.reachline.explore.Exploration;
-import org.reachline.task.CheckOptions;
+import org.reachline.model.task.CheckOptions;
 
 /** Starts the work on a task that a scheduler has given a group. Thread-safe, and never blocks. */
 @FunctionalInterface

@@ -18,17 +18,17 @@ import java.util.Set;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import org.reachline.language.Edits;
-import org.reachline.language.ModuleInvariants;
-import org.reachline.language.ParsedModel;
-import org.reachline.language.text.Allowance;
 import org.reachline.model.Configuration;
 import org.reachline.model.Formula;
 import org.reachline.model.Instance;
 import org.reachline.model.Invariant;
 import org.reachline.model.Place;
 import org.reachline.model.Property;
-import org.reachline.warning.Phrases;
+import org.reachline.model.language.Edits;
+import org.reachline.model.language.ModuleInvariants;
+import org.reachline.model.language.ParsedModel;
+import org.reachline.model.language.text.Allowance;
+import org.reachline.semantics.warning.Phrases;
 
 /**
  * Says in words where a revision asks less of itself than an old model did. It may then have no new finding only because

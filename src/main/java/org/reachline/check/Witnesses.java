@@ -2,16 +2,16 @@ package org.reachline.check;
 
 import static com.google.common.base.Preconditions.checkState;
 
-import org.reachline.interpreter.Interpreter;
-import org.reachline.interpreter.Replay;
-import org.reachline.interpreter.StandstillSearch;
-import org.reachline.interpreter.TimeLockSearch;
 import org.reachline.model.Model;
 import org.reachline.model.State;
 import org.reachline.model.Switch;
-import org.reachline.task.Goal;
-import org.reachline.task.NoVerdictException;
-import org.reachline.task.Witness;
+import org.reachline.model.task.Goal;
+import org.reachline.model.task.Witness;
+import org.reachline.platform.failure.NoVerdictException;
+import org.reachline.semantics.interpreter.Interpreter;
+import org.reachline.semantics.interpreter.Replay;
+import org.reachline.semantics.interpreter.StandstillSearch;
+import org.reachline.semantics.interpreter.TimeLockSearch;
 
 /** Holds what an engine claims against the plain interpreter. */
 public record Witnesses(Model model, Interpreter interpreter) {

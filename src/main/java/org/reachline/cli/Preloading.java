@@ -6,13 +6,13 @@ import com.google.common.hash.Hashing;
 import java.util.List;
 import java.util.Map;
 import org.reachline.check.Result;
+import org.reachline.check.report.Json;
 import org.reachline.cluster.process.Machine;
-import org.reachline.language.ModelReader;
-import org.reachline.language.Sources;
-import org.reachline.report.Json;
-import org.reachline.store.Cbor;
-import org.reachline.task.Outcome;
-import org.reachline.web.ClusterClient;
+import org.reachline.cluster.web.ClusterClient;
+import org.reachline.model.language.ModelReader;
+import org.reachline.model.language.Sources;
+import org.reachline.model.task.Outcome;
+import org.reachline.platform.store.Cbor;
 import org.slf4j.LoggerFactory;
 
 /**

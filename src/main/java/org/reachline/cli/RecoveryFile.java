@@ -7,7 +7,7 @@ import java.io.PrintWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import org.reachline.catalog.RecoveryNote;
-import org.reachline.store.DurableFiles;
+import org.reachline.platform.store.DurableFiles;
 
 /** A {@link RecoveryNote} in a file. One that cannot be written holds up no recovery, which the clock then ranks alone. */
 record RecoveryFile(Path file, PrintWriter err) implements RecoveryNote {

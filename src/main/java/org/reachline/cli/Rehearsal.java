@@ -16,9 +16,9 @@ import org.reachline.cli.exit.ExitCode;
 import org.reachline.cluster.ClusterFile;
 import org.reachline.cluster.node.Node;
 import org.reachline.cluster.node.NodeConfig;
-import org.reachline.transport.Peer;
-import org.reachline.warmup.Loopback;
-import org.reachline.web.ApiServer;
+import org.reachline.cluster.web.ApiServer;
+import org.reachline.platform.transport.Peer;
+import org.reachline.tools.warmup.Loopback;
 
 /**
  * Plays one of a process's three roles on small models, while the JVM records the classes that later starts in that

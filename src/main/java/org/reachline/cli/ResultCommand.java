@@ -9,7 +9,7 @@ import org.reachline.cli.checking.JobWatcher;
 import org.reachline.cli.option.Connection;
 import org.reachline.cli.option.JobSelection;
 import org.reachline.cli.output.Reporting;
-import org.reachline.web.ClusterClient;
+import org.reachline.cluster.web.ClusterClient;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;

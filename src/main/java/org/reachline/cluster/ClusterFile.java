@@ -9,9 +9,9 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
-import org.reachline.store.DurableFiles;
-import org.reachline.transport.Credentials;
-import org.reachline.transport.Peer;
+import org.reachline.platform.store.DurableFiles;
+import org.reachline.platform.transport.Credentials;
+import org.reachline.platform.transport.Peer;
 
 /**
  * The connection file: all that a client or a new node needs to reach a cluster.

@@ -1,8 +1,8 @@
 package org.reachline.cluster;
 
 import java.util.List;
-import org.reachline.task.Progress;
-import org.reachline.transport.Peer;
+import org.reachline.model.task.Progress;
+import org.reachline.platform.transport.Peer;
 
 /**
  * The nodes that the leader hears, and the work in hand.

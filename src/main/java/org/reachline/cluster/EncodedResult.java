@@ -4,7 +4,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
 import org.reachline.check.Result;
-import org.reachline.store.Cbor;
+import org.reachline.platform.store.Cbor;
 
 /** A {@link Result} as {@link Cbor}. It can be passed on piece by piece, while the decoded one may take 100 MB. */
 public interface EncodedResult {

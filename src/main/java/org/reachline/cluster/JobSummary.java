@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
 import org.reachline.check.Against;
 import org.reachline.check.Status;
 import org.reachline.check.Undecided;
-import org.reachline.task.Progress;
+import org.reachline.model.task.Progress;
 
 /**
  * One line of the list of jobs. Times count from the epoch.

@@ -1,7 +1,7 @@
 package org.reachline.cluster;
 
-import org.reachline.language.Sources;
-import org.reachline.task.CheckOptions;
+import org.reachline.model.language.Sources;
+import org.reachline.model.task.CheckOptions;
 
 /**
  * A request to check one model.

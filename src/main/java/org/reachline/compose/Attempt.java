@@ -16,15 +16,15 @@ import org.reachline.compose.diagram.Forest;
 import org.reachline.compose.diagram.Meter;
 import org.reachline.compose.layout.Level;
 import org.reachline.compose.layout.LevelLayout;
+import org.reachline.model.task.Outcome;
+import org.reachline.model.task.Share;
+import org.reachline.model.task.Task;
+import org.reachline.model.task.Verdict;
+import org.reachline.model.task.Witness;
+import org.reachline.model.task.Work;
+import org.reachline.platform.failure.NoVerdictException;
 import org.reachline.property.ClaimJudge;
-import org.reachline.task.NoVerdictException;
-import org.reachline.task.Outcome;
-import org.reachline.task.Share;
-import org.reachline.task.Task;
-import org.reachline.task.Verdict;
-import org.reachline.task.Witness;
-import org.reachline.task.Work;
-import org.reachline.warning.TimeLockProof;
+import org.reachline.semantics.warning.TimeLockProof;
 
 /** One try at a task, in one of its layouts. It holds memory only while it runs. */
 final class Attempt {

@@ -1,7 +1,7 @@
 package org.reachline.compose;
 
 import java.util.List;
-import org.reachline.task.Outcome;
+import org.reachline.model.task.Outcome;
 
 /** The caller's hold on a composition. It is called about every millisecond, on the composing thread. */
 @FunctionalInterface

@@ -13,7 +13,7 @@ import org.reachline.compose.diagram.Forest;
 import org.reachline.compose.diagram.Relation;
 import org.reachline.compose.diagram.Relations;
 import org.reachline.compose.diagram.ValueMap;
-import org.reachline.task.Share;
+import org.reachline.model.task.Share;
 
 /**
  * Counts one configuration's states and edges. Waiting merges states, so edges are counted for each delay in turn, on

@@ -12,13 +12,13 @@ import java.util.stream.IntStream;
 import org.reachline.compose.diagram.MarkingProjection;
 import org.reachline.compose.layout.Level;
 import org.reachline.compose.layout.LevelLayout;
-import org.reachline.markings.DiagramWriter;
-import org.reachline.markings.MarkingDiagram;
-import org.reachline.markings.MarkingDiagram.Kind;
-import org.reachline.markings.PlaceGroup;
 import org.reachline.model.State;
-import org.reachline.task.NoVerdictException;
-import org.reachline.task.Share;
+import org.reachline.model.task.Share;
+import org.reachline.platform.failure.NoVerdictException;
+import org.reachline.states.markings.DiagramWriter;
+import org.reachline.states.markings.MarkingDiagram;
+import org.reachline.states.markings.MarkingDiagram.Kind;
+import org.reachline.states.markings.PlaceGroup;
 
 /**
  * What a composition has found, copied out of its forest as far as the memory allows. It is compressed only when someone

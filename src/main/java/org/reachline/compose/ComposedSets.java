@@ -21,16 +21,16 @@ import org.reachline.compose.diagram.LabelledPaths;
 import org.reachline.compose.diagram.Relation;
 import org.reachline.compose.diagram.Relations;
 import org.reachline.compose.layout.Level;
-import org.reachline.concurrent.Interruption;
-import org.reachline.interpreter.Edge;
-import org.reachline.interpreter.Interpreter;
 import org.reachline.model.Formula;
 import org.reachline.model.Move;
 import org.reachline.model.State;
+import org.reachline.model.task.Goal;
+import org.reachline.model.task.Witness;
+import org.reachline.platform.concurrent.Interruption;
 import org.reachline.property.ReachableSets;
 import org.reachline.property.SetOperation;
-import org.reachline.task.Goal;
-import org.reachline.task.Witness;
+import org.reachline.semantics.interpreter.Edge;
+import org.reachline.semantics.interpreter.Interpreter;
 
 /** A task's sets of reachable states as diagrams. They last as long as the task's forest. */
 final class ComposedSets implements ReachableSets {

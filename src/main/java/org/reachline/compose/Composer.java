@@ -4,12 +4,12 @@ import java.util.List;
 import java.util.Map;
 import org.reachline.model.Model;
 import org.reachline.model.Transition;
-import org.reachline.space.SpaceLimitException;
-import org.reachline.space.Spaces;
-import org.reachline.store.Store;
-import org.reachline.task.MemoryPool;
-import org.reachline.task.NoVerdictException;
-import org.reachline.task.Task;
+import org.reachline.model.task.Task;
+import org.reachline.platform.failure.NoVerdictException;
+import org.reachline.platform.memory.MemoryPool;
+import org.reachline.platform.store.Store;
+import org.reachline.semantics.space.SpaceLimitException;
+import org.reachline.semantics.space.Spaces;
 
 /**
  * Answers tasks by composition, with the same counts and verdicts as exploring them state by state. Thread-safe; one

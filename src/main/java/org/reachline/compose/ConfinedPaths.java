@@ -8,7 +8,7 @@ import org.reachline.compose.diagram.Forest;
 import org.reachline.compose.diagram.Meter;
 import org.reachline.model.Move;
 import org.reachline.model.State;
-import org.reachline.task.Witness;
+import org.reachline.model.task.Witness;
 
 /** Seeks a path that keeps within a set, state by state and guided by the markings of its goal. It need not be a shortest one. */
 final class ConfinedPaths {

@@ -8,7 +8,7 @@ import org.reachline.model.Configuration;
 import org.reachline.model.Model;
 import org.reachline.model.Switch;
 import org.reachline.model.Transition;
-import org.reachline.task.Task;
+import org.reachline.model.task.Task;
 
 /**
  * Decides the tests of places whose tokens never change, such as options and recipe flags. Their readers then have fewer

@@ -10,15 +10,15 @@ import org.jspecify.annotations.Nullable;
 import org.reachline.compose.layout.Layouts;
 import org.reachline.compose.layout.LevelLayout;
 import org.reachline.model.Instance;
-import org.reachline.space.SpaceLimitException;
-import org.reachline.task.NoVerdictException;
-import org.reachline.task.OptionalWork;
-import org.reachline.task.Outcome;
-import org.reachline.task.Task;
-import org.reachline.task.TimeScale;
-import org.reachline.task.Verdict;
-import org.reachline.task.Witness;
-import org.reachline.task.Work;
+import org.reachline.model.task.Outcome;
+import org.reachline.model.task.Task;
+import org.reachline.model.task.TimeScale;
+import org.reachline.model.task.Verdict;
+import org.reachline.model.task.Witness;
+import org.reachline.model.task.Work;
+import org.reachline.platform.failure.NoVerdictException;
+import org.reachline.platform.failure.OptionalWork;
+import org.reachline.semantics.space.SpaceLimitException;
 
 /**
  * One composition. One layout of the levels can cost thousands of times more than another, and nothing tells which but

@@ -1,7 +1,7 @@
 package org.reachline.compose;
 
-import org.reachline.markings.MarkingDiagram;
-import org.reachline.task.Share;
+import org.reachline.model.task.Share;
+import org.reachline.states.markings.MarkingDiagram;
 
 /**
  * All that composition found of one configuration. Each level of the diagrams lists its places twice: for their tokens,

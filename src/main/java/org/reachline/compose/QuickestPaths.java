@@ -6,7 +6,7 @@ import java.util.Map;
 import java.util.Optional;
 import org.reachline.compose.diagram.Forest;
 import org.reachline.compose.diagram.Meter;
-import org.reachline.task.Witness;
+import org.reachline.model.task.Witness;
 
 /**
  * Finds the paths that take the least time, on sets. Given the work it always succeeds, but can cost many times more than counting did.

@@ -17,11 +17,11 @@ import org.reachline.compose.diagram.Meter;
 import org.reachline.compose.layout.KnownOrders;
 import org.reachline.compose.layout.Level;
 import org.reachline.compose.layout.LevelLayout;
-import org.reachline.markings.DiagramLevel;
-import org.reachline.markings.MarkingDiagram;
 import org.reachline.model.Model;
 import org.reachline.model.State;
-import org.reachline.task.Share;
+import org.reachline.model.task.Share;
+import org.reachline.states.markings.DiagramLevel;
+import org.reachline.states.markings.MarkingDiagram;
 
 /** Gives one attempt the configurations whose states are known. One whose levels have changed is computed again. */
 final class Restoration {

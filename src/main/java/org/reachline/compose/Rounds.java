@@ -8,8 +8,8 @@ import java.util.Optional;
 import java.util.function.ToIntBiFunction;
 import org.reachline.compose.diagram.Forest;
 import org.reachline.model.Move;
-import org.reachline.task.Goal;
-import org.reachline.task.Witness;
+import org.reachline.model.task.Goal;
+import org.reachline.model.task.Witness;
 
 /**
  * Runs a task forward in rounds, each a unit of time or a switch, and keeps them so that it can walk back. A path that

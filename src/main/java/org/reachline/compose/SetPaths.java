@@ -10,12 +10,12 @@ import java.util.function.ToIntBiFunction;
 import org.reachline.compose.diagram.Forest;
 import org.reachline.compose.diagram.Images;
 import org.reachline.compose.diagram.Relation;
-import org.reachline.interpreter.Edge;
-import org.reachline.interpreter.Interpreter;
 import org.reachline.model.Move;
 import org.reachline.model.State;
-import org.reachline.task.Goal;
-import org.reachline.task.Witness;
+import org.reachline.model.task.Goal;
+import org.reachline.model.task.Witness;
+import org.reachline.semantics.interpreter.Edge;
+import org.reachline.semantics.interpreter.Interpreter;
 
 /**
  * Finds paths into sets of states. Rings of predecessors around the goal give the fewest moves, but far from the goal

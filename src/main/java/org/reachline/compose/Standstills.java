@@ -6,7 +6,7 @@ import java.util.List;
 import java.util.Map;
 import org.reachline.compose.diagram.Forest;
 import org.reachline.compose.diagram.Relation;
-import org.reachline.task.Goal;
+import org.reachline.model.task.Goal;
 
 /**
  * Finds the states of a task that are no deadlocks, and from which no path leads to a step that falls due. Use once.

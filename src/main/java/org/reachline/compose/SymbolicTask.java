@@ -25,7 +25,7 @@ import org.reachline.model.Configuration;
 import org.reachline.model.Formula;
 import org.reachline.model.Model;
 import org.reachline.model.Switch;
-import org.reachline.task.Task;
+import org.reachline.model.task.Task;
 
 /** A task with all its configurations and switches as relations in one forest. Not thread-safe. */
 final class SymbolicTask {

@@ -7,7 +7,7 @@ import org.reachline.compose.diagram.Relations;
 import org.reachline.compose.relation.FormulaFilters;
 import org.reachline.model.Formula;
 import org.reachline.model.Invariant;
-import org.reachline.task.Goal;
+import org.reachline.model.task.Goal;
 
 /** A goal, and the way to select the moments that meet it from a set. */
 record Target(Goal goal, IntUnaryOperator select) {

@@ -3,8 +3,8 @@ package org.reachline.compose;
 import java.util.List;
 import java.util.function.ToIntFunction;
 import org.reachline.compose.diagram.Forest;
-import org.reachline.concurrent.Interruption;
 import org.reachline.model.State;
+import org.reachline.platform.concurrent.Interruption;
 
 /** A set of moments in every configuration of a task. It stays valid until it is closed, however the forest is tidied. */
 final class TaskSet implements AutoCloseable {

@@ -5,10 +5,10 @@ import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.reachline.compose.diagram.Images;
-import org.reachline.concurrent.Interruption;
 import org.reachline.model.Move;
-import org.reachline.task.Goal;
-import org.reachline.task.Witness;
+import org.reachline.model.task.Goal;
+import org.reachline.model.task.Witness;
+import org.reachline.platform.concurrent.Interruption;
 
 /**
  * A state of the graph with a path to it. Visits to the same state are equal, whatever their paths. Immutable.

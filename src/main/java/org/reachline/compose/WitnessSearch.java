@@ -14,9 +14,9 @@ import org.jspecify.annotations.Nullable;
 import org.reachline.compose.diagram.Forest;
 import org.reachline.compose.diagram.Meter;
 import org.reachline.compose.layout.LevelLayout;
-import org.reachline.task.FoundPaths;
-import org.reachline.task.Goal;
-import org.reachline.task.Witness;
+import org.reachline.model.task.FoundPaths;
+import org.reachline.model.task.Goal;
+import org.reachline.model.task.Witness;
 
 /**
  * Finds paths to goals that are known to be reachable, in three ways from the best paths to the surest. A short

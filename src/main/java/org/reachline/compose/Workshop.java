@@ -1,8 +1,8 @@
 package org.reachline.compose;
 
 import java.util.List;
-import org.reachline.space.Spaces;
-import org.reachline.task.MemoryPool;
+import org.reachline.platform.memory.MemoryPool;
+import org.reachline.semantics.space.Spaces;
 
 /** What all compositions of a process share. Thread-safe. */
 record Workshop(Spaces spaces, List<MemoryPool> pools, Tuning tuning) {}

@@ -2,8 +2,8 @@ package org.reachline.explore;
 
 import java.util.List;
 import java.util.function.BooleanSupplier;
-import org.reachline.task.CheckOptions;
-import org.reachline.transport.Peer;
+import org.reachline.model.task.CheckOptions;
+import org.reachline.platform.transport.Peer;
 
 /**
  * One attempt at exploring a task.

@@ -3,11 +3,11 @@ package org.reachline.explore;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import org.reachline.markings.MarkingDiagram;
-import org.reachline.shard.Sighting;
-import org.reachline.task.Outcome;
-import org.reachline.task.Progress;
-import org.reachline.transport.Peer;
+import org.reachline.explore.shard.Sighting;
+import org.reachline.model.task.Outcome;
+import org.reachline.model.task.Progress;
+import org.reachline.platform.transport.Peer;
+import org.reachline.states.markings.MarkingDiagram;
 
 /** A running attempt. Thread-safe. */
 public interface Exploration {

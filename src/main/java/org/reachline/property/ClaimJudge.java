@@ -6,14 +6,14 @@ import java.util.Collections;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
-import org.reachline.concurrent.Interruption;
-import org.reachline.interpreter.Interpreter;
 import org.reachline.model.Claim;
 import org.reachline.model.Formula;
 import org.reachline.model.State;
-import org.reachline.task.ShortestTraces;
-import org.reachline.task.Task;
-import org.reachline.task.Verdict;
+import org.reachline.model.task.ShortestTraces;
+import org.reachline.model.task.Task;
+import org.reachline.model.task.Verdict;
+import org.reachline.platform.concurrent.Interruption;
+import org.reachline.semantics.interpreter.Interpreter;
 
 /** Answers a task's claims from the sets of its reachable states, whichever method holds those. */
 public final class ClaimJudge {

@@ -1,7 +1,7 @@
 package org.reachline.property;
 
 import org.reachline.model.StateFormula;
-import org.reachline.task.Verdict;
+import org.reachline.model.task.Verdict;
 
 /**
  * Judges one CTL formula in the initial state. The trace of a false one follows the paths whose existence makes it

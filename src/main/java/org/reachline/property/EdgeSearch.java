@@ -5,9 +5,9 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
 import java.util.function.Predicate;
-import org.reachline.interpreter.Edge;
-import org.reachline.interpreter.Interpreter;
 import org.reachline.model.State;
+import org.reachline.semantics.interpreter.Edge;
+import org.reachline.semantics.interpreter.Interpreter;
 
 /**
  * Looks for an edge from a state by asking about a batch of them at a time. A long wait or a wide step has more edges than

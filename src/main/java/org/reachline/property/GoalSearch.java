@@ -7,18 +7,18 @@ import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
-import org.reachline.interpreter.Interpreter;
 import org.reachline.model.Claim;
 import org.reachline.model.Formula;
 import org.reachline.model.Invariant;
 import org.reachline.model.Model;
 import org.reachline.model.State;
 import org.reachline.model.Switch;
-import org.reachline.task.Goal;
-import org.reachline.task.ShortestTraces;
-import org.reachline.task.Task;
-import org.reachline.task.Verdict;
-import org.reachline.task.Witness;
+import org.reachline.model.task.Goal;
+import org.reachline.model.task.ShortestTraces;
+import org.reachline.model.task.Task;
+import org.reachline.model.task.Verdict;
+import org.reachline.model.task.Witness;
+import org.reachline.semantics.interpreter.Interpreter;
 
 /**
  * Finds time locks, and the paths to any goals, from the sets of a task's reachable states. The task may have several entries,

@@ -10,10 +10,10 @@ import java.util.OptionalInt;
 import java.util.Queue;
 import java.util.Set;
 import java.util.stream.IntStream;
-import org.reachline.concurrent.Interruption;
 import org.reachline.model.Model;
 import org.reachline.model.State;
 import org.reachline.model.Switch;
+import org.reachline.platform.concurrent.Interruption;
 
 /** Bounds how many switches in a row, with no wait, it takes to get anywhere that such switches lead. */
 final class IdleSwitches {

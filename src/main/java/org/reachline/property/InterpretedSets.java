@@ -19,13 +19,13 @@ import java.util.function.IntPredicate;
 import java.util.function.IntUnaryOperator;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
-import org.reachline.interpreter.Edge;
-import org.reachline.interpreter.Interpreter;
-import org.reachline.interpreter.SearchBudget;
-import org.reachline.interpreter.TimeLockSearch;
 import org.reachline.model.Formula;
 import org.reachline.model.Move;
 import org.reachline.model.State;
+import org.reachline.semantics.interpreter.Edge;
+import org.reachline.semantics.interpreter.Interpreter;
+import org.reachline.semantics.interpreter.SearchBudget;
+import org.reachline.semantics.interpreter.TimeLockSearch;
 
 /** The plain meaning of each operation, on a small graph that the interpreter lists and the heap holds. */
 public final class InterpretedSets implements ReachableSets {

@@ -6,9 +6,9 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import org.reachline.interpreter.SearchBudget;
-import org.reachline.interpreter.StateChange;
 import org.reachline.model.State;
+import org.reachline.semantics.interpreter.SearchBudget;
+import org.reachline.semantics.interpreter.StateChange;
 
 /** Numbers states, and holds each as its difference from the first of its configuration. Not thread-safe. */
 final class ListedStates {

@@ -5,17 +5,17 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Predicate;
-import org.reachline.interpreter.Edge;
-import org.reachline.interpreter.Interpreter;
 import org.reachline.model.Move;
 import org.reachline.model.State;
+import org.reachline.semantics.interpreter.Edge;
+import org.reachline.semantics.interpreter.Interpreter;
 
 /**
  * Numbered sets of the reachable states of a task. A switch that leads outside is no edge here. This is all that
  * a method must offer for properties to be judged; the sets stay wherever it keeps them.
  *
  * <p>One thread makes all calls, and they take effect in order. A call that returns nothing may return before its work
- * is done, and the others may block. Any may throw {@link org.reachline.task.NoVerdictException}.
+ * is done, and the others may block. Any may throw {@link org.reachline.platform.failure.NoVerdictException}.
  */
 public interface ReachableSets {
     /** The number of the set of all reachable states. It exists from the start and is never released. */

@@ -4,7 +4,7 @@ import java.math.BigInteger;
 import java.util.OptionalInt;
 import org.reachline.model.Claim;
 import org.reachline.model.Model;
-import org.reachline.task.Verdict;
+import org.reachline.model.task.Verdict;
 
 /** Judges one {@code leads to}: first whether the response must come at all, and then how late it can. */
 final class ResponseCheck {

@@ -20,13 +20,13 @@ import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import org.reachline.interpreter.Edge;
-import org.reachline.interpreter.Interpreter;
 import org.reachline.model.Move;
 import org.reachline.model.State;
-import org.reachline.task.ShortestTraces;
-import org.reachline.task.Verdict;
-import org.reachline.task.Witness;
+import org.reachline.model.task.ShortestTraces;
+import org.reachline.model.task.Verdict;
+import org.reachline.model.task.Witness;
+import org.reachline.semantics.interpreter.Edge;
+import org.reachline.semantics.interpreter.Interpreter;
 
 /** Builds one trace from the initial state, piece by piece, with the interpreter and the sets as its guide. Use once. */
 final class TraceBuilder {

@@ -9,15 +9,15 @@ import java.util.function.ObjIntConsumer;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import org.reachline.interpreter.FutureBound;
-import org.reachline.interpreter.Interpreter;
-import org.reachline.interpreter.SearchBudget;
 import org.reachline.model.Claim;
 import org.reachline.model.Move;
 import org.reachline.model.State;
 import org.reachline.model.StateFormula;
-import org.reachline.task.NoVerdictException;
-import org.reachline.task.Verdict;
+import org.reachline.model.task.Verdict;
+import org.reachline.platform.failure.NoVerdictException;
+import org.reachline.semantics.interpreter.FutureBound;
+import org.reachline.semantics.interpreter.Interpreter;
+import org.reachline.semantics.interpreter.SearchBudget;
 
 /**
  * Holds the trace of a claim against the plain interpreter: that it is a path, that its loop closes, and that it shows

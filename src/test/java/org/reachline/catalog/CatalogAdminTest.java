@@ -14,7 +14,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.reachline.catalog.disk.CatalogFolder;
 import org.reachline.catalog.protocol.Group;
-import org.reachline.transport.Peer;
+import org.reachline.platform.transport.Peer;
 
 class CatalogAdminTest {
     @TempDir

@@ -15,8 +15,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.reachline.platform.transport.Peer;
 import org.reachline.testing.MemoryNetwork;
-import org.reachline.transport.Peer;
 
 class CatalogTest {
     @TempDir

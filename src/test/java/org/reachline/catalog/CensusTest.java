@@ -23,11 +23,11 @@ import org.reachline.catalog.protocol.Position;
 import org.reachline.catalog.protocol.Request;
 import org.reachline.catalog.protocol.Roster;
 import org.reachline.catalog.protocol.Standing;
-import org.reachline.store.Cbor;
+import org.reachline.platform.store.Cbor;
+import org.reachline.platform.transport.Peer;
+import org.reachline.platform.transport.Topic;
+import org.reachline.platform.transport.Transport;
 import org.reachline.testing.MemoryNetwork;
-import org.reachline.transport.Peer;
-import org.reachline.transport.Topic;
-import org.reachline.transport.Transport;
 
 /** The nodes here only answer looks, from a script. */
 class CensusTest {

@@ -23,8 +23,8 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.reachline.catalog.FaultyDisks.Operation;
 import org.reachline.catalog.protocol.Standing;
+import org.reachline.platform.transport.Peer;
 import org.reachline.testing.MemoryNetwork;
-import org.reachline.transport.Peer;
 import org.slf4j.LoggerFactory;
 
 /**

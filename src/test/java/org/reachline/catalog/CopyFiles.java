@@ -16,7 +16,7 @@ import org.reachline.catalog.disk.CatalogFolder;
 import org.reachline.catalog.disk.Copy;
 import org.reachline.catalog.protocol.Group;
 import org.reachline.catalog.raft.StoredRoster;
-import org.reachline.store.Cbor;
+import org.reachline.platform.store.Cbor;
 
 /** Finds and damages the files of a member's copy. */
 final class CopyFiles {

@@ -14,7 +14,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.reachline.catalog.guard.Survey;
-import org.reachline.transport.Peer;
+import org.reachline.platform.transport.Peer;
 
 /** Damage costs only what lies behind it, and never in silence. */
 class DamageTest {

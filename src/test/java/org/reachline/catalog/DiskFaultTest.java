@@ -28,7 +28,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.reachline.catalog.disk.CatalogFolder;
 import org.reachline.catalog.guard.Survey;
 import org.reachline.catalog.raft.Tuning;
-import org.reachline.store.Folders;
+import org.reachline.platform.store.Folders;
 
 class DiskFaultTest {
     @TempDir

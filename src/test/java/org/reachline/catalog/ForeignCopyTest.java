@@ -17,7 +17,7 @@ import org.reachline.catalog.disk.CatalogFolder;
 import org.reachline.catalog.protocol.Group;
 import org.reachline.catalog.protocol.Listing;
 import org.reachline.catalog.protocol.Roster;
-import org.reachline.transport.Peer;
+import org.reachline.platform.transport.Peer;
 
 /** Another cluster's copy counts for nothing, even if it is of a later generation. */
 class ForeignCopyTest {

@@ -24,7 +24,7 @@ import org.reachline.catalog.FaultyDisks.Operation;
 import org.reachline.catalog.guard.Survey;
 import org.reachline.catalog.protocol.Position;
 import org.reachline.catalog.raft.Tuning;
-import org.reachline.transport.Peer;
+import org.reachline.platform.transport.Peer;
 
 /** One member of three has a disk that neither works nor fails. */
 class HungDiskTest {

@@ -24,7 +24,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import org.reachline.catalog.guard.Survey;
 import org.reachline.catalog.raft.Tuning;
-import org.reachline.store.Folders;
+import org.reachline.platform.store.Folders;
 
 /** Reads and writes that fail, on copies whose bytes are sound. */
 class IoErrorTest {

@@ -16,9 +16,9 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import org.reachline.catalog.guard.Survey;
+import org.reachline.platform.transport.Peer;
+import org.reachline.platform.transport.Transport;
 import org.reachline.testing.MemoryNetwork;
-import org.reachline.transport.Peer;
-import org.reachline.transport.Transport;
 
 /** Members come back under their names, at other addresses. */
 class MovedMemberTest {

@@ -16,7 +16,7 @@ import org.reachline.catalog.guard.Survey;
 import org.reachline.catalog.protocol.Roster;
 import org.reachline.catalog.protocol.Standing;
 import org.reachline.catalog.raft.Tuning;
-import org.reachline.transport.Peer;
+import org.reachline.platform.transport.Peer;
 
 /** A log or a disk that names earlier members must neither serve, nor make the present ones give up their copies. */
 class OlderMembersTest {

@@ -28,11 +28,11 @@ import org.reachline.catalog.disk.CatalogFolder;
 import org.reachline.catalog.disk.Changes;
 import org.reachline.catalog.disk.Table;
 import org.reachline.catalog.protocol.Group;
-import org.reachline.store.Cbor;
+import org.reachline.platform.store.Cbor;
+import org.reachline.platform.transport.Credentials;
+import org.reachline.platform.transport.NettyTransport;
+import org.reachline.platform.transport.Peer;
 import org.reachline.testing.MemoryNetwork;
-import org.reachline.transport.Credentials;
-import org.reachline.transport.NettyTransport;
-import org.reachline.transport.Peer;
 
 class OtherReleaseTest {
     @TempDir

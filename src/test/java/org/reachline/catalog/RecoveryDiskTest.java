@@ -35,9 +35,9 @@ import org.reachline.catalog.FaultyDisks.Operation;
 import org.reachline.catalog.protocol.Group;
 import org.reachline.catalog.protocol.Request;
 import org.reachline.catalog.protocol.Standing;
-import org.reachline.store.Cbor;
-import org.reachline.transport.Peer;
-import org.reachline.transport.Transport;
+import org.reachline.platform.store.Cbor;
+import org.reachline.platform.transport.Peer;
+import org.reachline.platform.transport.Transport;
 
 /** Recoveries beside a node that answers, and whose disk fails all writes or is slow. */
 class RecoveryDiskTest {

@@ -31,9 +31,9 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import org.reachline.catalog.FaultyDisks.Operation;
 import org.reachline.catalog.protocol.Request;
-import org.reachline.store.Cbor;
-import org.reachline.transport.Peer;
-import org.reachline.transport.Transport;
+import org.reachline.platform.store.Cbor;
+import org.reachline.platform.transport.Peer;
+import org.reachline.platform.transport.Transport;
 
 /** Members that a recovery has left out for their disks can write again before it is over. */
 class RecoveryFenceTest {

@@ -27,10 +27,10 @@ import org.junit.jupiter.api.io.TempDir;
 import org.reachline.catalog.protocol.Group;
 import org.reachline.catalog.protocol.Request;
 import org.reachline.catalog.protocol.Standing;
-import org.reachline.store.Cbor;
-import org.reachline.transport.Peer;
-import org.reachline.transport.Topic;
-import org.reachline.transport.Transport;
+import org.reachline.platform.store.Cbor;
+import org.reachline.platform.transport.Peer;
+import org.reachline.platform.transport.Topic;
+import org.reachline.platform.transport.Transport;
 
 /** Changes of members that meet writes, an old connection file, or what an interrupted command has left. */
 class RepeatedChangeTest {

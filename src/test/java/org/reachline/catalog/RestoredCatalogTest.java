@@ -14,7 +14,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.reachline.catalog.protocol.Standing;
-import org.reachline.transport.Peer;
+import org.reachline.platform.transport.Peer;
 
 /** A restore cuts a history off, and no disk of that history may be merged with the one that follows. */
 class RestoredCatalogTest {

@@ -16,7 +16,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.reachline.catalog.disk.CatalogFolder;
 import org.reachline.catalog.protocol.Departure;
 import org.reachline.catalog.protocol.Group;
-import org.reachline.transport.Peer;
+import org.reachline.platform.transport.Peer;
 
 /** Copies that have missed a change of members must not carry on as a catalog of their own. */
 class SecondCatalogTest {

@@ -21,7 +21,7 @@ import org.reachline.catalog.protocol.Generations;
 import org.reachline.catalog.protocol.Group;
 import org.reachline.catalog.protocol.Request;
 import org.reachline.catalog.protocol.Standing;
-import org.reachline.transport.Peer;
+import org.reachline.platform.transport.Peer;
 
 /** A copy that was set aside may still be the only one that holds a write. */
 class SupersededCopyTest {

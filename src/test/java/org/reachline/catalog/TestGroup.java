@@ -37,10 +37,10 @@ import org.reachline.catalog.protocol.Request;
 import org.reachline.catalog.protocol.Roster;
 import org.reachline.catalog.protocol.Standing;
 import org.reachline.catalog.raft.Tuning;
-import org.reachline.store.Folders;
+import org.reachline.platform.store.Folders;
+import org.reachline.platform.transport.Peer;
+import org.reachline.platform.transport.Transport;
 import org.reachline.testing.MemoryNetwork;
-import org.reachline.transport.Peer;
-import org.reachline.transport.Transport;
 
 /** Catalog members in one process, whose network and disks a test can tamper with. Thread-safe. */
 final class TestGroup implements AutoCloseable {

@@ -14,7 +14,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.reachline.catalog.disk.CatalogFolder;
-import org.reachline.store.Folders;
+import org.reachline.platform.store.Folders;
 import org.slf4j.LoggerFactory;
 
 /**

@@ -3,8 +3,8 @@ package org.reachline.check;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;
-import org.reachline.interpreter.Interpreter;
-import org.reachline.interpreter.SearchBudget;
+import org.reachline.semantics.interpreter.Interpreter;
+import org.reachline.semantics.interpreter.SearchBudget;
 import org.reachline.testing.Models;
 
 final class EndSearchTest {

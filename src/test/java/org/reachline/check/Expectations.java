@@ -6,11 +6,11 @@ import static org.assertj.core.api.Assertions.tuple;
 import java.util.List;
 import org.reachline.model.Configuration;
 import org.reachline.model.Model;
-import org.reachline.task.Goal;
-import org.reachline.task.Outcome;
-import org.reachline.task.Share;
-import org.reachline.task.Task;
-import org.reachline.task.Witness;
+import org.reachline.model.task.Goal;
+import org.reachline.model.task.Outcome;
+import org.reachline.model.task.Share;
+import org.reachline.model.task.Task;
+import org.reachline.model.task.Witness;
 import org.reachline.testing.Outcomes;
 import org.reachline.testing.PlainExplorer;
 

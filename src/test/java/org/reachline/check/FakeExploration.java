@@ -4,8 +4,8 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.reachline.explore.Assignment;
 import org.reachline.explore.Exploration;
-import org.reachline.task.Outcome;
-import org.reachline.task.Progress;
+import org.reachline.model.task.Outcome;
+import org.reachline.model.task.Progress;
 
 /** An exploration that ends when a test completes its outcome, or when it is cancelled. */
 public record FakeExploration(int threads, CompletableFuture<Outcome> outcome, CompletableFuture<Boolean> suspended)

@@ -7,7 +7,7 @@ import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.atomic.AtomicReference;
 import org.reachline.explore.Assignment;
 import org.reachline.explore.Exploration;
-import org.reachline.task.Progress;
+import org.reachline.model.task.Progress;
 
 /** A planner's run that explores at once, and that answers or fails only when a test says so or it is cancelled. */
 public record FakeRun(

@@ -7,12 +7,12 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
 import java.util.function.Predicate;
-import org.reachline.canonical.CanonicalTask;
-import org.reachline.task.CheckOptions;
-import org.reachline.task.NoVerdictException;
-import org.reachline.task.Outcome;
-import org.reachline.task.Progress;
-import org.reachline.task.Task;
+import org.reachline.model.canonical.CanonicalTask;
+import org.reachline.model.task.CheckOptions;
+import org.reachline.model.task.Outcome;
+import org.reachline.model.task.Progress;
+import org.reachline.model.task.Task;
+import org.reachline.platform.failure.NoVerdictException;
 import org.reachline.testing.PlainExplorer;
 
 /** Answers tasks with the plain explorer or another engine, one at a time in a seeded order, on the test's thread. */

@@ -7,7 +7,7 @@ import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.reachline.cluster.ClusterFile;
-import org.reachline.transport.Peer;
+import org.reachline.platform.transport.Peer;
 
 class ClusterCommandTest {
     @TempDir

@@ -23,13 +23,13 @@ import org.reachline.check.Against;
 import org.reachline.check.Counterexample;
 import org.reachline.check.Finding;
 import org.reachline.check.Result;
-import org.reachline.check.local.LocalChecker;
-import org.reachline.language.ModelReader;
-import org.reachline.language.Sources;
-import org.reachline.report.Json;
-import org.reachline.task.CheckOptions;
+import org.reachline.check.report.Json;
+import org.reachline.cluster.local.LocalChecker;
+import org.reachline.model.language.ModelReader;
+import org.reachline.model.language.Sources;
+import org.reachline.model.task.CheckOptions;
+import org.reachline.semantics.warning.Warning;
 import org.reachline.testing.Models;
-import org.reachline.warning.Warning;
 
 /** A comparison with an old model calls nothing fixed or fine that it has not checked. */
 final class ComparisonTest {

@@ -25,8 +25,8 @@ import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.reachline.check.Result;
 import org.reachline.cluster.ClusterFile;
+import org.reachline.platform.transport.Peer;
 import org.reachline.testing.ExtremeModels;
-import org.reachline.transport.Peer;
 
 /**
  * Takes models that are extreme in one way through all that a user can do with a job, here and on node processes with

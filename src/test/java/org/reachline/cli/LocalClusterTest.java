@@ -18,8 +18,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.reachline.cluster.ClusterFile;
-import org.reachline.store.Folders;
-import org.reachline.transport.Peer;
+import org.reachline.platform.store.Folders;
+import org.reachline.platform.transport.Peer;
 
 /** The operator's commands, on node processes that {@code cluster up} has started. */
 @Timeout(900)

@@ -27,9 +27,9 @@ import org.reachline.check.Result;
 import org.reachline.cluster.ClusterFile;
 import org.reachline.cluster.node.Node;
 import org.reachline.cluster.node.NodeConfig;
-import org.reachline.store.Release;
-import org.reachline.transport.Peer;
-import org.reachline.web.ApiServer;
+import org.reachline.cluster.web.ApiServer;
+import org.reachline.platform.store.Release;
+import org.reachline.platform.transport.Peer;
 
 /** What engineers ask of a night's results, on this machine and on a cluster of one node. */
 @Timeout(300)

@@ -13,7 +13,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.reachline.cli.option.Identity;
 import org.reachline.cli.option.LastAddress;
 import org.reachline.cluster.ClusterFile;
-import org.reachline.transport.Peer;
+import org.reachline.platform.transport.Peer;
 import picocli.CommandLine;
 
 class NodeCommandTest {

@@ -24,9 +24,9 @@ import org.reachline.check.Status;
 import org.reachline.cli.checking.Ticket;
 import org.reachline.cli.output.Reporting;
 import org.reachline.cluster.ClusterFile;
-import org.reachline.task.Progress;
+import org.reachline.model.task.Progress;
+import org.reachline.platform.transport.Peer;
 import org.reachline.testing.Models;
-import org.reachline.transport.Peer;
 import picocli.CommandLine;
 
 /** No model costs another its result, and no output is lost, stale or a place for the secret. */

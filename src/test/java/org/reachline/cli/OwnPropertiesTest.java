@@ -15,7 +15,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.reachline.check.PropertyResult;
 import org.reachline.check.Result;
-import org.reachline.language.text.Allowance;
+import org.reachline.model.language.text.Allowance;
 import org.reachline.testing.Models;
 
 /** What a user gets for a model's own properties, and for a net's formula file. */

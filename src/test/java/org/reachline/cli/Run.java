@@ -12,7 +12,7 @@ import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.reachline.check.Result;
-import org.reachline.report.Json;
+import org.reachline.check.report.Json;
 
 /** What a command printed, and how it ended. */
 record Run(int exitCode, String out, String err) {

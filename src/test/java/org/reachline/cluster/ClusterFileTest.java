@@ -11,7 +11,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.api.io.TempDir;
-import org.reachline.transport.Peer;
+import org.reachline.platform.transport.Peer;
 
 class ClusterFileTest {
     private static final ClusterFile CLUSTER = ClusterFile.create(List.of(new Peer("a", "localhost", 7000, "here")));

@@ -12,19 +12,19 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.reachline.canonical.CanonicalTask;
-import org.reachline.generate.family.Family;
-import org.reachline.generate.line.LineText;
 import org.reachline.model.Rules;
-import org.reachline.task.MemoryPool;
-import org.reachline.task.Outcome;
-import org.reachline.task.Task;
-import org.reachline.task.TimeScale;
+import org.reachline.model.canonical.CanonicalTask;
+import org.reachline.model.task.Outcome;
+import org.reachline.model.task.Task;
+import org.reachline.model.task.TimeScale;
+import org.reachline.platform.memory.MemoryPool;
 import org.reachline.testing.Models;
 import org.reachline.testing.Outcomes;
 import org.reachline.testing.PlainExplorer;
 import org.reachline.testing.RandomModels;
 import org.reachline.testing.ScaledModels;
+import org.reachline.tools.generate.family.Family;
+import org.reachline.tools.generate.line.LineText;
 
 /** Set {@code -Dreachline.seeds=10000} for a long run. */
 class ComposerAgreementTest {

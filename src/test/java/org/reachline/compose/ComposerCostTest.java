@@ -13,17 +13,17 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
-import org.reachline.generate.family.Family;
-import org.reachline.generate.line.LineText;
-import org.reachline.language.ModelReader;
-import org.reachline.language.ParsedModel;
 import org.reachline.model.Model;
-import org.reachline.store.Store;
-import org.reachline.task.MemoryPool;
-import org.reachline.task.Outcome;
-import org.reachline.task.Task;
+import org.reachline.model.language.ModelReader;
+import org.reachline.model.language.ParsedModel;
+import org.reachline.model.task.Outcome;
+import org.reachline.model.task.Task;
+import org.reachline.platform.memory.MemoryPool;
+import org.reachline.platform.store.Store;
 import org.reachline.testing.Models;
 import org.reachline.testing.PlainExplorer;
+import org.reachline.tools.generate.family.Family;
+import org.reachline.tools.generate.line.LineText;
 
 /** Holds composition to its costs. Work is counted in polls of the budget, which no load on the machine changes. */
 class ComposerCostTest {

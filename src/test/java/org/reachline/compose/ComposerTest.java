@@ -11,12 +11,12 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.reachline.model.Model;
-import org.reachline.store.Store;
-import org.reachline.task.MemoryPool;
-import org.reachline.task.NoVerdictException;
-import org.reachline.task.Outcome;
-import org.reachline.task.Share;
-import org.reachline.task.Task;
+import org.reachline.model.task.Outcome;
+import org.reachline.model.task.Share;
+import org.reachline.model.task.Task;
+import org.reachline.platform.failure.NoVerdictException;
+import org.reachline.platform.memory.MemoryPool;
+import org.reachline.platform.store.Store;
 import org.reachline.testing.Models;
 import org.reachline.testing.PlainExplorer;
 

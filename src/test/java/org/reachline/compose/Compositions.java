@@ -5,11 +5,11 @@ import java.util.List;
 import java.util.Map;
 import org.reachline.compose.layout.Grain;
 import org.reachline.compose.layout.Layouts;
-import org.reachline.space.Spaces;
-import org.reachline.store.Store;
-import org.reachline.task.MemoryPool;
-import org.reachline.task.Outcome;
-import org.reachline.task.Task;
+import org.reachline.model.task.Outcome;
+import org.reachline.model.task.Task;
+import org.reachline.platform.memory.MemoryPool;
+import org.reachline.platform.store.Store;
+import org.reachline.semantics.space.Spaces;
 
 /** Composes small tasks in every kind of layout, and in the ways that only large ones take by themselves. Thread-safe. */
 public final class Compositions {

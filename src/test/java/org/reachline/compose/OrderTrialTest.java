@@ -7,9 +7,9 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.reachline.store.Store;
-import org.reachline.task.MemoryPool;
-import org.reachline.task.Task;
+import org.reachline.model.task.Task;
+import org.reachline.platform.memory.MemoryPool;
+import org.reachline.platform.store.Store;
 import org.reachline.testing.Models;
 
 final class OrderTrialTest {

@@ -7,14 +7,14 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
-import org.reachline.canonical.CanonicalTask;
-import org.reachline.interpreter.Interpreter;
 import org.reachline.model.Formula;
-import org.reachline.store.Cbor;
-import org.reachline.task.Outcome;
-import org.reachline.task.Task;
-import org.reachline.task.Verdict;
-import org.reachline.task.Work;
+import org.reachline.model.canonical.CanonicalTask;
+import org.reachline.model.task.Outcome;
+import org.reachline.model.task.Task;
+import org.reachline.model.task.Verdict;
+import org.reachline.model.task.Work;
+import org.reachline.platform.store.Cbor;
+import org.reachline.semantics.interpreter.Interpreter;
 import org.reachline.testing.RandomClaims;
 
 class ClaimJudgeTest {

@@ -15,15 +15,15 @@ import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import org.reachline.interpreter.Edge;
-import org.reachline.interpreter.Interpreter;
 import org.reachline.model.Claim;
 import org.reachline.model.Move;
 import org.reachline.model.State;
 import org.reachline.model.StateFormula;
-import org.reachline.task.Task;
-import org.reachline.task.Verdict;
-import org.reachline.task.Witness;
+import org.reachline.model.task.Task;
+import org.reachline.model.task.Verdict;
+import org.reachline.model.task.Witness;
+import org.reachline.semantics.interpreter.Edge;
+import org.reachline.semantics.interpreter.Interpreter;
 
 /**
  * The yardstick for verdicts. It follows the language's definitions state by state, and shares neither the reductions

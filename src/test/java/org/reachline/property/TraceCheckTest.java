@@ -7,12 +7,12 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.reachline.concurrent.Interruption;
-import org.reachline.interpreter.Interpreter;
-import org.reachline.language.ModelReader;
-import org.reachline.language.ParsedModel;
 import org.reachline.model.Move;
-import org.reachline.task.Verdict;
+import org.reachline.model.language.ModelReader;
+import org.reachline.model.language.ParsedModel;
+import org.reachline.model.task.Verdict;
+import org.reachline.platform.concurrent.Interruption;
+import org.reachline.semantics.interpreter.Interpreter;
 import org.reachline.testing.Models;
 
 final class TraceCheckTest {

@@ -9,11 +9,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import org.reachline.language.ModelReader;
-import org.reachline.language.Sources;
-import org.reachline.language.diagnostic.ModelException;
 import org.reachline.model.Model;
-import org.reachline.task.Task;
+import org.reachline.model.language.ModelReader;
+import org.reachline.model.language.Sources;
+import org.reachline.model.language.diagnostic.ModelException;
+import org.reachline.model.task.Task;
 
 /** The text of a random model, spread over one file or several, with seeded edits. Immutable. */
 public final class Draft {

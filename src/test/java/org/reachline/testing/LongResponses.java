@@ -1,9 +1,9 @@
 package org.reachline.testing;
 
 import java.util.List;
-import org.reachline.language.ModelReader;
-import org.reachline.language.ParsedModel;
-import org.reachline.task.Task;
+import org.reachline.model.language.ModelReader;
+import org.reachline.model.language.ParsedModel;
+import org.reachline.model.task.Task;
 
 /** Seeded lines whose response takes many steps, and which can change modes in no time meanwhile. */
 public final class LongResponses {

@@ -2,7 +2,7 @@ package org.reachline.testing;
 
 import java.util.HashMap;
 import java.util.Map;
-import org.reachline.shard.SpillFiles;
+import org.reachline.explore.shard.SpillFiles;
 
 /** Files on the heap. */
 public final class MemoryFiles implements SpillFiles {

@@ -2,9 +2,9 @@ package org.reachline.testing;
 
 import java.nio.charset.StandardCharsets;
 import java.util.Map;
-import org.reachline.language.ModelReader;
-import org.reachline.language.Sources;
 import org.reachline.model.Model;
+import org.reachline.model.language.ModelReader;
+import org.reachline.model.language.Sources;
 
 /** Reads models that a test gives as text. */
 public final class Models {

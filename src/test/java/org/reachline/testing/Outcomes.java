@@ -3,11 +3,11 @@ package org.reachline.testing;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import org.reachline.model.task.Goal;
+import org.reachline.model.task.Outcome;
+import org.reachline.model.task.Task;
+import org.reachline.model.task.Witness;
 import org.reachline.property.PlainVerdicts;
-import org.reachline.task.Goal;
-import org.reachline.task.Outcome;
-import org.reachline.task.Task;
-import org.reachline.task.Witness;
 
 /** Compares an engine's answers with the plain interpreter's. */
 public final class Outcomes {

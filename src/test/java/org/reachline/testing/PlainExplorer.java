@@ -11,20 +11,20 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.stream.IntStream;
-import org.reachline.interpreter.Interpreter;
-import org.reachline.interpreter.Replay;
-import org.reachline.interpreter.StandstillSearch;
-import org.reachline.interpreter.TimeLockSearch;
 import org.reachline.model.Model;
 import org.reachline.model.Move;
 import org.reachline.model.State;
-import org.reachline.task.Goal;
-import org.reachline.task.NoVerdictException;
-import org.reachline.task.Outcome;
-import org.reachline.task.Share;
-import org.reachline.task.Task;
-import org.reachline.task.Witness;
-import org.reachline.task.Work;
+import org.reachline.model.task.Goal;
+import org.reachline.model.task.Outcome;
+import org.reachline.model.task.Share;
+import org.reachline.model.task.Task;
+import org.reachline.model.task.Witness;
+import org.reachline.model.task.Work;
+import org.reachline.platform.failure.NoVerdictException;
+import org.reachline.semantics.interpreter.Interpreter;
+import org.reachline.semantics.interpreter.Replay;
+import org.reachline.semantics.interpreter.StandstillSearch;
+import org.reachline.semantics.interpreter.TimeLockSearch;
 
 /**
  * Answers a task by breadth-first search with the interpreter: the yardstick for every engine. Witnesses are shortest.

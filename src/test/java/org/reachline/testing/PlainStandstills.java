@@ -6,11 +6,11 @@ import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
-import org.reachline.interpreter.Edge;
 import org.reachline.model.Model;
 import org.reachline.model.Move;
 import org.reachline.model.State;
 import org.reachline.model.Transition;
+import org.reachline.semantics.interpreter.Edge;
 
 /** Finds the standstills of a whole graph by their definition, going backwards from the steps that fall due. */
 final class PlainStandstills {

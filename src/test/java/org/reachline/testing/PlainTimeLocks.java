@@ -3,12 +3,12 @@ package org.reachline.testing;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.Set;
-import org.reachline.interpreter.Interpreter;
-import org.reachline.interpreter.SearchBudget;
-import org.reachline.interpreter.StateSearch;
-import org.reachline.interpreter.TimeLockSearch;
 import org.reachline.model.Model;
-import org.reachline.task.Task;
+import org.reachline.model.task.Task;
+import org.reachline.semantics.interpreter.Interpreter;
+import org.reachline.semantics.interpreter.SearchBudget;
+import org.reachline.semantics.interpreter.StateSearch;
+import org.reachline.semantics.interpreter.TimeLockSearch;
 
 /** Finds a small task's time locks state by state. */
 final class PlainTimeLocks {

@@ -9,7 +9,7 @@ import org.reachline.model.Configuration;
 import org.reachline.model.Formula;
 import org.reachline.model.Model;
 import org.reachline.model.StateFormula;
-import org.reachline.task.Task;
+import org.reachline.model.task.Task;
 
 /** Seeded claims of every kind about any model. */
 public final class RandomClaims {

@@ -7,7 +7,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.reachline.model.Model;
 import org.reachline.model.Switch;
-import org.reachline.task.Task;
+import org.reachline.model.task.Task;
 
 /** Seeded, small, bounded models that between them use every feature of the language. */
 public final class RandomModels {

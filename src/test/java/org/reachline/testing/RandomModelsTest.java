@@ -8,9 +8,9 @@ import java.util.Set;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.reachline.model.Model;
-import org.reachline.task.Goal;
-import org.reachline.task.Task;
-import org.reachline.task.Witness;
+import org.reachline.model.task.Goal;
+import org.reachline.model.task.Task;
+import org.reachline.model.task.Witness;
 
 class RandomModelsTest {
     @Test

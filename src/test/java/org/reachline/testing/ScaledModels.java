@@ -9,7 +9,7 @@ import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.reachline.model.Model;
 import org.reachline.model.Rules;
-import org.reachline.task.Task;
+import org.reachline.model.task.Task;
 
 /** Random models whose timers share a factor. */
 public final class ScaledModels {

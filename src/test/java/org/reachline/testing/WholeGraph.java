@@ -12,15 +12,15 @@ import java.util.function.BiPredicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.reachline.interpreter.Edge;
-import org.reachline.interpreter.Interpreter;
-import org.reachline.language.ParsedModel;
-import org.reachline.language.text.Allowance;
 import org.reachline.model.Configuration;
 import org.reachline.model.Model;
 import org.reachline.model.Move;
 import org.reachline.model.State;
 import org.reachline.model.Transition;
+import org.reachline.model.language.ParsedModel;
+import org.reachline.model.language.text.Allowance;
+import org.reachline.semantics.interpreter.Edge;
+import org.reachline.semantics.interpreter.Interpreter;
 
 /** A small model's graph, on which the built-in properties are read off their definitions. */
 public final class WholeGraph {

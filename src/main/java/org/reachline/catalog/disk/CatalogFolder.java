@@ -20,9 +20,9 @@ import org.reachline.catalog.protocol.Departure;
 import org.reachline.catalog.protocol.Generations;
 import org.reachline.catalog.protocol.Group;
 import org.reachline.catalog.protocol.Roster;
-import org.reachline.store.Cbor;
-import org.reachline.store.DurableFiles;
-import org.reachline.store.Folders;
+import org.reachline.platform.store.Cbor;
+import org.reachline.platform.store.DurableFiles;
+import org.reachline.platform.store.Folders;
 
 /**
  * A node's folder for the catalog: a {@link Copy} under the number of its generation, and the latest copies that were

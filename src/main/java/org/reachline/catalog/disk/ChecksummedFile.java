@@ -10,8 +10,8 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import org.reachline.store.Checksum;
-import org.reachline.store.DurableFiles;
+import org.reachline.platform.store.Checksum;
+import org.reachline.platform.store.DurableFiles;
 
 /** A durable file of a format version, a body and the CRC-32C of both. */
 final class ChecksummedFile {

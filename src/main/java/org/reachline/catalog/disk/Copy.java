@@ -7,9 +7,9 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import org.reachline.catalog.protocol.Group;
 import org.reachline.catalog.protocol.Roster;
-import org.reachline.store.Cbor;
-import org.reachline.store.DurableFiles;
-import org.reachline.store.Folders;
+import org.reachline.platform.store.Cbor;
+import org.reachline.platform.store.DurableFiles;
+import org.reachline.platform.store.Folders;
 
 /** The folder of a member's copy of one generation. The copy exists once its group file does, and stays if that is lost. */
 public record Copy(Path folder) {

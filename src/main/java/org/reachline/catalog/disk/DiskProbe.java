@@ -10,7 +10,7 @@ import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.util.concurrent.CompletableFuture;
-import org.reachline.store.Folders;
+import org.reachline.platform.store.Folders;
 
 /** Tries a durable write in a folder, and leaves nothing there. A disk that hangs holds one thread. Thread-safe. */
 public final class DiskProbe {

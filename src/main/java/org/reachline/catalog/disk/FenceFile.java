@@ -5,7 +5,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Set;
 import org.reachline.catalog.protocol.Request;
-import org.reachline.store.Cbor;
+import org.reachline.platform.store.Cbor;
 
 /** Notes, in a node's folder for the catalog, the recoveries that its copy waits for. For one thread at a time. */
 public record FenceFile(Path folder) {

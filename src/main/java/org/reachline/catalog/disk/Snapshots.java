@@ -12,8 +12,8 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.regex.Pattern;
 import org.reachline.catalog.protocol.Position;
-import org.reachline.store.DurableFiles;
-import org.reachline.store.Folders;
+import org.reachline.platform.store.DurableFiles;
+import org.reachline.platform.store.Folders;
 
 /**
  * A folder that holds the latest snapshot of a table: an index, named after its position, and the {@link ValueFiles}

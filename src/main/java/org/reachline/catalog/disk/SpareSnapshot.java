@@ -10,8 +10,8 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
-import org.reachline.store.DurableFiles;
-import org.reachline.store.Folders;
+import org.reachline.platform.store.DurableFiles;
+import org.reachline.platform.store.Folders;
 
 /**
  * A second set of a snapshot's files, for a member that has no other to get them from. Neither set is written from a

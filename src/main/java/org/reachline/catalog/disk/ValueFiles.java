@@ -9,7 +9,7 @@ import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
-import org.reachline.store.Checksum;
+import org.reachline.platform.store.Checksum;
 
 /**
  * The files that hold a table's values, many in each. A file is synced when it is written and never changes, so one

@@ -9,8 +9,8 @@ import java.nio.file.StandardCopyOption;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.reachline.catalog.protocol.Position;
-import org.reachline.store.DurableFiles;
-import org.reachline.store.Folders;
+import org.reachline.platform.store.DurableFiles;
+import org.reachline.platform.store.Folders;
 
 /**
  * The last write that a copy knows to be committed. It tells a log that has lost acknowledged entries from one whose

@@ -8,7 +8,7 @@ import org.reachline.catalog.protocol.Departure;
 import org.reachline.catalog.protocol.Group;
 import org.reachline.catalog.protocol.Roster;
 import org.reachline.catalog.protocol.Standing;
-import org.reachline.transport.Peer;
+import org.reachline.platform.transport.Peer;
 
 /**
  * A member's own standing, and those that others of its catalog gave it since it started.

@@ -1,7 +1,7 @@
 package org.reachline.catalog.protocol;
 
 import java.util.List;
-import org.reachline.transport.Peer;
+import org.reachline.platform.transport.Peer;
 
 /**
  * What a node's connection file says of the catalog.

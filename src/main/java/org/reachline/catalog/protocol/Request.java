@@ -13,10 +13,10 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
-import org.reachline.store.Cbor;
-import org.reachline.transport.Peer;
-import org.reachline.transport.Topic;
-import org.reachline.transport.Transport;
+import org.reachline.platform.store.Cbor;
+import org.reachline.platform.transport.Peer;
+import org.reachline.platform.transport.Topic;
+import org.reachline.platform.transport.Transport;
 
 /** A call to a node's part of the catalog, with the type of its reply. */
 @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME)

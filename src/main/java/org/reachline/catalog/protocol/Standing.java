@@ -2,7 +2,7 @@ package org.reachline.catalog.protocol;
 
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import org.reachline.transport.Peer;
+import org.reachline.platform.transport.Peer;
 
 /**
  * Where a member stands at one moment.

@@ -8,7 +8,7 @@ import java.util.List;
 import java.util.Optional;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.reachline.catalog.protocol.Position;
-import org.reachline.store.Folders;
+import org.reachline.platform.store.Folders;
 
 /**
  * The log's files as they were read, sorted by what is to become of them. Reading changes nothing.

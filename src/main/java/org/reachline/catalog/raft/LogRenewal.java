@@ -9,9 +9,9 @@ import java.util.HexFormat;
 import org.reachline.catalog.disk.Copy;
 import org.reachline.catalog.disk.Watermark;
 import org.reachline.catalog.protocol.Position;
-import org.reachline.store.Checksum;
-import org.reachline.store.DurableFiles;
-import org.reachline.store.Folders;
+import org.reachline.platform.store.Checksum;
+import org.reachline.platform.store.DurableFiles;
+import org.reachline.platform.store.Folders;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 

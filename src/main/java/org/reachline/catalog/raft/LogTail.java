@@ -4,7 +4,7 @@ import java.io.IOException;
 import java.util.List;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.reachline.catalog.protocol.Position;
-import org.reachline.store.DurableFiles;
+import org.reachline.platform.store.DurableFiles;
 
 /**
  * Carries entries from one log to another without a leader. A member that cannot write, or whose log ends with its own

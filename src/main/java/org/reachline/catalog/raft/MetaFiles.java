@@ -12,7 +12,7 @@ import java.util.Properties;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.reachline.catalog.disk.ReadFailure;
-import org.reachline.store.DurableFiles;
+import org.reachline.platform.store.DurableFiles;
 
 /**
  * Renews Ratis's two small files before it starts. They have no checksum, and on a full disk Ratis replaces them with

@@ -34,8 +34,8 @@ import org.reachline.catalog.guard.Guard;
 import org.reachline.catalog.guard.Tickets;
 import org.reachline.catalog.protocol.Request;
 import org.reachline.catalog.protocol.Standing;
-import org.reachline.transport.Peer;
-import org.reachline.transport.Transport;
+import org.reachline.platform.transport.Peer;
+import org.reachline.platform.transport.Transport;
 
 /** Carries the calls that this member's Ratis makes. Thread-safe; each call blocks one of Ratis's threads. */
 final class RaftLinks implements RaftServerRpc {

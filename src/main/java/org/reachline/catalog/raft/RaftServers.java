@@ -16,7 +16,7 @@ import org.reachline.catalog.disk.Copy;
 import org.reachline.catalog.disk.DamageException;
 import org.reachline.catalog.protocol.Group;
 import org.reachline.catalog.protocol.Position;
-import org.reachline.transport.Peer;
+import org.reachline.platform.transport.Peer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 

@@ -10,7 +10,7 @@ import org.apache.ratis.protocol.RaftPeer;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.reachline.catalog.protocol.Group;
 import org.reachline.catalog.protocol.Position;
-import org.reachline.transport.Peer;
+import org.reachline.platform.transport.Peer;
 
 /** Translates between the catalog's values and Ratis's. */
 final class RaftTypes {

@@ -32,8 +32,8 @@ import org.reachline.catalog.protocol.Position;
 import org.reachline.catalog.protocol.Request;
 import org.reachline.catalog.protocol.Roster;
 import org.reachline.catalog.protocol.Standing;
-import org.reachline.transport.Peer;
-import org.reachline.transport.Transport;
+import org.reachline.platform.transport.Peer;
+import org.reachline.platform.transport.Transport;
 
 /**
  * One run of a member: its copy, Ratis and the guard. A run that has failed does nothing more, and is replaced by a new

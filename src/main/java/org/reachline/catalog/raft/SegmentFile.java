@@ -21,7 +21,7 @@ import org.apache.ratis.thirdparty.com.google.protobuf.CodedInputStream;
 import org.apache.ratis.thirdparty.com.google.protobuf.CodedOutputStream;
 import org.reachline.catalog.disk.ReadFailure;
 import org.reachline.catalog.protocol.Position;
-import org.reachline.store.Checksum;
+import org.reachline.platform.store.Checksum;
 
 /**
  * One file of Ratis's log: a header, and for each entry its length, its bytes and the checksum of both. Zeros may

@@ -18,8 +18,8 @@ import org.jspecify.annotations.Nullable;
 import org.reachline.catalog.disk.Copy;
 import org.reachline.catalog.disk.Snapshot;
 import org.reachline.catalog.protocol.Position;
-import org.reachline.store.DurableFiles;
-import org.reachline.store.Folders;
+import org.reachline.platform.store.DurableFiles;
+import org.reachline.platform.store.Folders;
 
 /** Shows Ratis a copy's latest snapshot, and looks after those that are sent or arrive. Thread-safe. */
 final class SnapshotStorage implements StateMachineStorage {

@@ -12,8 +12,8 @@ import org.reachline.catalog.protocol.Listing;
 import org.reachline.catalog.protocol.Position;
 import org.reachline.catalog.protocol.Roster;
 import org.reachline.catalog.protocol.Standing;
-import org.reachline.store.Folders;
-import org.reachline.transport.Peer;
+import org.reachline.platform.store.Folders;
+import org.reachline.platform.transport.Peer;
 
 /** Reads a copy without Ratis. */
 public record StoredCopy(Peer self, Copy copy, Roster roster, Listing listing) {

@@ -27,8 +27,8 @@ import org.reachline.catalog.disk.Snapshots;
 import org.reachline.catalog.disk.Table;
 import org.reachline.catalog.disk.Watermark;
 import org.reachline.catalog.protocol.Position;
-import org.reachline.store.DurableFiles;
-import org.reachline.store.Folders;
+import org.reachline.platform.store.DurableFiles;
+import org.reachline.platform.store.Folders;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 

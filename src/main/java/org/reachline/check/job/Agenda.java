@@ -19,15 +19,15 @@ import org.jspecify.annotations.Nullable;
 import org.reachline.check.Answer;
 import org.reachline.check.Counterexample;
 import org.reachline.check.Witnesses;
-import org.reachline.interpreter.Interpreter;
-import org.reachline.interpreter.StandstillSearch;
 import org.reachline.model.Claim;
 import org.reachline.model.Model;
 import org.reachline.model.State;
-import org.reachline.task.Goal;
-import org.reachline.task.NoVerdictException;
-import org.reachline.task.Verdict;
-import org.reachline.task.Witness;
+import org.reachline.model.task.Goal;
+import org.reachline.model.task.Verdict;
+import org.reachline.model.task.Witness;
+import org.reachline.platform.failure.NoVerdictException;
+import org.reachline.semantics.interpreter.Interpreter;
+import org.reachline.semantics.interpreter.StandstillSearch;
 
 /**
  * What one job knows of its model, and which tasks that calls for. It runs nothing itself. Not thread-safe.

@@ -8,14 +8,14 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.reachline.check.KeepLoss;
-import org.reachline.language.ParsedModel;
-import org.reachline.language.text.Allowance;
-import org.reachline.language.text.FindingRules;
 import org.reachline.model.Configuration;
 import org.reachline.model.Invariant;
 import org.reachline.model.Model;
-import org.reachline.task.Goal;
-import org.reachline.task.Witness;
+import org.reachline.model.language.ParsedModel;
+import org.reachline.model.language.text.Allowance;
+import org.reachline.model.language.text.FindingRules;
+import org.reachline.model.task.Goal;
+import org.reachline.model.task.Witness;
 
 /**
  * What the engines are asked for the built-in properties, and which of their answers are findings. Not thread-safe.

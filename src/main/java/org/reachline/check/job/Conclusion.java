@@ -17,18 +17,18 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.reachline.check.Result;
 import org.reachline.check.Undecided;
-import org.reachline.concurrent.Interruption;
-import org.reachline.language.ParsedModel;
-import org.reachline.language.text.Allowance;
-import org.reachline.language.text.FindingRules;
 import org.reachline.model.Claim;
 import org.reachline.model.Property;
-import org.reachline.task.Goal;
-import org.reachline.task.Verdict;
-import org.reachline.task.Witness;
-import org.reachline.task.Work;
-import org.reachline.warning.CycleSample;
-import org.reachline.warning.ZeroTimeCycles;
+import org.reachline.model.language.ParsedModel;
+import org.reachline.model.language.text.Allowance;
+import org.reachline.model.language.text.FindingRules;
+import org.reachline.model.task.Goal;
+import org.reachline.model.task.Verdict;
+import org.reachline.model.task.Witness;
+import org.reachline.model.task.Work;
+import org.reachline.platform.concurrent.Interruption;
+import org.reachline.semantics.warning.CycleSample;
+import org.reachline.semantics.warning.ZeroTimeCycles;
 
 /**
  * Takes a model whose states are all counted to its result. What the count and a search of single states leave open is put to

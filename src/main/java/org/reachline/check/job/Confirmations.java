@@ -9,9 +9,9 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Queue;
 import java.util.Set;
-import org.reachline.interpreter.Interpreter;
 import org.reachline.model.Model;
-import org.reachline.task.Witness;
+import org.reachline.model.task.Witness;
+import org.reachline.semantics.interpreter.Interpreter;
 
 /**
  * Which entries a job knows to be reachable, from the answers so far and from probes. Not thread-safe.

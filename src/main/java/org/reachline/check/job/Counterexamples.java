@@ -14,11 +14,11 @@ import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import org.reachline.check.Counterexample;
 import org.reachline.check.Witnesses;
-import org.reachline.concurrent.Interruption;
-import org.reachline.language.text.Allowance;
 import org.reachline.model.Model;
-import org.reachline.task.Goal;
-import org.reachline.task.Witness;
+import org.reachline.model.language.text.Allowance;
+import org.reachline.model.task.Goal;
+import org.reachline.model.task.Witness;
+import org.reachline.platform.concurrent.Interruption;
 
 /**
  * Turns witnesses into the counterexamples of one result, but only after the plain interpreter has replayed them. The

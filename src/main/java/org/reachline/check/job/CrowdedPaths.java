@@ -20,8 +20,8 @@ import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import org.reachline.task.Goal;
-import org.reachline.task.Witness;
+import org.reachline.model.task.Goal;
+import org.reachline.model.task.Witness;
 
 /**
  * Asks again for the paths that a result needs, and that gave way to others before it was known which it needs: to exits that

@@ -2,11 +2,11 @@ package org.reachline.check.job;
 
 import java.util.Optional;
 import org.reachline.check.Undecided;
-import org.reachline.language.ParsedModel;
-import org.reachline.language.text.Allowance;
-import org.reachline.language.text.FindingRules;
 import org.reachline.model.Claim;
 import org.reachline.model.Configuration;
+import org.reachline.model.language.ParsedModel;
+import org.reachline.model.language.text.Allowance;
+import org.reachline.model.language.text.FindingRules;
 
 /**
  * A built-in property or a denied kind of warning that is neither known to fail nor to hold in one configuration.

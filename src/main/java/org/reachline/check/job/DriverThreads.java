@@ -12,8 +12,8 @@ import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
-import org.reachline.concurrent.Interruption;
-import org.reachline.concurrent.SchedulingThread;
+import org.reachline.platform.concurrent.Interruption;
+import org.reachline.platform.concurrent.SchedulingThread;
 
 /**
  * The threads that read models and take the steps of their jobs. The oldest job goes first, so that one that is nearly

@@ -16,10 +16,10 @@ import org.reachline.model.Invariant;
 import org.reachline.model.Location;
 import org.reachline.model.Model;
 import org.reachline.model.StateFormula;
+import org.reachline.model.task.Goal;
+import org.reachline.model.task.Verdict;
+import org.reachline.model.task.Witness;
 import org.reachline.property.CtlCheck;
-import org.reachline.task.Goal;
-import org.reachline.task.Verdict;
-import org.reachline.task.Witness;
 
 /**
  * The model's own properties after their task has run out of memory, and the model was counted without them. Those that

@@ -4,14 +4,14 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.SplittableRandom;
-import org.reachline.interpreter.Interpreter;
-import org.reachline.interpreter.SearchBudget;
 import org.reachline.model.Model;
 import org.reachline.model.Move;
 import org.reachline.model.State;
-import org.reachline.task.Goal;
-import org.reachline.task.NoVerdictException;
-import org.reachline.task.Witness;
+import org.reachline.model.task.Goal;
+import org.reachline.model.task.Witness;
+import org.reachline.platform.failure.NoVerdictException;
+import org.reachline.semantics.interpreter.Interpreter;
+import org.reachline.semantics.interpreter.SearchBudget;
 
 /**
  * Looks for ways out of a group by a few short random walks, which move only at the bounds of windows. What it finds is certain, so the entries that it leads to

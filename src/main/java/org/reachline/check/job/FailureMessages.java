@@ -10,8 +10,8 @@ import org.reachline.model.Claim;
 import org.reachline.model.Move;
 import org.reachline.model.State;
 import org.reachline.model.StateFormula;
-import org.reachline.task.Verdict;
-import org.reachline.warning.Jams;
+import org.reachline.model.task.Verdict;
+import org.reachline.semantics.warning.Jams;
 
 /**
  * Says in a sentence how one of a model's own properties fails.

@@ -5,15 +5,15 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CancellationException;
-import org.reachline.interpreter.Interpreter;
-import org.reachline.interpreter.SearchBudget;
-import org.reachline.interpreter.StateSearch;
 import org.reachline.model.Configuration;
 import org.reachline.model.Model;
 import org.reachline.model.State;
-import org.reachline.task.Goal;
-import org.reachline.task.NoVerdictException;
-import org.reachline.task.Witness;
+import org.reachline.model.task.Goal;
+import org.reachline.model.task.Witness;
+import org.reachline.platform.failure.NoVerdictException;
+import org.reachline.semantics.interpreter.Interpreter;
+import org.reachline.semantics.interpreter.SearchBudget;
+import org.reachline.semantics.interpreter.StateSearch;
 
 /**
  * A brief breadth-first search for deadlocks and violations, for a job that is about to end without a verdict. An engine

@@ -22,10 +22,10 @@ import org.reachline.check.Answer;
 import org.reachline.check.Failures;
 import org.reachline.check.TaskRun;
 import org.reachline.check.TaskRunner;
-import org.reachline.task.CheckOptions;
-import org.reachline.task.Progress;
-import org.reachline.task.Witness;
-import org.reachline.task.Work;
+import org.reachline.model.task.CheckOptions;
+import org.reachline.model.task.Progress;
+import org.reachline.model.task.Witness;
+import org.reachline.model.task.Work;
 
 /** Runs the tasks by which a job decides what its count has left open. Only the job's steps change it. */
 final class FollowUps {

@@ -8,7 +8,7 @@ import org.reachline.model.Configuration;
 import org.reachline.model.Formula;
 import org.reachline.model.Switch;
 import org.reachline.model.Transition;
-import org.reachline.warning.Repetition;
+import org.reachline.semantics.warning.Repetition;
 
 /**
  * Says in a formula that a line which has stopped moving can do nothing but go to a planned end. The engines check it

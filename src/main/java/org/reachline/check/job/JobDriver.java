@@ -35,16 +35,16 @@ import org.reachline.check.Result;
 import org.reachline.check.Status;
 import org.reachline.check.TaskRun;
 import org.reachline.check.TaskRunner;
-import org.reachline.concurrent.Interruption;
-import org.reachline.language.ParsedModel;
+import org.reachline.explore.shard.Sighting;
 import org.reachline.model.Property;
-import org.reachline.shard.Sighting;
-import org.reachline.task.CheckOptions;
-import org.reachline.task.Goal;
-import org.reachline.task.NoVerdictException;
-import org.reachline.task.Progress;
-import org.reachline.task.Witness;
-import org.reachline.task.Work;
+import org.reachline.model.language.ParsedModel;
+import org.reachline.model.task.CheckOptions;
+import org.reachline.model.task.Goal;
+import org.reachline.model.task.Progress;
+import org.reachline.model.task.Witness;
+import org.reachline.model.task.Work;
+import org.reachline.platform.concurrent.Interruption;
+import org.reachline.platform.failure.NoVerdictException;
 
 /**
  * Takes one model to its result. It keeps the tasks on its {@link Agenda} under way, side by side, and cancels those

@@ -4,7 +4,7 @@ import java.time.Duration;
 import org.reachline.check.JobWork;
 import org.reachline.check.Result;
 import org.reachline.check.Status;
-import org.reachline.task.Work;
+import org.reachline.model.task.Work;
 
 /** What a job's result is labelled with: the model's name, the job's id, and the time since it was submitted.
  * Earlier drivers may have {@code spent} a part of its time limit. */

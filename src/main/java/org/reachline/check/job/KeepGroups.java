@@ -13,7 +13,7 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.reachline.model.Model;
 import org.reachline.model.Switch;
-import org.reachline.ordering.DisjointSets;
+import org.reachline.model.ordering.DisjointSets;
 
 /** A model's configurations in groups: those that switches with {@code keep} join are answered together. Immutable. */
 final class KeepGroups {

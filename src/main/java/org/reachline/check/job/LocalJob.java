@@ -10,10 +10,10 @@ import org.reachline.check.Job;
 import org.reachline.check.Result;
 import org.reachline.check.Status;
 import org.reachline.check.TaskRunner;
-import org.reachline.language.ParsedModel;
-import org.reachline.language.diagnostic.ModelException;
-import org.reachline.task.CheckOptions;
-import org.reachline.task.Progress;
+import org.reachline.model.language.ParsedModel;
+import org.reachline.model.language.diagnostic.ModelException;
+import org.reachline.model.task.CheckOptions;
+import org.reachline.model.task.Progress;
 
 /** A job that waits its turn, reads its model, and then leaves the rest to a {@link JobDriver}. */
 public final class LocalJob implements Job {

@@ -16,7 +16,6 @@ import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import org.reachline.canonical.CanonicalTask;
 import org.reachline.check.Answer;
 import org.reachline.check.Reuse;
 import org.reachline.check.Source;
@@ -30,12 +29,13 @@ import org.reachline.model.Location;
 import org.reachline.model.Model;
 import org.reachline.model.Move;
 import org.reachline.model.Switch;
-import org.reachline.task.Goal;
-import org.reachline.task.Outcome;
-import org.reachline.task.Share;
-import org.reachline.task.Task;
-import org.reachline.task.Verdict;
-import org.reachline.task.Witness;
+import org.reachline.model.canonical.CanonicalTask;
+import org.reachline.model.task.Goal;
+import org.reachline.model.task.Outcome;
+import org.reachline.model.task.Share;
+import org.reachline.model.task.Task;
+import org.reachline.model.task.Verdict;
+import org.reachline.model.task.Witness;
 
 /**
  * A task cut out of a model: what some entries of one group may reach within that group. Immutable.

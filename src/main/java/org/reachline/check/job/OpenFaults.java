@@ -20,19 +20,19 @@ import java.util.TreeSet;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.reachline.interpreter.Interpreter;
-import org.reachline.interpreter.Replay;
-import org.reachline.language.ParsedModel;
-import org.reachline.language.text.Allowance;
 import org.reachline.model.Claim;
 import org.reachline.model.Formula;
 import org.reachline.model.Model;
 import org.reachline.model.Move;
 import org.reachline.model.State;
 import org.reachline.model.StateFormula;
-import org.reachline.task.Goal;
-import org.reachline.task.Verdict;
-import org.reachline.task.Witness;
+import org.reachline.model.language.ParsedModel;
+import org.reachline.model.language.text.Allowance;
+import org.reachline.model.task.Goal;
+import org.reachline.model.task.Verdict;
+import org.reachline.model.task.Witness;
+import org.reachline.semantics.interpreter.Interpreter;
+import org.reachline.semantics.interpreter.Replay;
 
 /**
  * Decides the built-in properties and denied warnings that a count has left in doubt, by putting them as claims to further
@@ -71,7 +71,7 @@ final class OpenFaults {
         return witnesses.values();
     }
 
-    /** Answers as a {@link org.reachline.warning.CycleSample} does. */
+    /** Answers as a {@link org.reachline.semantics.warning.CycleSample} does. */
     Optional<List<Integer>> cycleIn(int configuration) {
         return Optional.ofNullable(cycles.get(configuration));
     }

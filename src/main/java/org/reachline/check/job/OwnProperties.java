@@ -10,17 +10,17 @@ import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import org.reachline.check.Counterexample;
 import org.reachline.check.PropertyResult;
-import org.reachline.concurrent.Interruption;
-import org.reachline.interpreter.Interpreter;
-import org.reachline.language.ParsedModel;
 import org.reachline.model.Model;
 import org.reachline.model.Move;
 import org.reachline.model.Property;
 import org.reachline.model.State;
+import org.reachline.model.language.ParsedModel;
+import org.reachline.model.task.Verdict;
+import org.reachline.model.task.Witness;
+import org.reachline.platform.concurrent.Interruption;
 import org.reachline.property.TraceCheck;
-import org.reachline.task.Verdict;
-import org.reachline.task.Witness;
-import org.reachline.warning.Jams;
+import org.reachline.semantics.interpreter.Interpreter;
+import org.reachline.semantics.warning.Jams;
 
 /**
  * Words the verdicts on a model's own properties, but only after the plain interpreter has replayed their traces. An

@@ -5,10 +5,10 @@ import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.reachline.check.Reuse;
-import org.reachline.task.Goal;
-import org.reachline.task.Share;
-import org.reachline.task.Verdict;
-import org.reachline.task.Witness;
+import org.reachline.model.task.Goal;
+import org.reachline.model.task.Share;
+import org.reachline.model.task.Verdict;
+import org.reachline.model.task.Witness;
 
 /**
  * What is known of a part. The shares and witnesses use the indexes of the whole model.

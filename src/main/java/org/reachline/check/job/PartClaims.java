@@ -8,13 +8,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Function;
-import org.reachline.markings.PartialFormulas;
 import org.reachline.model.Claim;
 import org.reachline.model.Model;
 import org.reachline.model.Move;
 import org.reachline.model.StateFormula;
-import org.reachline.task.Verdict;
-import org.reachline.task.Witness;
+import org.reachline.model.task.Verdict;
+import org.reachline.model.task.Witness;
+import org.reachline.states.markings.PartialFormulas;
 
 /**
  * Puts a model's claims to its parts, and joins their verdicts. Immutable.

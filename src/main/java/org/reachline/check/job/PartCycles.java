@@ -10,10 +10,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.stream.IntStream;
-import org.reachline.canonical.CanonicalTask;
-import org.reachline.task.Task;
-import org.reachline.warning.CycleSample;
-import org.reachline.warning.FrozenStates;
+import org.reachline.model.canonical.CanonicalTask;
+import org.reachline.model.task.Task;
+import org.reachline.semantics.warning.CycleSample;
+import org.reachline.semantics.warning.FrozenStates;
 
 /**
  * Samples each part of a model apart for cycles that take no time. Revisions share most of their parts, so the process

@@ -15,21 +15,21 @@ import java.util.concurrent.CancellationException;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.reachline.check.EndSearch;
-import org.reachline.concurrent.Interruption;
-import org.reachline.interpreter.Interpreter;
-import org.reachline.interpreter.SearchBudget;
-import org.reachline.interpreter.StandstillSearch;
-import org.reachline.interpreter.StateSearch;
-import org.reachline.language.text.Allowance;
-import org.reachline.language.text.FindingRules;
 import org.reachline.model.Formula;
 import org.reachline.model.Model;
 import org.reachline.model.State;
 import org.reachline.model.Switch;
 import org.reachline.model.Transition;
-import org.reachline.task.Goal;
-import org.reachline.task.NoVerdictException;
-import org.reachline.task.Witness;
+import org.reachline.model.language.text.Allowance;
+import org.reachline.model.language.text.FindingRules;
+import org.reachline.model.task.Goal;
+import org.reachline.model.task.Witness;
+import org.reachline.platform.concurrent.Interruption;
+import org.reachline.platform.failure.NoVerdictException;
+import org.reachline.semantics.interpreter.Interpreter;
+import org.reachline.semantics.interpreter.SearchBudget;
+import org.reachline.semantics.interpreter.StandstillSearch;
+import org.reachline.semantics.interpreter.StateSearch;
 
 /**
  * Tells the standstills that are findings from those whose every path leads to a deadlock that the model allows. Not

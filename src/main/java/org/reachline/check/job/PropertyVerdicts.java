@@ -12,15 +12,15 @@ import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.reachline.check.Counterexample;
 import org.reachline.check.PropertyResult;
-import org.reachline.language.ParsedModel;
-import org.reachline.language.text.Allowance;
 import org.reachline.model.Configuration;
 import org.reachline.model.Location;
 import org.reachline.model.Switch;
-import org.reachline.task.Goal;
-import org.reachline.task.Share;
-import org.reachline.warning.Rewording;
-import org.reachline.warning.Warning;
+import org.reachline.model.language.ParsedModel;
+import org.reachline.model.language.text.Allowance;
+import org.reachline.model.task.Goal;
+import org.reachline.model.task.Share;
+import org.reachline.semantics.warning.Rewording;
+import org.reachline.semantics.warning.Warning;
 
 /**
  * Words the verdicts of a complete check on the built-in properties and on the kinds of warning that the model denies.

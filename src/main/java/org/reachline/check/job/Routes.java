@@ -16,7 +16,7 @@ import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.Set;
 import org.reachline.model.Model;
-import org.reachline.task.Witness;
+import org.reachline.model.task.Witness;
 
 /**
  * The entries that are confirmed: those that a chain of exit witnesses leads to from the initial state. Witnesses that

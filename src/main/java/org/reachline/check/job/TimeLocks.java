@@ -12,12 +12,12 @@ import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
-import org.reachline.canonical.CanonicalTask;
-import org.reachline.concurrent.Interruption;
 import org.reachline.model.Model;
-import org.reachline.task.Share;
-import org.reachline.task.Witness;
-import org.reachline.warning.TimeLockProof;
+import org.reachline.model.canonical.CanonicalTask;
+import org.reachline.model.task.Share;
+import org.reachline.model.task.Witness;
+import org.reachline.platform.concurrent.Interruption;
+import org.reachline.semantics.warning.TimeLockProof;
 
 /**
  * What a complete check knows of its time locks. The count decides them unless memory is short. Then a configuration has none if {@link

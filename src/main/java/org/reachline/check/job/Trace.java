@@ -11,8 +11,8 @@ import org.reachline.model.Model;
 import org.reachline.model.Move;
 import org.reachline.model.Switch;
 import org.reachline.model.Transition;
-import org.reachline.task.Goal;
-import org.reachline.task.Witness;
+import org.reachline.model.task.Goal;
+import org.reachline.model.task.Witness;
 
 /**
  * A path from the model's initial state, in the user's names. It shares its start with the trace that it extends, so

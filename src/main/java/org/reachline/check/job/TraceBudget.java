@@ -9,10 +9,10 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.ToIntFunction;
 import java.util.stream.Stream;
-import org.reachline.task.FiringBudget;
-import org.reachline.task.Goal;
-import org.reachline.task.ShortestTraces;
-import org.reachline.task.Witness;
+import org.reachline.model.task.FiringBudget;
+import org.reachline.model.task.Goal;
+import org.reachline.model.task.ShortestTraces;
+import org.reachline.model.task.Witness;
 
 /** Limits the moves that one job holds in its witnesses, however many tasks it has. Not thread-safe. */
 final class TraceBudget {

@@ -10,7 +10,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
-import org.reachline.task.Witness;
+import org.reachline.model.task.Witness;
 
 /** The one limit on all the traces of a result, which the shortest get. All of them ask before the first hears. Use once. */
 final class TraceRoom {

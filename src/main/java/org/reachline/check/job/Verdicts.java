@@ -16,15 +16,15 @@ import org.reachline.check.Counterexample;
 import org.reachline.check.Result;
 import org.reachline.check.Reuse;
 import org.reachline.check.Undecided;
-import org.reachline.concurrent.Interruption;
-import org.reachline.language.ParsedModel;
-import org.reachline.language.text.Allowance;
-import org.reachline.task.Goal;
-import org.reachline.task.Share;
-import org.reachline.task.Work;
-import org.reachline.warning.CycleSample;
-import org.reachline.warning.Warning;
-import org.reachline.warning.Warnings;
+import org.reachline.model.language.ParsedModel;
+import org.reachline.model.language.text.Allowance;
+import org.reachline.model.task.Goal;
+import org.reachline.model.task.Share;
+import org.reachline.model.task.Work;
+import org.reachline.platform.concurrent.Interruption;
+import org.reachline.semantics.warning.CycleSample;
+import org.reachline.semantics.warning.Warning;
+import org.reachline.semantics.warning.Warnings;
 
 /** Joins the complete answers for all entered groups into the verdict on the model. */
 final class Verdicts {

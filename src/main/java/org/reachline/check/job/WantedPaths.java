@@ -10,8 +10,8 @@ import org.reachline.model.Formula;
 import org.reachline.model.Invariant;
 import org.reachline.model.Model;
 import org.reachline.model.Switch;
-import org.reachline.task.Goal;
-import org.reachline.task.Witness;
+import org.reachline.model.task.Goal;
+import org.reachline.model.task.Witness;
 
 /**
  * Some goals of one group, put so that their paths need not share a task's room with others. Immutable.

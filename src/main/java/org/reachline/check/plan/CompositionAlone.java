@@ -7,8 +7,8 @@ import org.reachline.check.Answer;
 import org.reachline.check.Source;
 import org.reachline.compose.Budget;
 import org.reachline.compose.ComponentUse;
-import org.reachline.task.NoVerdictException;
-import org.reachline.task.Outcome;
+import org.reachline.model.task.Outcome;
+import org.reachline.platform.failure.NoVerdictException;
 
 /**
  * The budget of a composition with no search beside it. It ends one that has worked for its allowance, plus a little

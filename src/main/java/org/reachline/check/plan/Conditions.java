@@ -9,7 +9,7 @@ import org.reachline.model.Formula;
 import org.reachline.model.Invariant;
 import org.reachline.model.Model;
 import org.reachline.model.Switch;
-import org.reachline.task.Goal;
+import org.reachline.model.task.Goal;
 
 /**
  * What a task asks of one configuration's markings.

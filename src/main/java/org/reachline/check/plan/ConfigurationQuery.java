@@ -8,10 +8,10 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import org.reachline.markings.MarkingDiagram.Kind;
 import org.reachline.model.Formula;
-import org.reachline.task.Goal;
-import org.reachline.task.Share;
+import org.reachline.model.task.Goal;
+import org.reachline.model.task.Share;
+import org.reachline.states.markings.MarkingDiagram.Kind;
 
 /**
  * Compares what a task and a kept graph ask of one configuration, and works out what the difference changes. That is

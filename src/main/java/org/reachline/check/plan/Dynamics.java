@@ -3,12 +3,12 @@ package org.reachline.check.plan;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
-import org.reachline.canonical.CanonicalTask;
-import org.reachline.canonical.Numbering;
 import org.reachline.model.Configuration;
 import org.reachline.model.Model;
 import org.reachline.model.Switch;
-import org.reachline.task.Task;
+import org.reachline.model.canonical.CanonicalTask;
+import org.reachline.model.canonical.Numbering;
+import org.reachline.model.task.Task;
 
 /**
  * What decides a task's reachable states: the task without its invariants and claims, and without the switches that leave it,

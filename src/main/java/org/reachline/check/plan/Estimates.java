@@ -1,7 +1,7 @@
 package org.reachline.check.plan;
 
-import org.reachline.schedule.Estimate;
-import org.reachline.task.CheckOptions;
+import org.reachline.model.task.CheckOptions;
+import org.reachline.model.task.Estimate;
 
 /** What a scheduler is told of a task before it starts. */
 public final class Estimates {

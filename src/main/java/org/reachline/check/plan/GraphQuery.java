@@ -15,19 +15,19 @@ import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import org.reachline.canonical.CanonicalTask;
-import org.reachline.canonical.Numbering;
-import org.reachline.markings.MarkingDiagram;
+import org.reachline.explore.shard.Sighting;
+import org.reachline.explore.shard.SightingLog;
 import org.reachline.model.Model;
+import org.reachline.model.canonical.CanonicalTask;
+import org.reachline.model.canonical.Numbering;
+import org.reachline.model.task.Goal;
+import org.reachline.model.task.Share;
+import org.reachline.model.task.Task;
+import org.reachline.model.task.Verdict;
+import org.reachline.model.task.Witness;
+import org.reachline.platform.failure.NoVerdictException;
 import org.reachline.property.ClaimJudge;
-import org.reachline.shard.Sighting;
-import org.reachline.shard.SightingLog;
-import org.reachline.task.Goal;
-import org.reachline.task.NoVerdictException;
-import org.reachline.task.Share;
-import org.reachline.task.Task;
-import org.reachline.task.Verdict;
-import org.reachline.task.Witness;
+import org.reachline.states.markings.MarkingDiagram;
 
 /**
  * A task's counts and goals, from the kept graph of another with the same {@link Dynamics}. What both ask keeps its

@@ -5,20 +5,20 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
-import org.reachline.canonical.CanonicalTask;
 import org.reachline.check.Answer;
 import org.reachline.check.Source;
-import org.reachline.markings.MarkingDiagram;
-import org.reachline.shard.Sighting;
-import org.reachline.task.MemoryAccount;
-import org.reachline.task.MemoryPool;
-import org.reachline.task.NoVerdictException;
-import org.reachline.task.Outcome;
-import org.reachline.task.Task;
-import org.reachline.task.Verdict;
-import org.reachline.task.Witness;
-import org.reachline.task.Work;
-import org.reachline.witness.Tracer;
+import org.reachline.explore.shard.Sighting;
+import org.reachline.explore.witness.Tracer;
+import org.reachline.model.canonical.CanonicalTask;
+import org.reachline.model.task.Outcome;
+import org.reachline.model.task.Task;
+import org.reachline.model.task.Verdict;
+import org.reachline.model.task.Witness;
+import org.reachline.model.task.Work;
+import org.reachline.platform.failure.NoVerdictException;
+import org.reachline.platform.memory.MemoryAccount;
+import org.reachline.platform.memory.MemoryPool;
+import org.reachline.states.markings.MarkingDiagram;
 
 /**
  * Keeps the graphs of finished tasks, and answers from them the tasks that differ only in what they ask. Paths to new

@@ -1,9 +1,9 @@
 package org.reachline.check.plan;
 
 import java.util.List;
-import org.reachline.canonical.Numbering;
-import org.reachline.markings.MarkingDiagram;
-import org.reachline.task.Outcome;
+import org.reachline.model.canonical.Numbering;
+import org.reachline.model.task.Outcome;
+import org.reachline.states.markings.MarkingDiagram;
 
 /**
  * What is kept of a task that either method has finished, in that task's own indexes.

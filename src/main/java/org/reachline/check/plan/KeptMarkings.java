@@ -4,10 +4,10 @@ import java.math.BigInteger;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
-import org.reachline.markings.MarkingDiagram;
-import org.reachline.markings.MarkingDiagram.Kind;
-import org.reachline.markings.MarkingSet;
 import org.reachline.model.Formula;
+import org.reachline.states.markings.MarkingDiagram;
+import org.reachline.states.markings.MarkingDiagram.Kind;
+import org.reachline.states.markings.MarkingSet;
 
 /** One configuration's diagrams in a kept graph, which are unpacked when a question first needs them. Not thread-safe. */
 final class KeptMarkings {

@@ -3,13 +3,13 @@ package org.reachline.check.plan;
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.time.Duration;
 import java.util.List;
-import org.reachline.concurrent.Interruption;
-import org.reachline.shard.Sighting;
-import org.reachline.task.FoundPaths;
-import org.reachline.task.MemoryPool;
-import org.reachline.task.Task;
-import org.reachline.task.Witness;
-import org.reachline.witness.Tracer;
+import org.reachline.explore.shard.Sighting;
+import org.reachline.explore.witness.Tracer;
+import org.reachline.model.task.FoundPaths;
+import org.reachline.model.task.Task;
+import org.reachline.model.task.Witness;
+import org.reachline.platform.concurrent.Interruption;
+import org.reachline.platform.memory.MemoryPool;
 
 /** Seeks, until a deadline, the paths to what a search had met when it was given up. One thread uses it. */
 final class LateTracing {

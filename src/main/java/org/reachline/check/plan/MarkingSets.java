@@ -12,7 +12,7 @@ import java.util.Optional;
 import java.util.function.BiFunction;
 import java.util.function.BinaryOperator;
 import java.util.stream.IntStream;
-import org.reachline.markings.MarkingDiagram.Kind;
+import org.reachline.explore.shard.Sighting;
 import org.reachline.model.Configuration;
 import org.reachline.model.Formula;
 import org.reachline.model.Invariant;
@@ -20,13 +20,13 @@ import org.reachline.model.Location;
 import org.reachline.model.Model;
 import org.reachline.model.Move;
 import org.reachline.model.State;
+import org.reachline.model.task.Goal;
+import org.reachline.model.task.Task;
+import org.reachline.model.task.Witness;
+import org.reachline.platform.failure.NoVerdictException;
 import org.reachline.property.ReachableSets;
 import org.reachline.property.SetOperation;
-import org.reachline.shard.Sighting;
-import org.reachline.task.Goal;
-import org.reachline.task.NoVerdictException;
-import org.reachline.task.Task;
-import org.reachline.task.Witness;
+import org.reachline.states.markings.MarkingDiagram.Kind;
 
 /**
  * The sets of states that a kept graph can tell: those that depend on the marking alone. Each is a formula for each

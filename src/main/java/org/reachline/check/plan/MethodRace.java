@@ -19,11 +19,12 @@ import org.reachline.check.Source;
 import org.reachline.check.plan.PlannedRun.SpareCore;
 import org.reachline.compose.Budget;
 import org.reachline.compose.ComponentUse;
-import org.reachline.task.NoVerdictException;
-import org.reachline.task.NoVerdictException.Reason;
-import org.reachline.task.Outcome;
-import org.reachline.task.Progress;
-import org.reachline.task.Work;
+import org.reachline.model.task.FailureWithWitnesses;
+import org.reachline.model.task.Outcome;
+import org.reachline.model.task.Progress;
+import org.reachline.model.task.Work;
+import org.reachline.platform.failure.NoVerdictException;
+import org.reachline.platform.failure.NoVerdictException.Reason;
 import org.slf4j.LoggerFactory;
 
 /**
@@ -314,8 +315,10 @@ final class MethodRace {
             if (lost.reason() == Reason.OVER_BUDGET
                     && failure.getCause() instanceof NoVerdictException limit
                     && (limit.reason() == Reason.STATE_LIMIT || limit.reason() == Reason.OUT_OF_MEMORY)) {
-                throw new NoVerdictException(
-                        limit.reason(), limit.getMessage() + "; " + lost.getMessage(), limit.witnesses());
+                throw new FailureWithWitnesses(
+                        limit.reason(),
+                        limit.getMessage() + "; " + lost.getMessage(),
+                        FailureWithWitnesses.witnessesOf(limit));
             }
             throw failure;
         }

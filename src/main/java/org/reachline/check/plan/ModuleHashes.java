@@ -9,11 +9,11 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import org.reachline.canonical.Hashes;
 import org.reachline.model.Configuration;
 import org.reachline.model.Instance;
 import org.reachline.model.Transition;
-import org.reachline.task.Task;
+import org.reachline.model.canonical.Hashes;
+import org.reachline.model.task.Task;
 
 /**
  * Hashes each basic instance's own net, whatever its names, order and wiring. A task does not tell whether a condition

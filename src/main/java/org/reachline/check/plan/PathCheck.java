@@ -4,16 +4,16 @@ import static com.google.common.base.Preconditions.checkState;
 
 import java.util.List;
 import org.reachline.check.Witnesses;
-import org.reachline.interpreter.Interpreter;
 import org.reachline.model.Claim;
 import org.reachline.model.Move;
 import org.reachline.model.State;
+import org.reachline.model.task.Goal;
+import org.reachline.model.task.Outcome;
+import org.reachline.model.task.Task;
+import org.reachline.model.task.Verdict;
+import org.reachline.model.task.Witness;
 import org.reachline.property.TraceCheck;
-import org.reachline.task.Goal;
-import org.reachline.task.Outcome;
-import org.reachline.task.Task;
-import org.reachline.task.Verdict;
-import org.reachline.task.Witness;
+import org.reachline.semantics.interpreter.Interpreter;
 
 /** Replays the paths of a task's outcome, before the planner relies on it. */
 final class PathCheck {

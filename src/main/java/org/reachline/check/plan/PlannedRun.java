@@ -19,13 +19,13 @@ import org.reachline.check.Failures;
 import org.reachline.check.Source;
 import org.reachline.check.TaskRun;
 import org.reachline.compose.ComposedGraph;
-import org.reachline.concurrent.Interruption;
 import org.reachline.explore.Assignment.Member;
 import org.reachline.explore.Exploration;
-import org.reachline.markings.MarkingDiagram;
-import org.reachline.shard.Sighting;
-import org.reachline.task.Outcome;
-import org.reachline.task.Progress;
+import org.reachline.explore.shard.Sighting;
+import org.reachline.model.task.Outcome;
+import org.reachline.model.task.Progress;
+import org.reachline.platform.concurrent.Interruption;
+import org.reachline.states.markings.MarkingDiagram;
 
 /**
  * The planner's work on one task, as others see it. It starts at most one search, and keeps that on the run's group.

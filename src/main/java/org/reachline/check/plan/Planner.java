@@ -11,7 +11,6 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.function.Function;
 import java.util.function.Supplier;
-import org.reachline.canonical.CanonicalTask;
 import org.reachline.check.Answer;
 import org.reachline.check.Failures;
 import org.reachline.check.Source;
@@ -23,20 +22,22 @@ import org.reachline.compose.KeptStates;
 import org.reachline.explore.Assignment;
 import org.reachline.explore.Exploration;
 import org.reachline.explore.InterruptedAttemptException;
-import org.reachline.markings.MarkingDiagram;
+import org.reachline.explore.shard.Sighting;
 import org.reachline.model.Claim;
-import org.reachline.shard.Sighting;
-import org.reachline.store.Store;
-import org.reachline.task.CheckOptions;
-import org.reachline.task.CheckOptions.Method;
-import org.reachline.task.MemoryPool;
-import org.reachline.task.NoVerdictException;
-import org.reachline.task.OptionalWork;
-import org.reachline.task.Outcome;
-import org.reachline.task.Task;
-import org.reachline.task.Witness;
-import org.reachline.task.Work;
-import org.reachline.warning.TimeLockProof;
+import org.reachline.model.canonical.CanonicalTask;
+import org.reachline.model.task.CheckOptions;
+import org.reachline.model.task.CheckOptions.Method;
+import org.reachline.model.task.FailureWithWitnesses;
+import org.reachline.model.task.Outcome;
+import org.reachline.model.task.Task;
+import org.reachline.model.task.Witness;
+import org.reachline.model.task.Work;
+import org.reachline.platform.failure.NoVerdictException;
+import org.reachline.platform.failure.OptionalWork;
+import org.reachline.platform.memory.MemoryPool;
+import org.reachline.platform.store.Store;
+import org.reachline.semantics.warning.TimeLockProof;
+import org.reachline.states.markings.MarkingDiagram;
 
 /**
  * Answers tasks in this process: from a stored result, else from a kept graph, else by whichever of composition and
@@ -205,7 +206,7 @@ public final class Planner implements AutoCloseable {
     private static Answer judged(Task task, Answer answer) {
         Outcome outcome = answer.outcome();
         if (outcome.complete() && outcome.verdicts().size() != task.claims().size()) {
-            throw new NoVerdictException(
+            throw new FailureWithWitnesses(
                     NoVerdictException.Reason.OVER_BUDGET,
                     "the method that counted the states cannot judge this model's properties; choose another with --method",
                     outcome.witnesses());

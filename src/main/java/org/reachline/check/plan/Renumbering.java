@@ -5,13 +5,13 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.IntUnaryOperator;
-import org.reachline.canonical.Numbering;
 import org.reachline.model.Formula;
 import org.reachline.model.Model;
 import org.reachline.model.Move;
-import org.reachline.task.Goal;
-import org.reachline.task.Share;
-import org.reachline.task.Witness;
+import org.reachline.model.canonical.Numbering;
+import org.reachline.model.task.Goal;
+import org.reachline.model.task.Share;
+import org.reachline.model.task.Witness;
 
 /** Turns the indexes of one task into those of another with the same canonical form. Immutable. */
 final class Renumbering {

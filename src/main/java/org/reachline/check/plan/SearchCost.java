@@ -1,8 +1,8 @@
 package org.reachline.check.plan;
 
 import java.util.concurrent.TimeUnit;
-import org.reachline.schedule.SpeedUp;
-import org.reachline.task.Progress;
+import org.reachline.model.task.Progress;
+import org.reachline.model.task.SpeedUp;
 
 /**
  * Works out from a search's progress what it would take on one core, and how many it can use. One thread uses it.

@@ -13,10 +13,10 @@ import org.reachline.check.Answer;
 import org.reachline.check.Failures;
 import org.reachline.check.TaskRun;
 import org.reachline.check.TaskRunner;
-import org.reachline.shard.Sighting;
-import org.reachline.task.CheckOptions;
-import org.reachline.task.Progress;
-import org.reachline.task.Witness;
+import org.reachline.explore.shard.Sighting;
+import org.reachline.model.task.CheckOptions;
+import org.reachline.model.task.Progress;
+import org.reachline.model.task.Witness;
 
 /**
  * Joins identical tasks that are under way at the same time, where the options allow it. A shared run ends when nobody

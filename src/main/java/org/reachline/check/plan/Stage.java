@@ -12,12 +12,12 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import org.reachline.canonical.CanonicalTask;
-import org.reachline.canonical.Numbering;
 import org.reachline.model.Model;
 import org.reachline.model.Switch;
-import org.reachline.task.Task;
-import org.reachline.task.TimeScale;
+import org.reachline.model.canonical.CanonicalTask;
+import org.reachline.model.canonical.Numbering;
+import org.reachline.model.task.Task;
+import org.reachline.model.task.TimeScale;
 
 /**
  * Configurations of a task that switches lead between in both directions. Their states and counts depend only on them and

@@ -7,12 +7,12 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Supplier;
-import org.reachline.canonical.Numbering;
 import org.reachline.compose.ComposedGraph;
 import org.reachline.compose.KeptStates;
-import org.reachline.task.OptionalWork;
-import org.reachline.task.Share;
-import org.reachline.task.Task;
+import org.reachline.model.canonical.Numbering;
+import org.reachline.model.task.Share;
+import org.reachline.model.task.Task;
+import org.reachline.platform.failure.OptionalWork;
 
 /** Keeps the states that composition found for each {@link Stage}, so that it need not find them again. Thread-safe. */
 final class StageReuse {

@@ -11,10 +11,10 @@ import java.util.HashSet;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import org.reachline.store.Cbor;
-import org.reachline.store.PiecewiseStore;
-import org.reachline.store.Store;
-import org.reachline.task.Outcome;
+import org.reachline.model.task.Outcome;
+import org.reachline.platform.store.Cbor;
+import org.reachline.platform.store.PiecewiseStore;
+import org.reachline.platform.store.Store;
 
 /**
  * The outcomes and graphs in a store, and the modules that it has seen. Thread-safe; reads may block, and writes go

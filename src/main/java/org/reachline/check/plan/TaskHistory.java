@@ -8,10 +8,10 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.ExecutorService;
-import org.reachline.concurrent.ThreadPools;
-import org.reachline.store.Cbor;
-import org.reachline.store.Store;
-import org.reachline.task.OptionalWork;
+import org.reachline.platform.concurrent.ThreadPools;
+import org.reachline.platform.failure.OptionalWork;
+import org.reachline.platform.store.Cbor;
+import org.reachline.platform.store.Store;
 
 /**
  * What earlier tasks took, in the store. Thread-safe.

@@ -5,10 +5,10 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
-import org.reachline.canonical.Hashes;
 import org.reachline.model.Configuration;
 import org.reachline.model.Instance;
-import org.reachline.task.Task;
+import org.reachline.model.canonical.Hashes;
+import org.reachline.model.task.Task;
 
 /**
  * What tells a production line from others, and its revisions from each other, when names are not known.

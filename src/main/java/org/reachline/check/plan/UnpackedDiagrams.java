@@ -2,11 +2,11 @@ package org.reachline.check.plan;
 
 import java.util.HashMap;
 import java.util.Map;
-import org.reachline.markings.MarkingDiagram;
-import org.reachline.markings.MarkingSet;
-import org.reachline.task.MemoryAccount;
-import org.reachline.task.MemoryPool;
-import org.reachline.task.NoVerdictException;
+import org.reachline.platform.failure.NoVerdictException;
+import org.reachline.platform.memory.MemoryAccount;
+import org.reachline.platform.memory.MemoryPool;
+import org.reachline.states.markings.MarkingDiagram;
+import org.reachline.states.markings.MarkingSet;
 
 /**
  * The diagrams of a kept graph that one query has unpacked, within the memory of a pool. Unpacking one, or asking it a question,

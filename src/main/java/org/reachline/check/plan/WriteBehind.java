@@ -5,8 +5,8 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
-import org.reachline.concurrent.ThreadPools;
-import org.reachline.store.Store;
+import org.reachline.platform.concurrent.ThreadPools;
+import org.reachline.platform.store.Store;
 
 /**
  * Writes to a store in the background, many values at once, so that their syncs overlap and no answer waits for a disk.

@@ -2,7 +2,7 @@ package org.reachline.cli.checking;
 
 import java.nio.file.Path;
 import java.util.function.Supplier;
-import org.reachline.language.Sources;
+import org.reachline.model.language.Sources;
 
 /** Checks models side by side, with the same options. */
 public interface Checks extends AutoCloseable {

@@ -9,10 +9,10 @@ import org.jspecify.annotations.Nullable;
 import org.reachline.check.Result;
 import org.reachline.cli.exit.Failures;
 import org.reachline.cli.option.Connection;
-import org.reachline.language.ModelReader;
-import org.reachline.language.Sources;
-import org.reachline.task.CheckOptions;
-import org.reachline.web.ClusterClient;
+import org.reachline.cluster.web.ClusterClient;
+import org.reachline.model.language.ModelReader;
+import org.reachline.model.language.Sources;
+import org.reachline.model.task.CheckOptions;
 
 /** Checks on a cluster. Its jobs go on if this process ends first. */
 final class ClusterChecks implements Checks {

@@ -23,11 +23,11 @@ import org.reachline.check.Result;
 import org.reachline.check.Status;
 import org.reachline.cluster.UnknownJobException;
 import org.reachline.cluster.protocol.JobUpdates;
-import org.reachline.concurrent.ThreadPools;
-import org.reachline.language.ModelReader;
+import org.reachline.cluster.web.ClusterClient;
 import org.reachline.model.Model;
-import org.reachline.task.Progress;
-import org.reachline.web.ClusterClient;
+import org.reachline.model.language.ModelReader;
+import org.reachline.model.task.Progress;
+import org.reachline.platform.concurrent.ThreadPools;
 
 /** Follows any number of jobs on a cluster, with one request at a time for all of them. Thread-safe. */
 public final class JobWatcher implements AutoCloseable {

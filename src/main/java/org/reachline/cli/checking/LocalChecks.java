@@ -10,11 +10,11 @@ import org.jspecify.annotations.Nullable;
 import org.reachline.check.Against;
 import org.reachline.check.Job;
 import org.reachline.check.Result;
-import org.reachline.check.local.LocalChecker;
 import org.reachline.cli.exit.Failures;
-import org.reachline.language.ModelReader;
-import org.reachline.language.Sources;
-import org.reachline.task.CheckOptions;
+import org.reachline.cluster.local.LocalChecker;
+import org.reachline.model.language.ModelReader;
+import org.reachline.model.language.Sources;
+import org.reachline.model.task.CheckOptions;
 
 /** Checks on this machine. The old model, if any, is checked once for all. */
 final class LocalChecks implements Checks {

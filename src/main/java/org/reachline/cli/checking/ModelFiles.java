@@ -12,11 +12,11 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
-import org.reachline.language.ModelReader;
-import org.reachline.language.Sources;
-import org.reachline.language.diagnostic.ModelException;
-import org.reachline.report.Printable;
-import org.reachline.report.Words;
+import org.reachline.check.report.Printable;
+import org.reachline.check.report.Words;
+import org.reachline.model.language.ModelReader;
+import org.reachline.model.language.Sources;
+import org.reachline.model.language.diagnostic.ModelException;
 
 /**
  * Turns a command's arguments into the models to check. A folder stands for the model files below it, in the order of

@@ -13,7 +13,7 @@ import java.util.Queue;
 import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
-import org.reachline.language.ModelReader;
+import org.reachline.model.language.ModelReader;
 
 /**
  * Sorts all that lies below a folder into model files and the rest. Only hidden entries, such as those of version

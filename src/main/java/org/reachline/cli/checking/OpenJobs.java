@@ -6,8 +6,8 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
-import org.reachline.report.Printable;
-import org.reachline.report.Words;
+import org.reachline.check.report.Printable;
+import org.reachline.check.report.Words;
 
 /** The jobs that this process has submitted and not seen end. It names them if it is interrupted. Thread-safe. */
 public final class OpenJobs implements AutoCloseable {

@@ -1,7 +1,7 @@
 package org.reachline.cli.checking;
 
 import java.util.concurrent.ExecutorService;
-import org.reachline.concurrent.ThreadPools;
+import org.reachline.platform.concurrent.ThreadPools;
 
 /** The threads on which a command waits for a cluster's replies, so that their round trips overlap. */
 public final class RequestThreads {

@@ -10,10 +10,10 @@ import org.jspecify.annotations.Nullable;
 import org.reachline.cluster.protocol.JobSpec;
 import org.reachline.cluster.protocol.PackedSources;
 import org.reachline.cluster.protocol.SourcePacker;
-import org.reachline.concurrent.ThreadPools;
-import org.reachline.language.Sources;
-import org.reachline.task.CheckOptions;
-import org.reachline.web.ClusterClient;
+import org.reachline.cluster.web.ClusterClient;
+import org.reachline.model.language.Sources;
+import org.reachline.model.task.CheckOptions;
+import org.reachline.platform.concurrent.ThreadPools;
 
 /** Reads and submits models a few at a time, in about the order given. Thread-safe. */
 public final class Submitter implements AutoCloseable {

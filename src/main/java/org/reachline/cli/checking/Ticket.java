@@ -4,7 +4,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.reachline.check.Result;
 import org.reachline.model.Model;
-import org.reachline.task.Progress;
+import org.reachline.model.task.Progress;
 
 /**
  * One model on its way to a result. Thread-safe.

@@ -7,13 +7,13 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
-import org.reachline.check.local.LocalChecker;
 import org.reachline.cli.option.Connection;
 import org.reachline.cli.option.Limits;
 import org.reachline.cli.option.SizeConverter;
-import org.reachline.language.Sources;
-import org.reachline.store.FolderStore;
-import org.reachline.task.CheckOptions;
+import org.reachline.cluster.local.LocalChecker;
+import org.reachline.model.language.Sources;
+import org.reachline.model.task.CheckOptions;
+import org.reachline.platform.store.FolderStore;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 

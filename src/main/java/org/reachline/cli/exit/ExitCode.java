@@ -3,7 +3,7 @@ package org.reachline.cli.exit;
 import org.reachline.check.Against;
 import org.reachline.check.Findings;
 import org.reachline.check.Result;
-import org.reachline.report.VerdictText;
+import org.reachline.check.report.VerdictText;
 
 /** The exit codes that scripts rely on. With several models, the highest counts. */
 public final class ExitCode {

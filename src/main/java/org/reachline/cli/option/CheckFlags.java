@@ -1,8 +1,8 @@
 package org.reachline.cli.option;
 
 import org.jspecify.annotations.Nullable;
-import org.reachline.task.CheckOptions;
-import org.reachline.web.JobOptions;
+import org.reachline.cluster.web.JobOptions;
+import org.reachline.model.task.CheckOptions;
 import picocli.CommandLine.Option;
 
 /** The options that say how a model is checked. */

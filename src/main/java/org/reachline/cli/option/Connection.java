@@ -6,7 +6,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import org.reachline.cluster.ClusterFile;
-import org.reachline.web.ClusterClient;
+import org.reachline.cluster.web.ClusterClient;
 import picocli.CommandLine.Option;
 
 /** Which cluster a command speaks to. */

@@ -6,7 +6,7 @@ import com.google.common.base.Suppliers;
 import java.nio.file.Path;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
-import org.reachline.language.Sources;
+import org.reachline.model.language.Sources;
 import picocli.CommandLine.Option;
 
 /** The option that gives a PNML net its properties. Thread-safe. */
@@ -21,7 +21,7 @@ public final class FormulaFile {
     /** Read once for all nets, since it may be a pipe. */
     private final Supplier<Sources> formulas = Suppliers.memoize(() -> Sources.collectUpToFault(requireNonNull(file)));
 
-    /** Throws {@link org.reachline.language.diagnostic.ModelException} if the file cannot be read. */
+    /** Throws {@link org.reachline.model.language.diagnostic.ModelException} if the file cannot be read. */
     public Sources addTo(Sources net) {
         return file == null ? net : net.withFormulas(formulas.get());
     }

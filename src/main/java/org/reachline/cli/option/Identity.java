@@ -11,7 +11,7 @@ import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import org.reachline.cluster.ClusterFile;
 import org.reachline.cluster.node.Node;
-import org.reachline.transport.Peer;
+import org.reachline.platform.transport.Peer;
 import org.slf4j.LoggerFactory;
 import picocli.CommandLine.Option;
 

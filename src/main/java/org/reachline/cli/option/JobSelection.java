@@ -9,10 +9,10 @@ import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.reachline.check.Status;
+import org.reachline.check.report.Words;
 import org.reachline.cluster.JobQuery;
 import org.reachline.cluster.JobSummary;
-import org.reachline.report.Words;
-import org.reachline.web.ClusterClient;
+import org.reachline.cluster.web.ClusterClient;
 import picocli.CommandLine.Option;
 
 /** The options that select jobs on a cluster. */

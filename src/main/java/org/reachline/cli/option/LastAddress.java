@@ -4,8 +4,8 @@ import com.fasterxml.jackson.databind.json.JsonMapper;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Optional;
-import org.reachline.store.DurableFiles;
-import org.reachline.transport.Peer;
+import org.reachline.platform.store.DurableFiles;
+import org.reachline.platform.transport.Peer;
 import org.slf4j.LoggerFactory;
 
 /**

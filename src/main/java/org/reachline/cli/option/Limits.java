@@ -5,7 +5,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.reachline.cluster.process.Machine;
-import org.reachline.task.MemoryPool;
+import org.reachline.platform.memory.MemoryPool;
 import picocli.CommandLine.Option;
 
 /** How much of the machine a local check or a node may use. */

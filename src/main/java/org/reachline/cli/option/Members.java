@@ -3,7 +3,7 @@ package org.reachline.cli.option;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.net.HostAndPort;
-import org.reachline.transport.Peer;
+import org.reachline.platform.transport.Peer;
 
 /** Reads the catalog members that a command line names as {@code [NAME=]HOST[:PORT]}. */
 public final class Members {

@@ -12,7 +12,7 @@ import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.reachline.check.Result;
 import org.reachline.check.Status;
-import org.reachline.report.JUnitReport;
+import org.reachline.check.report.JUnitReport;
 
 /** Keeps the JUnit file of an earlier command from standing for one that gives no results. */
 public final class EarlierReports {

@@ -13,7 +13,7 @@ import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
-import org.reachline.store.DurableFiles;
+import org.reachline.platform.store.DurableFiles;
 
 /**
  * A file that appears only when it is complete, with the access rights of the one that it replaces. A device, a pipe

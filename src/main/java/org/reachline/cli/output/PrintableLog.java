@@ -4,7 +4,7 @@ import java.io.FileDescriptor;
 import java.io.FileOutputStream;
 import java.io.PrintStream;
 import java.nio.charset.StandardCharsets;
-import org.reachline.report.Printable;
+import org.reachline.check.report.Printable;
 
 /** Standard error for logs and stack traces, which quote users' names. Thread-safe. */
 public final class PrintableLog extends PrintStream {

@@ -9,11 +9,11 @@ import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.reachline.check.Result;
+import org.reachline.check.report.Printable;
+import org.reachline.check.report.Words;
 import org.reachline.cli.checking.Ticket;
-import org.reachline.concurrent.SchedulingThread;
-import org.reachline.report.Printable;
-import org.reachline.report.Words;
-import org.reachline.task.Progress;
+import org.reachline.model.task.Progress;
+import org.reachline.platform.concurrent.SchedulingThread;
 
 /**
  * Shows on standard error how far the work has come: as one line that is redrawn on a terminal, and as a line every

@@ -19,7 +19,7 @@ import java.util.regex.Pattern;
 import org.reachline.check.Counterexample;
 import org.reachline.check.Findings;
 import org.reachline.check.Result;
-import org.reachline.report.Json;
+import org.reachline.check.report.Json;
 import org.slf4j.LoggerFactory;
 
 /** Writes counterexamples as files that {@code replay} reads, each under a name of its own, all inside one folder. */

@@ -12,15 +12,15 @@ import org.reachline.check.plan.Planner;
 import org.reachline.cluster.protocol.AttemptSpec;
 import org.reachline.cluster.protocol.JobSpec;
 import org.reachline.cluster.worker.Engine;
-import org.reachline.concurrent.ThreadPools;
 import org.reachline.explore.CheckpointLog;
 import org.reachline.explore.coordinator.Coordinator;
 import org.reachline.explore.node.NodeExplorer;
-import org.reachline.store.FolderStore;
-import org.reachline.store.ReplicatedStore;
-import org.reachline.task.MemoryPool;
-import org.reachline.transport.Peer;
-import org.reachline.transport.Transport;
+import org.reachline.platform.concurrent.ThreadPools;
+import org.reachline.platform.memory.MemoryPool;
+import org.reachline.platform.store.FolderStore;
+import org.reachline.platform.store.ReplicatedStore;
+import org.reachline.platform.transport.Peer;
+import org.reachline.platform.transport.Transport;
 
 /** The engine of a real node. It keeps the store's entries and its checkpoints in one folder. Thread-safe. */
 public final class CheckingEngine implements Engine, AutoCloseable {

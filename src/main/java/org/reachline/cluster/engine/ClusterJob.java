@@ -18,9 +18,9 @@ import org.reachline.check.plan.SharedRuns;
 import org.reachline.cluster.protocol.JobEnding;
 import org.reachline.cluster.protocol.JobSpec;
 import org.reachline.cluster.worker.Engine;
-import org.reachline.language.ModelReader;
-import org.reachline.language.Sources;
-import org.reachline.task.CheckOptions;
+import org.reachline.model.language.ModelReader;
+import org.reachline.model.language.Sources;
+import org.reachline.model.task.CheckOptions;
 
 /**
  * Takes a job to its ending on the node that drives it: checks its model, and the old model that it is compared

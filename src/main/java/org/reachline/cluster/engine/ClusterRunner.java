@@ -19,12 +19,12 @@ import org.reachline.cluster.protocol.Order;
 import org.reachline.cluster.protocol.TaskEnding;
 import org.reachline.cluster.protocol.TaskSpec;
 import org.reachline.cluster.worker.Engine;
-import org.reachline.concurrent.Completions;
-import org.reachline.shard.Sighting;
-import org.reachline.task.CheckOptions;
-import org.reachline.task.NoVerdictException;
-import org.reachline.task.Progress;
-import org.reachline.task.Witness;
+import org.reachline.explore.shard.Sighting;
+import org.reachline.model.task.CheckOptions;
+import org.reachline.model.task.Progress;
+import org.reachline.model.task.Witness;
+import org.reachline.platform.concurrent.Completions;
+import org.reachline.platform.failure.NoVerdictException;
 
 /**
  * Has one job's tasks answered: from the store if it can, and otherwise by whichever nodes the leader picks.

@@ -12,7 +12,7 @@ import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.reachline.cluster.protocol.Vitals;
-import org.reachline.concurrent.SchedulingThread;
+import org.reachline.platform.concurrent.SchedulingThread;
 
 /** Looks at a node's disk on a thread of its own, so that a slow disk cannot delay heartbeats. Thread-safe. */
 final class DiskWatch implements AutoCloseable {

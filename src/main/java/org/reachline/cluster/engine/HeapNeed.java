@@ -1,7 +1,7 @@
 package org.reachline.cluster.engine;
 
-import org.reachline.language.ParsedModel;
 import org.reachline.model.Configuration;
+import org.reachline.model.language.ParsedModel;
 
 /**
  * Turns a model away from a node whose heap is too small for it. To try would fill the heap slowly, and for half a minute

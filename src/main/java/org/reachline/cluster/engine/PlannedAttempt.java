@@ -18,12 +18,12 @@ import org.reachline.cluster.worker.Engine;
 import org.reachline.explore.Assignment;
 import org.reachline.explore.Exploration;
 import org.reachline.explore.InterruptedAttemptException;
-import org.reachline.shard.Sighting;
-import org.reachline.task.NoVerdictException;
-import org.reachline.task.Outcome;
-import org.reachline.task.Progress;
-import org.reachline.task.Work;
-import org.reachline.transport.Peer;
+import org.reachline.explore.shard.Sighting;
+import org.reachline.model.task.Outcome;
+import org.reachline.model.task.Progress;
+import org.reachline.model.task.Work;
+import org.reachline.platform.failure.NoVerdictException;
+import org.reachline.platform.transport.Peer;
 
 /**
  * One attempt on its coordinator: the planner's run, whose exploration, if it needs one, is on the attempt's group.

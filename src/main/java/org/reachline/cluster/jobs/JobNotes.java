@@ -10,8 +10,8 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.reachline.catalog.Catalog;
 import org.reachline.cluster.protocol.Order;
-import org.reachline.store.Cbor;
-import org.reachline.store.Release;
+import org.reachline.platform.store.Cbor;
+import org.reachline.platform.store.Release;
 
 /**
  * What a later leader should know of the unfinished jobs: when each began, whose checkpoints it waits for, and the answers

@@ -1,7 +1,7 @@
 package org.reachline.cluster.jobs;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
-import org.reachline.task.CheckOptions;
+import org.reachline.model.task.CheckOptions;
 
 /**
  * A job without its files.

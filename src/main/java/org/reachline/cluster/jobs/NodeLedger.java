@@ -5,7 +5,7 @@ import java.util.Map;
 import java.util.Set;
 import org.reachline.catalog.Catalog;
 import org.reachline.cluster.ClusterStatus;
-import org.reachline.transport.Peer;
+import org.reachline.platform.transport.Peer;
 
 /**
  * The nodes that a leader knew of, for the next one. One thread uses it.

@@ -7,7 +7,7 @@ import java.nio.ByteBuffer;
 import java.util.Arrays;
 import org.reachline.catalog.Catalog;
 import org.reachline.catalog.UnreadableException;
-import org.reachline.store.Cbor;
+import org.reachline.platform.store.Cbor;
 
 /** Writes the catalog's values, each behind the version of its format. */
 final class Records {

@@ -19,11 +19,11 @@ import org.reachline.check.Result;
 import org.reachline.check.Undecided;
 import org.reachline.cluster.protocol.JobOutline;
 import org.reachline.cluster.protocol.Packed;
-import org.reachline.language.text.Allowance;
 import org.reachline.model.Location;
 import org.reachline.model.Property;
-import org.reachline.store.Cbor;
-import org.reachline.warning.Warning;
+import org.reachline.model.language.text.Allowance;
+import org.reachline.platform.store.Cbor;
+import org.reachline.semantics.warning.Warning;
 
 /**
  * Adds to the complete results of earlier releases what they left {@link Undecided} without saying so: a time lock, a

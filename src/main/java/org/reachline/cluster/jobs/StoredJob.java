@@ -9,8 +9,8 @@ import java.util.function.Function;
 import org.reachline.cluster.protocol.Packed;
 import org.reachline.cluster.protocol.PackedSources;
 import org.reachline.cluster.protocol.SourcePart;
-import org.reachline.language.Sources;
-import org.reachline.task.CheckOptions;
+import org.reachline.model.language.Sources;
+import org.reachline.model.task.CheckOptions;
 
 /** A job as the catalog holds it, with the digests of the {@link SourceParts} that make up its sources. */
 sealed interface StoredJob {

@@ -28,8 +28,8 @@ import org.reachline.cluster.protocol.JobUpdates;
 import org.reachline.cluster.protocol.Packed;
 import org.reachline.cluster.schedule.Lead;
 import org.reachline.cluster.schedule.Scheduler;
-import org.reachline.task.Progress;
-import org.reachline.transport.Peer;
+import org.reachline.model.task.Progress;
+import org.reachline.platform.transport.Peer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 

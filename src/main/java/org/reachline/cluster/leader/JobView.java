@@ -7,7 +7,7 @@ import org.reachline.check.Undecided;
 import org.reachline.cluster.JobSummary;
 import org.reachline.cluster.jobs.EndRecord;
 import org.reachline.cluster.protocol.JobOutline;
-import org.reachline.task.Progress;
+import org.reachline.model.task.Progress;
 
 /**
  * A job at one moment, with its large parts still packed.

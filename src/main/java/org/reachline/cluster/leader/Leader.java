@@ -23,7 +23,7 @@ import org.reachline.cluster.protocol.Packet;
 import org.reachline.cluster.protocol.Sender;
 import org.reachline.cluster.schedule.Lead;
 import org.reachline.cluster.schedule.Scheduler;
-import org.reachline.transport.Peer;
+import org.reachline.platform.transport.Peer;
 
 /**
  * One term of leadership. It runs on its environment's thread, is deterministic, and is dropped when the term ends.

@@ -9,7 +9,7 @@ import java.util.TreeMap;
 import org.reachline.cluster.ClusterStatus;
 import org.reachline.cluster.jobs.NodeLedger;
 import org.reachline.cluster.protocol.Environment;
-import org.reachline.transport.Peer;
+import org.reachline.platform.transport.Peer;
 
 /**
  * The nodes that were given up and have not come back, so that operators see them. They outlast a change of leader, and

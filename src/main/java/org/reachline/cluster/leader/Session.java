@@ -11,7 +11,7 @@ import org.reachline.cluster.protocol.Order;
 import org.reachline.cluster.protocol.Packet;
 import org.reachline.cluster.protocol.Report;
 import org.reachline.cluster.protocol.Sender;
-import org.reachline.transport.Peer;
+import org.reachline.platform.transport.Peer;
 
 /** The leader's end of one worker's session. It speaks by the way that it last heard the worker. One thread uses it. */
 final class Session {

@@ -17,7 +17,7 @@ import org.reachline.cluster.protocol.Report;
 import org.reachline.cluster.protocol.Sender;
 import org.reachline.cluster.schedule.Lead;
 import org.reachline.cluster.schedule.Scheduler;
-import org.reachline.transport.Peer;
+import org.reachline.platform.transport.Peer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 

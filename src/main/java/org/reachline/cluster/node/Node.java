@@ -30,10 +30,10 @@ import org.reachline.cluster.jobs.RetentionLedger;
 import org.reachline.cluster.protocol.JobService;
 import org.reachline.cluster.protocol.Report;
 import org.reachline.cluster.worker.Worker;
-import org.reachline.store.Release;
-import org.reachline.transport.NettyTransport;
-import org.reachline.transport.Peer;
-import org.reachline.transport.Topic;
+import org.reachline.platform.store.Release;
+import org.reachline.platform.transport.NettyTransport;
+import org.reachline.platform.transport.Peer;
+import org.reachline.platform.transport.Topic;
 
 /**
  * One running node. Thread-safe.

@@ -5,8 +5,8 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.reachline.check.Failures;
 import org.reachline.cluster.RefusedException;
-import org.reachline.transport.Peer;
-import org.reachline.transport.Transport;
+import org.reachline.platform.transport.Peer;
+import org.reachline.platform.transport.Transport;
 
 /** Asks nodes, from outside the cluster, whether they are ready for work. */
 public final class Readiness {

@@ -19,11 +19,11 @@ import org.reachline.cluster.protocol.JobSpec;
 import org.reachline.cluster.protocol.JobUpdates;
 import org.reachline.cluster.protocol.Packed;
 import org.reachline.cluster.protocol.PackedResult;
-import org.reachline.concurrent.ThreadPools;
-import org.reachline.store.Cbor;
-import org.reachline.transport.Peer;
-import org.reachline.transport.Topic;
-import org.reachline.transport.Transport;
+import org.reachline.platform.concurrent.ThreadPools;
+import org.reachline.platform.store.Cbor;
+import org.reachline.platform.transport.Peer;
+import org.reachline.platform.transport.Topic;
+import org.reachline.platform.transport.Transport;
 
 /**
  * Passes each call to the leader, which may be this node. It does the packing and unpacking, so that the leader's

@@ -13,7 +13,7 @@ import org.reachline.cluster.RefusedException;
 import org.reachline.cluster.UnavailableException;
 import org.reachline.cluster.leader.Desk;
 import org.reachline.cluster.protocol.JobSpec;
-import org.reachline.store.Cbor;
+import org.reachline.platform.store.Cbor;
 
 /**
  * Takes requests from the transport to this node's roles. Thread-safe. Every request is answered within a time limit.

@@ -8,7 +8,7 @@ import org.reachline.cluster.MissingPartsException;
 import org.reachline.cluster.RefusedException;
 import org.reachline.cluster.UnavailableException;
 import org.reachline.cluster.UnknownJobException;
-import org.reachline.store.Cbor;
+import org.reachline.platform.store.Cbor;
 
 /** The answer to a {@link Request}: a value, or else what the exception that stands for it says. */
 record Response(Kind kind, byte[] body) {

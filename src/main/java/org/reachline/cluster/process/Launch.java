@@ -12,9 +12,9 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.reachline.cluster.ClusterFile;
 import org.reachline.cluster.node.Readiness;
-import org.reachline.transport.NettyTransport;
-import org.reachline.transport.Peer;
-import org.reachline.transport.PortProbe;
+import org.reachline.platform.transport.NettyTransport;
+import org.reachline.platform.transport.Peer;
+import org.reachline.platform.transport.PortProbe;
 
 /** Starts the nodes that are down, a few at a time, and waits until they are ready. */
 final class Launch {

@@ -17,7 +17,7 @@ import java.util.stream.IntStream;
 import org.reachline.cluster.ClusterFile;
 import org.reachline.cluster.jobs.LedgerLimits;
 import org.reachline.cluster.node.Node;
-import org.reachline.transport.Peer;
+import org.reachline.platform.transport.Peer;
 
 /**
  * The nodes of a local cluster. Each has two ports, one for its links and one for HTTP.

@@ -24,9 +24,9 @@ import org.reachline.cluster.ClusterFile;
 import org.reachline.cluster.jobs.LedgerLimits;
 import org.reachline.cluster.jobs.RetentionLedger;
 import org.reachline.cluster.node.Node;
-import org.reachline.store.DurableFiles;
-import org.reachline.transport.NettyTransport;
-import org.reachline.transport.Peer;
+import org.reachline.platform.store.DurableFiles;
+import org.reachline.platform.transport.NettyTransport;
+import org.reachline.platform.transport.Peer;
 
 /** The node processes that share one folder of this machine. They listen on loopback. */
 public final class LocalCluster {

@@ -2,7 +2,7 @@ package org.reachline.cluster.protocol;
 
 import java.util.List;
 import org.reachline.explore.Assignment;
-import org.reachline.transport.Peer;
+import org.reachline.platform.transport.Peer;
 
 /**
  * One attempt at a task.

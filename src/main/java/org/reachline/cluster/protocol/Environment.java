@@ -3,7 +3,7 @@ package org.reachline.cluster.protocol;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
-import org.reachline.transport.Peer;
+import org.reachline.platform.transport.Peer;
 
 /**
  * All that the leader and a worker know of the world, so that a simulation can stand in for it.

@@ -9,7 +9,7 @@ import org.reachline.check.Finding;
 import org.reachline.check.Findings;
 import org.reachline.check.Result;
 import org.reachline.cluster.JobSummary;
-import org.reachline.language.diagnostic.Excerpts;
+import org.reachline.model.language.diagnostic.Excerpts;
 
 /** What a list of jobs shows of a result. The fields are those of {@link JobSummary}. */
 public record JobOutline(

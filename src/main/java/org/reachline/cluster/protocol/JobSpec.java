@@ -8,8 +8,8 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.reachline.cluster.Submission;
 import org.reachline.cluster.TooLargeException;
-import org.reachline.store.Cbor;
-import org.reachline.task.CheckOptions;
+import org.reachline.model.task.CheckOptions;
+import org.reachline.platform.store.Cbor;
 
 /**
  * A submission with its id, and with its files compressed.

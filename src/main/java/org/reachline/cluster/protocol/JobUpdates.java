@@ -3,7 +3,7 @@ package org.reachline.cluster.protocol;
 import java.util.List;
 import java.util.Map;
 import org.reachline.check.Result;
-import org.reachline.task.Progress;
+import org.reachline.model.task.Progress;
 
 /**
  * What has become of some jobs.

@@ -12,9 +12,9 @@ import org.reachline.check.Counterexample;
 import org.reachline.check.PropertyResult;
 import org.reachline.check.Result;
 import org.reachline.model.Move;
-import org.reachline.task.Outcome;
-import org.reachline.task.Verdict;
-import org.reachline.task.Witness;
+import org.reachline.model.task.Outcome;
+import org.reachline.model.task.Verdict;
+import org.reachline.model.task.Witness;
 
 /** Leaves out the longest traces of what is too large for the cluster to pass on or store. All else stays. */
 public final class LongTraces {

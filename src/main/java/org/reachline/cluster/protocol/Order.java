@@ -3,7 +3,7 @@ package org.reachline.cluster.protocol;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import java.util.List;
 import org.reachline.explore.Assignment;
-import org.reachline.transport.Peer;
+import org.reachline.platform.transport.Peer;
 
 /** What the leader tells a worker. */
 @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME)

@@ -6,7 +6,7 @@ import com.github.luben.zstd.ZstdInputStreamNoFinalizer;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
-import org.reachline.store.Cbor;
+import org.reachline.platform.store.Cbor;
 
 /** Compressed bytes that the leader stores and passes on without opening them. */
 public record Packed(byte[] bytes) {

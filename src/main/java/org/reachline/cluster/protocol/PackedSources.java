@@ -15,9 +15,9 @@ import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.reachline.cluster.TooLargeException;
-import org.reachline.language.Questions;
-import org.reachline.language.Sources;
-import org.reachline.language.diagnostic.ModelException;
+import org.reachline.model.language.Questions;
+import org.reachline.model.language.Sources;
+import org.reachline.model.language.diagnostic.ModelException;
 
 /**
  * A model's files, joined and cut into a few compressed {@link Chunks}, however many files it has. Two revisions have

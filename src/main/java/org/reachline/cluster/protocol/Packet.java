@@ -1,7 +1,7 @@
 package org.reachline.cluster.protocol;
 
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
-import org.reachline.transport.Peer;
+import org.reachline.platform.transport.Peer;
 
 /** One transmission between a worker and a catalog member. */
 @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME)

@@ -2,7 +2,7 @@ package org.reachline.cluster.protocol;
 
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import java.util.List;
-import org.reachline.transport.Peer;
+import org.reachline.platform.transport.Peer;
 
 /**
  * What a worker tells the leader. It opens each session with a {@link Hello}, and then repeats all that it has said of

@@ -6,7 +6,7 @@ import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import org.reachline.check.Answer;
 import org.reachline.check.TaskRun;
-import org.reachline.shard.Sighting;
+import org.reachline.explore.shard.Sighting;
 
 /**
  * What an attempt has met and counted so far, for a job that must give up before the attempt ends.

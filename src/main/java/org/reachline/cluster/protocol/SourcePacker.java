@@ -10,9 +10,9 @@ import com.google.common.hash.Hashing;
 import com.google.common.primitives.Bytes;
 import java.util.ArrayList;
 import java.util.List;
-import org.reachline.language.Sources;
-import org.reachline.store.Cbor;
-import org.reachline.store.Fingerprints;
+import org.reachline.model.language.Sources;
+import org.reachline.platform.store.Cbor;
+import org.reachline.platform.store.Fingerprints;
 
 /** Makes {@link PackedSources}, and digests and compresses a chunk only once however many revisions have it. Thread-safe. */
 public final class SourcePacker {

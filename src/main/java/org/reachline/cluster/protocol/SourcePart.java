@@ -3,7 +3,7 @@ package org.reachline.cluster.protocol;
 import static java.util.Objects.requireNonNull;
 
 import org.jspecify.annotations.Nullable;
-import org.reachline.store.Fingerprints;
+import org.reachline.platform.store.Fingerprints;
 
 /**
  * A compressed piece of a model's files, named by the digest of those compressed bytes.

@@ -2,8 +2,9 @@ package org.reachline.cluster.protocol;
 
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import java.util.List;
-import org.reachline.task.NoVerdictException;
-import org.reachline.task.Witness;
+import org.reachline.model.task.FailureWithWitnesses;
+import org.reachline.model.task.Witness;
+import org.reachline.platform.failure.NoVerdictException;
 
 /** How an attempt at a task ended. */
 @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME)
@@ -35,12 +36,13 @@ public sealed interface TaskEnding {
         }
 
         public static NoVerdict of(NoVerdictException failure) {
-            Packed witnesses = Packed.ofValue(failure.witnesses().toArray(Witness[]::new));
+            Packed witnesses =
+                    Packed.ofValue(FailureWithWitnesses.witnessesOf(failure).toArray(Witness[]::new));
             return new NoVerdict(failure.reason(), String.valueOf(failure.getMessage()), witnesses);
         }
 
         public NoVerdictException toException() {
-            return new NoVerdictException(reason, message, List.of(witnesses.unpack(Witness[].class)));
+            return new FailureWithWitnesses(reason, message, List.of(witnesses.unpack(Witness[].class)));
         }
 
         @Override

@@ -3,9 +3,9 @@ package org.reachline.cluster.protocol;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.hash.Hashing;
-import org.reachline.schedule.Estimate;
-import org.reachline.store.Cbor;
-import org.reachline.task.CheckOptions;
+import org.reachline.model.task.CheckOptions;
+import org.reachline.model.task.Estimate;
+import org.reachline.platform.store.Cbor;
 
 /**
  * A task to be answered.

@@ -1,7 +1,7 @@
 package org.reachline.cluster.protocol;
 
 import java.util.Map;
-import org.reachline.task.Progress;
+import org.reachline.model.task.Progress;
 
 /**
  * A worker's present load.

@@ -6,7 +6,7 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import org.reachline.cluster.protocol.Order;
-import org.reachline.task.Progress;
+import org.reachline.model.task.Progress;
 
 /** A run under way on a group of nodes. Its first node is fixed, and all else of the group may change. */
 final class Attempt {

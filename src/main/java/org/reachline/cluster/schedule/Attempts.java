@@ -18,9 +18,9 @@ import org.reachline.cluster.protocol.Environment;
 import org.reachline.cluster.protocol.Order;
 import org.reachline.cluster.protocol.Report;
 import org.reachline.cluster.protocol.TaskEnding;
-import org.reachline.task.NoVerdictException;
-import org.reachline.task.Progress;
-import org.reachline.transport.Peer;
+import org.reachline.model.task.Progress;
+import org.reachline.platform.failure.NoVerdictException;
+import org.reachline.platform.transport.Peer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 

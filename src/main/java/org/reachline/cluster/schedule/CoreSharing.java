@@ -5,9 +5,9 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
-import org.reachline.schedule.Allocator;
-import org.reachline.schedule.Capacity;
-import org.reachline.schedule.Demand;
+import org.reachline.cluster.policy.Allocator;
+import org.reachline.cluster.policy.Capacity;
+import org.reachline.cluster.policy.Demand;
 
 /** Asks the {@link Allocator} how many cores each run is to have, and starts, resizes and suspends attempts to match. */
 final class CoreSharing {

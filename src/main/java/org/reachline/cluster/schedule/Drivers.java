@@ -22,7 +22,7 @@ import org.reachline.cluster.jobs.JobRecord;
 import org.reachline.cluster.jobs.LedgerEntry;
 import org.reachline.cluster.protocol.Environment;
 import org.reachline.cluster.protocol.Order;
-import org.reachline.task.CheckOptions;
+import org.reachline.model.task.CheckOptions;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 

@@ -19,7 +19,7 @@ import java.util.stream.Stream;
 import org.reachline.cluster.ClusterStatus;
 import org.reachline.cluster.jobs.NodeLedger;
 import org.reachline.cluster.protocol.Heartbeats;
-import org.reachline.transport.Peer;
+import org.reachline.platform.transport.Peer;
 
 /**
  * The workers in session, and which of them may be given work. Every request passes through the catalog's members, so

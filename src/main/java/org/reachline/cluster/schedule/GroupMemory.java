@@ -1,7 +1,7 @@
 package org.reachline.cluster.schedule;
 
 import java.util.List;
-import org.reachline.task.Progress;
+import org.reachline.model.task.Progress;
 
 /**
  * Weighs a run by its fullest member, since that one runs out first. It goes by what each node says that it holds, which

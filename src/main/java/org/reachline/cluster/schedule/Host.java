@@ -12,7 +12,7 @@ import org.reachline.cluster.protocol.Order;
 import org.reachline.cluster.protocol.Packet;
 import org.reachline.cluster.protocol.Report;
 import org.reachline.cluster.protocol.Vitals;
-import org.reachline.transport.Peer;
+import org.reachline.platform.transport.Peer;
 
 /** A worker in session, and what it has been given. */
 final class Host {

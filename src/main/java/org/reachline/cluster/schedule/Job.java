@@ -8,7 +8,7 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.reachline.cluster.jobs.LedgerEntry;
 import org.reachline.cluster.protocol.Order;
-import org.reachline.task.Progress;
+import org.reachline.model.task.Progress;
 
 /** An unfinished job. What it has asked for outlives its driver. */
 final class Job {

@@ -8,7 +8,7 @@ import org.reachline.cluster.jobs.JobLedger;
 import org.reachline.cluster.jobs.JobNotes;
 import org.reachline.cluster.jobs.Numbering;
 import org.reachline.cluster.protocol.Environment;
-import org.reachline.transport.Peer;
+import org.reachline.platform.transport.Peer;
 
 /** What a scheduler works with during one term of leadership. */
 public record Lead(

@@ -10,13 +10,13 @@ import java.util.Set;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.reachline.cluster.jobs.CheckpointLedger;
+import org.reachline.cluster.policy.Demand;
+import org.reachline.cluster.policy.RunHistory;
 import org.reachline.cluster.protocol.Order;
 import org.reachline.cluster.protocol.Sightings;
 import org.reachline.cluster.protocol.TaskSpec;
-import org.reachline.schedule.Demand;
-import org.reachline.schedule.RunHistory;
-import org.reachline.task.CheckOptions;
-import org.reachline.task.Progress;
+import org.reachline.model.task.CheckOptions;
+import org.reachline.model.task.Progress;
 
 /** A task that jobs wait for, over all its attempts. */
 final class Run {

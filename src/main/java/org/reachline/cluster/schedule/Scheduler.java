@@ -14,8 +14,8 @@ import org.reachline.cluster.protocol.Packet;
 import org.reachline.cluster.protocol.Report;
 import org.reachline.cluster.protocol.TaskSpec;
 import org.reachline.cluster.protocol.Vitals;
-import org.reachline.task.Progress;
-import org.reachline.transport.Peer;
+import org.reachline.model.task.Progress;
+import org.reachline.platform.transport.Peer;
 
 /**
  * Turns the workers' reports into orders, during one lead. One thread uses it.

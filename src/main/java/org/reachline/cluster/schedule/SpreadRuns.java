@@ -14,7 +14,7 @@ import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import org.reachline.task.Progress;
+import org.reachline.model.task.Progress;
 
 /**
  * Starts the runs that must be on an exact number of nodes. Their groups never change while they run, and the allocator

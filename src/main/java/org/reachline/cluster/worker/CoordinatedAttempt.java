@@ -17,9 +17,9 @@ import org.reachline.cluster.protocol.TaskEnding;
 import org.reachline.explore.Assignment;
 import org.reachline.explore.CheckpointLog;
 import org.reachline.explore.InterruptedAttemptException;
-import org.reachline.shard.Sighting;
-import org.reachline.task.Progress;
-import org.reachline.transport.Peer;
+import org.reachline.explore.shard.Sighting;
+import org.reachline.model.task.Progress;
+import org.reachline.platform.transport.Peer;
 
 /**
  * An attempt that this worker coordinates, and all that the leader must be told of it. It lives on the environment's

@@ -18,7 +18,7 @@ import org.reachline.cluster.protocol.Report;
 import org.reachline.cluster.protocol.Sightings;
 import org.reachline.cluster.protocol.TaskEnding;
 import org.reachline.cluster.protocol.TaskSpec;
-import org.reachline.shard.Sighting;
+import org.reachline.explore.shard.Sighting;
 
 /** A job that this worker drives, and all that the leader must be told of it. It lives on the environment's thread. */
 final class DrivenJob implements Engine.TaskRequests {

@@ -14,9 +14,9 @@ import org.reachline.cluster.protocol.TaskEnding;
 import org.reachline.cluster.protocol.TaskSpec;
 import org.reachline.explore.Assignment;
 import org.reachline.explore.CheckpointLog;
-import org.reachline.shard.Sighting;
-import org.reachline.task.Progress;
-import org.reachline.transport.Peer;
+import org.reachline.explore.shard.Sighting;
+import org.reachline.model.task.Progress;
+import org.reachline.platform.transport.Peer;
 
 /** Does a worker's real work, on threads of its own. No method blocks. */
 public interface Engine {

@@ -7,7 +7,7 @@ import org.reachline.cluster.protocol.Environment;
 import org.reachline.cluster.protocol.Heartbeats;
 import org.reachline.cluster.protocol.Packet;
 import org.reachline.cluster.protocol.Report;
-import org.reachline.transport.Peer;
+import org.reachline.platform.transport.Peer;
 
 /**
  * What a worker says to the catalog's members outside a session. One thread uses it.

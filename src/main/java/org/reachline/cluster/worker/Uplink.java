@@ -11,7 +11,7 @@ import org.reachline.cluster.protocol.Order;
 import org.reachline.cluster.protocol.Packet;
 import org.reachline.cluster.protocol.Report;
 import org.reachline.cluster.protocol.Vitals;
-import org.reachline.transport.Peer;
+import org.reachline.platform.transport.Peer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 

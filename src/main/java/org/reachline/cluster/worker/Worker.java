@@ -13,8 +13,8 @@ import org.reachline.cluster.protocol.Order;
 import org.reachline.cluster.protocol.Packet;
 import org.reachline.cluster.protocol.Report;
 import org.reachline.cluster.protocol.Vitals;
-import org.reachline.task.Progress;
-import org.reachline.transport.Peer;
+import org.reachline.model.task.Progress;
+import org.reachline.platform.transport.Peer;
 
 /**
  * Carries out the leader's orders on one node. It runs on its environment's thread and is deterministic.

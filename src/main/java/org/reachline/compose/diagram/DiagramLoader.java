@@ -1,6 +1,6 @@
 package org.reachline.compose.diagram;
 
-import org.reachline.markings.DiagramLevel;
+import org.reachline.states.markings.DiagramLevel;
 
 /** Copies a stored diagram into a forest. */
 public final class DiagramLoader {

@@ -5,8 +5,8 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.IntBinaryOperator;
-import org.reachline.markings.DiagramWriter;
-import org.reachline.markings.PlaceGroup;
+import org.reachline.states.markings.DiagramWriter;
+import org.reachline.states.markings.PlaceGroup;
 
 /** Copies a set out of its forest with its values merged into classes. The weights still count its vectors. Use once. */
 public final class MarkingProjection {

@@ -2,8 +2,8 @@ package org.reachline.compose.diagram;
 
 import java.util.Arrays;
 import java.util.List;
-import org.reachline.task.MemoryPool;
-import org.reachline.task.NoVerdictException;
+import org.reachline.platform.failure.NoVerdictException;
+import org.reachline.platform.memory.MemoryPool;
 
 /** Accounts for the work and the memory of one composition. Closing it gives all memory back. */
 public final class Meter implements AutoCloseable {

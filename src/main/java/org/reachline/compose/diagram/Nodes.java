@@ -1,7 +1,7 @@
 package org.reachline.compose.diagram;
 
 import java.util.Arrays;
-import org.reachline.task.NoVerdictException;
+import org.reachline.platform.failure.NoVerdictException;
 
 /**
  * The nodes of all diagrams, each stored once. A node is an offset into the {@link Cells}, which hold its number of edges and

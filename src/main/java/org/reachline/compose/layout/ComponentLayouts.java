@@ -16,12 +16,12 @@ import org.reachline.compose.layout.Kinship.Site;
 import org.reachline.model.Configuration;
 import org.reachline.model.Instance;
 import org.reachline.model.Model;
-import org.reachline.ordering.Hypergraph;
-import org.reachline.ordering.LinearOrder;
-import org.reachline.space.Component;
-import org.reachline.space.Input;
-import org.reachline.space.SpaceLimitException;
-import org.reachline.space.Spaces;
+import org.reachline.model.ordering.Hypergraph;
+import org.reachline.model.ordering.LinearOrder;
+import org.reachline.semantics.space.Component;
+import org.reachline.semantics.space.Input;
+import org.reachline.semantics.space.SpaceLimitException;
+import org.reachline.semantics.space.Spaces;
 
 /**
  * Lays out a modular task. An instance is one level if its space is small, and is split into its children if not. Kept

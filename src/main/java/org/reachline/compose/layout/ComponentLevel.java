@@ -9,11 +9,11 @@ import java.util.Optional;
 import org.reachline.compose.diagram.Meter;
 import org.reachline.compose.diagram.ValueMap;
 import org.reachline.model.State;
-import org.reachline.space.Action;
-import org.reachline.space.Component;
-import org.reachline.space.GrowingSpace;
-import org.reachline.space.SpaceLimitException;
-import org.reachline.space.Spaces;
+import org.reachline.semantics.space.Action;
+import org.reachline.semantics.space.Component;
+import org.reachline.semantics.space.GrowingSpace;
+import org.reachline.semantics.space.SpaceLimitException;
+import org.reachline.semantics.space.Spaces;
 
 /** A level for one component. It starts from the stored space if there is one, and accounts for what it adds. */
 public final class ComponentLevel implements Level {

@@ -12,7 +12,7 @@ import java.util.Map;
 import org.reachline.model.Instance;
 import org.reachline.model.Model;
 import org.reachline.model.Switch;
-import org.reachline.ordering.DisjointSets;
+import org.reachline.model.ordering.DisjointSets;
 
 /** Groups the instances of a task, at every depth, into families of those that switches keep as one another. */
 final class Kinship {

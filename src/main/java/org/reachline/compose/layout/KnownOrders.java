@@ -7,7 +7,7 @@ import java.util.Map;
 import java.util.stream.IntStream;
 import org.reachline.model.Model;
 import org.reachline.model.Switch;
-import org.reachline.ordering.DisjointSets;
+import org.reachline.model.ordering.DisjointSets;
 
 /**
  * Reorders levels to follow the orders that some configurations once had. Levels that switches keep as one another are one

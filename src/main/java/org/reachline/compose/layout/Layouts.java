@@ -7,7 +7,7 @@ import org.jspecify.annotations.Nullable;
 import org.reachline.compose.diagram.Meter;
 import org.reachline.model.Instance;
 import org.reachline.model.Model;
-import org.reachline.space.Spaces;
+import org.reachline.semantics.space.Spaces;
 
 /**
  * The ways to lay out one task: by places for a plain net without small modules, else by components. They are numbered

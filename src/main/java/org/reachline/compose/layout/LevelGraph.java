@@ -6,13 +6,13 @@ import java.util.IntSummaryStatistics;
 import java.util.List;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
-import org.reachline.ordering.Hypergraph;
-import org.reachline.ordering.LinearOrder;
-import org.reachline.ordering.NarrowCuts;
-import org.reachline.ordering.Orders;
-import org.reachline.ordering.Sloan;
-import org.reachline.ordering.SparseRow;
-import org.reachline.ordering.Tovchigrechko;
+import org.reachline.model.ordering.Hypergraph;
+import org.reachline.model.ordering.LinearOrder;
+import org.reachline.model.ordering.NarrowCuts;
+import org.reachline.model.ordering.Orders;
+import org.reachline.model.ordering.Sloan;
+import org.reachline.model.ordering.SparseRow;
+import org.reachline.model.ordering.Tovchigrechko;
 
 /** A plain net whose places are shared out among levels, as the ordering heuristics see it. Immutable. */
 final class LevelGraph {

@@ -8,7 +8,7 @@ import java.util.List;
 import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import org.reachline.ordering.Hypergraph;
+import org.reachline.model.ordering.Hypergraph;
 
 /**
  * Turns an order so that components which start at rest lie above those that start busy. Time can only be saturated

@@ -11,7 +11,7 @@ import org.reachline.model.Model;
 import org.reachline.model.Rules;
 import org.reachline.model.Switch;
 import org.reachline.model.Transition;
-import org.reachline.space.SpaceLimitException;
+import org.reachline.semantics.space.SpaceLimitException;
 
 /**
  * The layouts of a plain Petri net: a level for each of its {@link PlaceUnits} or for each place, in the orders of

@@ -9,7 +9,7 @@ import java.util.Map;
 import org.reachline.compose.diagram.Meter;
 import org.reachline.model.Configuration;
 import org.reachline.model.State;
-import org.reachline.space.SpaceLimitException;
+import org.reachline.semantics.space.SpaceLimitException;
 
 /** A level for one place without a clock, or for several of which no two are ever marked together. Not thread-safe. */
 public final class PlaceLevel implements Level {

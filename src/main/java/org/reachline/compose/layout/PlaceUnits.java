@@ -5,7 +5,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
-import org.reachline.ordering.DisjointSets;
+import org.reachline.model.ordering.DisjointSets;
 
 /**
  * Recovers the sequential processes of a net, which nested-unit Petri nets call units: sets of places that hold at most one

@@ -4,7 +4,7 @@ import org.reachline.model.Configuration;
 import org.reachline.model.Model;
 import org.reachline.model.Place;
 import org.reachline.model.Transition;
-import org.reachline.space.SpaceLimitException;
+import org.reachline.semantics.space.SpaceLimitException;
 
 /**
  * More tokens on one place than a bounded model is likely to gather. Composition cannot prove a model unbounded, so it

@@ -13,9 +13,9 @@ import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.reachline.model.Transition;
-import org.reachline.space.Action;
-import org.reachline.space.Input;
-import org.reachline.space.Literal;
+import org.reachline.semantics.space.Action;
+import org.reachline.semantics.space.Input;
+import org.reachline.semantics.space.Literal;
 
 /**
  * The signals that pass between levels when only some transitions matter: whether any of the drivers that an

@@ -12,9 +12,9 @@ import org.reachline.compose.diagram.Relation;
 import org.reachline.compose.diagram.Relations;
 import org.reachline.compose.layout.Level;
 import org.reachline.compose.layout.LevelLayout;
-import org.reachline.markings.AlikeValues;
-import org.reachline.markings.PartialFormulas;
 import org.reachline.model.Formula;
+import org.reachline.states.markings.AlikeValues;
+import org.reachline.states.markings.PartialFormulas;
 
 /**
  * Makes filters that keep the states in which a formula holds. Each level fills in its places and passes on the rest.

@@ -14,7 +14,7 @@ import org.reachline.compose.diagram.Arc;
 import org.reachline.compose.diagram.Relation;
 import org.reachline.compose.diagram.Relations;
 import org.reachline.compose.layout.ComponentLevel;
-import org.reachline.space.Action;
+import org.reachline.semantics.space.Action;
 
 /**
  * The relation in which each of some levels makes one local move, and all agree on the signals between them. What

@@ -12,7 +12,7 @@ import java.util.stream.IntStream;
 import org.reachline.compose.layout.ComponentLevel;
 import org.reachline.model.Configuration;
 import org.reachline.model.Transition;
-import org.reachline.ordering.Precedence;
+import org.reachline.model.ordering.Precedence;
 
 /** Tells on which level each place and transition of a configuration lies, and how far a step can spread. */
 final class Wiring {

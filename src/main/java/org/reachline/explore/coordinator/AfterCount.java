@@ -4,18 +4,18 @@ import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
-import org.reachline.concurrent.Coroutine;
 import org.reachline.explore.group.Session;
 import org.reachline.explore.message.Message;
 import org.reachline.explore.message.Status;
+import org.reachline.model.task.Goal;
+import org.reachline.model.task.Task;
+import org.reachline.model.task.Verdict;
+import org.reachline.model.task.Witness;
+import org.reachline.platform.concurrent.Coroutine;
+import org.reachline.platform.failure.NoVerdictException;
 import org.reachline.property.ClaimJudge;
 import org.reachline.property.GoalSearch;
-import org.reachline.task.Goal;
-import org.reachline.task.NoVerdictException;
-import org.reachline.task.Task;
-import org.reachline.task.Verdict;
-import org.reachline.task.Witness;
-import org.reachline.warning.TimeLockProof;
+import org.reachline.semantics.warning.TimeLockProof;
 
 /**
  * Keeps the owners for what needs their sets once they are counted. Used by the coordinator's thread.

@@ -11,11 +11,11 @@ import org.reachline.explore.group.Session;
 import org.reachline.explore.message.Note;
 import org.reachline.explore.message.Order;
 import org.reachline.explore.message.Seat;
-import org.reachline.schedule.Demand;
-import org.reachline.shard.Division;
-import org.reachline.shard.Sample;
-import org.reachline.shard.ShardMap;
-import org.reachline.shard.Stretches;
+import org.reachline.explore.shard.Division;
+import org.reachline.explore.shard.Sample;
+import org.reachline.explore.shard.ShardMap;
+import org.reachline.explore.shard.Stretches;
+import org.reachline.model.task.Progress;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -226,7 +226,7 @@ final class Balancer {
     /** The allocator also counts what else a node holds, such as a composition, so it may act this early. */
     private boolean isLarge() {
         double fill = (double) memoryBytes / session.environment().memory().limitBytes();
-        return crowding != Crowding.NONE || (!session.plan().spares().isEmpty() && fill > Demand.MEMORY_FILL / 2);
+        return crowding != Crowding.NONE || (!session.plan().spares().isEmpty() && fill > Progress.MEMORY_FILL / 2);
     }
 
     private boolean isLong(long nanos) {

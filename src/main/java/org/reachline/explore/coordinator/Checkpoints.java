@@ -28,10 +28,10 @@ import org.reachline.explore.message.Seat;
 import org.reachline.explore.message.Status;
 import org.reachline.explore.message.StoredFile;
 import org.reachline.explore.message.Sweep;
-import org.reachline.shard.Sample;
-import org.reachline.store.Cbor;
-import org.reachline.store.Release;
-import org.reachline.transport.Peer;
+import org.reachline.explore.shard.Sample;
+import org.reachline.platform.store.Cbor;
+import org.reachline.platform.store.Release;
+import org.reachline.platform.transport.Peer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 

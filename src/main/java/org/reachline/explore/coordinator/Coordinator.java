@@ -20,16 +20,17 @@ import org.reachline.explore.message.Message;
 import org.reachline.explore.message.Note;
 import org.reachline.explore.message.Seat;
 import org.reachline.explore.message.Status;
+import org.reachline.explore.shard.Sighting;
+import org.reachline.explore.shard.Stretches;
 import org.reachline.model.State;
-import org.reachline.shard.Sighting;
-import org.reachline.shard.Stretches;
-import org.reachline.task.CheckOptions;
-import org.reachline.task.NoVerdictException;
-import org.reachline.task.Outcome;
-import org.reachline.task.Progress;
-import org.reachline.task.Share;
-import org.reachline.task.Witness;
-import org.reachline.transport.Peer;
+import org.reachline.model.task.CheckOptions;
+import org.reachline.model.task.FailureWithWitnesses;
+import org.reachline.model.task.Outcome;
+import org.reachline.model.task.Progress;
+import org.reachline.model.task.Share;
+import org.reachline.model.task.Witness;
+import org.reachline.platform.failure.NoVerdictException;
+import org.reachline.platform.transport.Peer;
 
 /**
  * Leads one attempt. It starts workers from the newest usable checkpoint, and new ones from an older checkpoint if files
@@ -324,7 +325,7 @@ public final class Coordinator extends Actor {
         if (spill.hasAllMemory()) {
             return false;
         }
-        giveUp(new NoVerdictException(
+        giveUp(new FailureWithWitnesses(
                 NoVerdictException.Reason.OUT_OF_MEMORY,
                 "out of memory in the search for traces",
                 lacking.witnesses()));
@@ -374,7 +375,10 @@ public final class Coordinator extends Actor {
                 WidestRanges.explain(limit, session.space().task());
         noVerdict = explained;
         paths().close();
-        trace(ledger.sightings(), MOST_VISITS_AFTER_FAILURE, witnesses -> giveUp(explained.withWitnesses(witnesses)));
+        trace(
+                ledger.sightings(),
+                MOST_VISITS_AFTER_FAILURE,
+                witnesses -> giveUp(FailureWithWitnesses.of(explained, witnesses)));
     }
 
     /** A worker has run out of memory. Returns whether the search should go back to its checkpoint, with more room. */
@@ -423,7 +427,7 @@ public final class Coordinator extends Actor {
     private void giveUp(RuntimeException cause) {
         List<Witness> found = tracing == null ? List.of() : paths().witnesses(tracing.goals());
         leave();
-        handle.fail(cause instanceof NoVerdictException limit ? limit.withWitnesses(found) : cause);
+        handle.fail(cause instanceof NoVerdictException limit ? FailureWithWitnesses.of(limit, found) : cause);
     }
 
     private void endAfterCount() {

@@ -10,8 +10,8 @@ import org.reachline.explore.message.Note;
 import org.reachline.explore.message.Order;
 import org.reachline.explore.message.Seat;
 import org.reachline.explore.message.Status;
-import org.reachline.shard.SetOrder;
-import org.reachline.transport.Peer;
+import org.reachline.explore.shard.SetOrder;
+import org.reachline.platform.transport.Peer;
 
 /**
  * Has the owners of a finished count carry out {@link SetOrder}s, one list at a time. Their shards stay where they are. If a node

@@ -8,12 +8,12 @@ import org.reachline.explore.Assignment;
 import org.reachline.explore.Exploration;
 import org.reachline.explore.group.Silence;
 import org.reachline.explore.message.Message;
-import org.reachline.markings.MarkingDiagram;
-import org.reachline.shard.Sighting;
-import org.reachline.task.NoVerdictException;
-import org.reachline.task.Outcome;
-import org.reachline.task.Progress;
-import org.reachline.transport.Peer;
+import org.reachline.explore.shard.Sighting;
+import org.reachline.model.task.Outcome;
+import org.reachline.model.task.Progress;
+import org.reachline.platform.failure.NoVerdictException;
+import org.reachline.platform.transport.Peer;
+import org.reachline.states.markings.MarkingDiagram;
 
 /** All that passes between a coordinator and whoever started it. Thread-safe. */
 final class Handle implements Exploration {

@@ -8,15 +8,15 @@ import java.util.concurrent.TimeUnit;
 import org.reachline.explore.message.Note;
 import org.reachline.explore.message.Status;
 import org.reachline.explore.message.TimeAccount;
-import org.reachline.graph.Tally;
-import org.reachline.markings.MarkingDiagram;
+import org.reachline.explore.shard.Sighting;
+import org.reachline.explore.shard.SightingLog;
 import org.reachline.model.Model;
-import org.reachline.shard.Sighting;
-import org.reachline.shard.SightingLog;
-import org.reachline.task.Goal;
-import org.reachline.task.Progress;
-import org.reachline.task.Share;
-import org.reachline.task.Work;
+import org.reachline.model.task.Goal;
+import org.reachline.model.task.Progress;
+import org.reachline.model.task.Share;
+import org.reachline.model.task.Work;
+import org.reachline.states.graph.Tally;
+import org.reachline.states.markings.MarkingDiagram;
 
 /** What the coordinator has heard of a run, from its checkpoint on. Used by its thread. */
 final class Ledger {

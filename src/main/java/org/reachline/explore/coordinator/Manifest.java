@@ -4,9 +4,9 @@ import com.github.luben.zstd.Zstd;
 import java.util.List;
 import org.reachline.explore.message.FileRange;
 import org.reachline.explore.message.StoredFile;
-import org.reachline.shard.Sample;
-import org.reachline.shard.Sighting;
-import org.reachline.store.Cbor;
+import org.reachline.explore.shard.Sample;
+import org.reachline.explore.shard.Sighting;
+import org.reachline.platform.store.Cbor;
 
 /**
  * A checkpoint: every state that was visited or pending at one consistent cut, and what was found and spent until then.

@@ -9,16 +9,16 @@ import java.util.Optional;
 import java.util.function.Function;
 import java.util.function.LongBinaryOperator;
 import java.util.stream.IntStream;
-import org.reachline.canonical.FormulaBytes;
-import org.reachline.interpreter.Interpreter;
+import org.reachline.explore.shard.SetOrder;
 import org.reachline.model.Formula;
 import org.reachline.model.Model;
 import org.reachline.model.Move;
 import org.reachline.model.State;
+import org.reachline.model.canonical.FormulaBytes;
+import org.reachline.model.task.Witness;
 import org.reachline.property.ProgressSets;
 import org.reachline.property.SetOperation;
-import org.reachline.shard.SetOrder;
-import org.reachline.task.Witness;
+import org.reachline.semantics.interpreter.Interpreter;
 
 /**
  * Sets of states that lie with their owners. Only counts and single states ever reach the coordinator. Orders that need no

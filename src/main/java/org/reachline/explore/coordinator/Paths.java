@@ -7,15 +7,15 @@ import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import org.reachline.shard.PathSearch;
-import org.reachline.shard.Sighting;
-import org.reachline.task.FoundPaths;
-import org.reachline.task.Goal;
-import org.reachline.task.MemoryPool;
-import org.reachline.task.NoVerdictException;
-import org.reachline.task.Task;
-import org.reachline.task.Witness;
-import org.reachline.witness.Tracer;
+import org.reachline.explore.shard.PathSearch;
+import org.reachline.explore.shard.Sighting;
+import org.reachline.explore.witness.Tracer;
+import org.reachline.model.task.FoundPaths;
+import org.reachline.model.task.Goal;
+import org.reachline.model.task.Task;
+import org.reachline.model.task.Witness;
+import org.reachline.platform.failure.NoVerdictException;
+import org.reachline.platform.memory.MemoryPool;
 
 /**
  * Finds the paths to a search's sightings, a slice at a time, beside the search and after it. Goals that are sighted

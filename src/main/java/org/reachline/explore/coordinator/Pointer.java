@@ -5,9 +5,9 @@ import java.util.ArrayList;
 import java.util.List;
 import org.reachline.explore.message.CheckpointId;
 import org.reachline.explore.message.StoredFile;
-import org.reachline.store.Cbor;
-import org.reachline.store.Release;
-import org.reachline.transport.Peer;
+import org.reachline.platform.store.Cbor;
+import org.reachline.platform.store.Release;
+import org.reachline.platform.transport.Peer;
 
 /**
  * An entry of the checkpoint log: where a manifest is.

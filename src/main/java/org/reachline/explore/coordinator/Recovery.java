@@ -14,7 +14,7 @@ import org.reachline.explore.group.FileFinder;
 import org.reachline.explore.group.Session;
 import org.reachline.explore.message.Note;
 import org.reachline.explore.message.Patience;
-import org.reachline.transport.Peer;
+import org.reachline.platform.transport.Peer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 

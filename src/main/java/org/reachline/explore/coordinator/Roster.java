@@ -12,7 +12,7 @@ import org.reachline.explore.group.Session;
 import org.reachline.explore.message.Order;
 import org.reachline.explore.message.Seat;
 import org.reachline.explore.message.Spill;
-import org.reachline.transport.Peer;
+import org.reachline.platform.transport.Peer;
 
 /**
  * The workers of an attempt, as they follow the members that it is given. New ones prepare in the background, while the

@@ -5,10 +5,10 @@ import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.reachline.explore.Assignment;
 import org.reachline.explore.group.Session;
-import org.reachline.shard.Scout;
-import org.reachline.task.MemoryPool;
-import org.reachline.task.OptionalWork;
-import org.reachline.task.Progress;
+import org.reachline.explore.shard.Scout;
+import org.reachline.model.task.Progress;
+import org.reachline.platform.failure.OptionalWork;
+import org.reachline.platform.memory.MemoryPool;
 
 /**
  * Runs a {@link Scout} beside a search that stays narrow, once after each start. The search goes on if the scout fails. Used by the coordinator's thread.

@@ -17,12 +17,12 @@ import org.reachline.explore.message.Patience;
 import org.reachline.explore.message.Seat;
 import org.reachline.explore.message.Status;
 import org.reachline.explore.message.StoredFile;
-import org.reachline.shard.Division;
-import org.reachline.shard.ShardMap;
-import org.reachline.shard.Stretches;
-import org.reachline.task.CheckOptions;
-import org.reachline.task.NoVerdictException;
-import org.reachline.task.Progress;
+import org.reachline.explore.shard.Division;
+import org.reachline.explore.shard.ShardMap;
+import org.reachline.explore.shard.Stretches;
+import org.reachline.model.task.CheckOptions;
+import org.reachline.model.task.Progress;
+import org.reachline.platform.failure.NoVerdictException;
 import org.slf4j.LoggerFactory;
 
 /**

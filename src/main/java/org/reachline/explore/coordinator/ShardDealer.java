@@ -10,9 +10,9 @@ import java.util.PriorityQueue;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.reachline.explore.message.Seat;
-import org.reachline.shard.Division;
-import org.reachline.shard.ShardMap;
-import org.reachline.transport.Peer;
+import org.reachline.explore.shard.Division;
+import org.reachline.explore.shard.ShardMap;
+import org.reachline.platform.transport.Peer;
 
 /** Deals shards out to owners by their speeds, and leaves each with its present owner if that has room. */
 final class ShardDealer {

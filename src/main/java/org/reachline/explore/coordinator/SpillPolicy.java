@@ -7,9 +7,9 @@ import org.reachline.explore.Assignment;
 import org.reachline.explore.group.Session;
 import org.reachline.explore.message.Note;
 import org.reachline.explore.message.Spill;
-import org.reachline.shard.BitCensus;
-import org.reachline.shard.ShardMap;
-import org.reachline.task.Progress;
+import org.reachline.explore.shard.BitCensus;
+import org.reachline.explore.shard.ShardMap;
+import org.reachline.model.task.Progress;
 
 /**
  * Decides what follows when a worker runs out of memory, and how a group divides its spilled states. Used by the

@@ -15,7 +15,7 @@ import org.reachline.explore.message.Message;
 import org.reachline.explore.message.Order;
 import org.reachline.explore.message.Seat;
 import org.reachline.explore.message.Status;
-import org.reachline.transport.Peer;
+import org.reachline.platform.transport.Peer;
 
 /**
  * Sends the coordinator's waves, keeps its one timer, and notices when another node stops answering. A single node loses

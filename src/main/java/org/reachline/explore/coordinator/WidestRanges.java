@@ -6,15 +6,16 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
-import org.reachline.interpreter.Edge;
-import org.reachline.interpreter.Interpreter;
-import org.reachline.interpreter.SearchBudget;
 import org.reachline.model.State;
 import org.reachline.model.Switch;
-import org.reachline.semantics.Net;
-import org.reachline.semantics.Nets;
-import org.reachline.task.NoVerdictException;
-import org.reachline.task.Task;
+import org.reachline.model.task.FailureWithWitnesses;
+import org.reachline.model.task.Task;
+import org.reachline.platform.failure.NoVerdictException;
+import org.reachline.semantics.interpreter.Edge;
+import org.reachline.semantics.interpreter.Interpreter;
+import org.reachline.semantics.interpreter.SearchBudget;
+import org.reachline.semantics.step.Net;
+import org.reachline.semantics.step.Nets;
 
 /**
  * Names the timers and buffers that take the most values, for the message that a task is too large. Each of them may
@@ -49,13 +50,13 @@ final class WidestRanges {
         ranges.walk(task);
         boolean staysInMemory = failure.reason() == NoVerdictException.Reason.OUT_OF_MEMORY
                 && !task.claims().isEmpty();
-        return new NoVerdictException(
+        return new FailureWithWitnesses(
                 failure.reason(),
                 failure.getMessage()
                         + (staysInMemory ? "; the states of a model with properties never go to disk" : "")
                         + widest("timers", ranges.timers)
                         + widest("buffers", ranges.buffers),
-                failure.witnesses());
+                FailureWithWitnesses.witnessesOf(failure));
     }
 
     private void walk(Task task) {

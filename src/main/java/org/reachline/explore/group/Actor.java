@@ -11,10 +11,10 @@ import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
-import org.reachline.concurrent.Completions;
-import org.reachline.concurrent.Interruption;
 import org.reachline.explore.message.Message;
-import org.reachline.task.NoVerdictException;
+import org.reachline.platform.concurrent.Completions;
+import org.reachline.platform.concurrent.Interruption;
+import org.reachline.platform.failure.NoVerdictException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 

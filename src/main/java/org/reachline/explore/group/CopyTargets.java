@@ -5,7 +5,7 @@ import java.util.Collections;
 import java.util.List;
 import org.reachline.explore.message.Plan;
 import org.reachline.explore.message.Seat;
-import org.reachline.transport.Peer;
+import org.reachline.platform.transport.Peer;
 
 /** Chooses the nodes that may keep copies of a node's files: on other machines, if there are any. */
 public final class CopyTargets {

@@ -2,9 +2,9 @@ package org.reachline.explore.group;
 
 import java.util.function.Consumer;
 import org.reachline.explore.message.Envelope;
-import org.reachline.shard.StateSpaces;
-import org.reachline.task.MemoryPool;
-import org.reachline.transport.Peer;
+import org.reachline.explore.shard.StateSpaces;
+import org.reachline.platform.memory.MemoryPool;
+import org.reachline.platform.transport.Peer;
 
 /**
  * All that the protocol knows of its node: a clock, a network, a disk, threads and models. A simulation replaces it.

@@ -16,7 +16,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.reachline.explore.message.Patience;
 import org.reachline.explore.message.StoredFile;
-import org.reachline.transport.Peer;
+import org.reachline.platform.transport.Peer;
 
 /**
  * Reads files from whichever of their holders can give them. Used by one actor's thread.

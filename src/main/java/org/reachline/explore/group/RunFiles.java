@@ -5,8 +5,8 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.reachline.explore.message.Sweep;
-import org.reachline.shard.SpillFiles;
-import org.reachline.transport.Peer;
+import org.reachline.explore.shard.SpillFiles;
+import org.reachline.platform.transport.Peer;
 
 /** One run's checksummed files on this node, and their copies on others. A name is written once. No method blocks. */
 public interface RunFiles {

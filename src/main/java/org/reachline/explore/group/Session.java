@@ -7,7 +7,7 @@ import org.reachline.explore.message.Envelope;
 import org.reachline.explore.message.Message;
 import org.reachline.explore.message.Plan;
 import org.reachline.explore.message.Seat;
-import org.reachline.shard.StateSpace;
+import org.reachline.explore.shard.StateSpace;
 
 /** What the actors of one attempt on one node share: the task's state space and the way to each other. Thread-safe. */
 public final class Session {

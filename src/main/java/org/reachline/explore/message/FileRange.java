@@ -3,7 +3,7 @@ package org.reachline.explore.message;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.reachline.transport.Peer;
+import org.reachline.platform.transport.Peer;
 
 /** Some {@link StoredFile}s with the same holders, whose names are a prefix and the numbers from {@code first} up to {@code end}. */
 public record FileRange(String prefix, int first, int end, List<Peer> holders) {

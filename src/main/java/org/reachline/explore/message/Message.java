@@ -4,8 +4,8 @@ import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.reachline.explore.InterruptedAttemptException;
-import org.reachline.shard.Sighting;
-import org.reachline.task.NoVerdictException;
+import org.reachline.explore.shard.Sighting;
+import org.reachline.platform.failure.NoVerdictException;
 
 /** All that the parties of an attempt send each other. */
 @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME)

@@ -2,13 +2,13 @@ package org.reachline.explore.message;
 
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import java.util.List;
-import org.reachline.graph.Tally;
-import org.reachline.markings.MarkingDiagram;
+import org.reachline.explore.shard.Sample;
+import org.reachline.explore.shard.SetOrder;
+import org.reachline.explore.shard.Sighting;
 import org.reachline.model.State;
-import org.reachline.shard.Sample;
-import org.reachline.shard.SetOrder;
-import org.reachline.shard.Sighting;
-import org.reachline.transport.Peer;
+import org.reachline.platform.transport.Peer;
+import org.reachline.states.graph.Tally;
+import org.reachline.states.markings.MarkingDiagram;
 
 /** Something that one worker tells the coordinator once, in its next report. */
 @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME)

@@ -3,8 +3,8 @@ package org.reachline.explore.message;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import org.reachline.shard.SetOrder;
-import org.reachline.shard.ShardMap;
+import org.reachline.explore.shard.SetOrder;
+import org.reachline.explore.shard.ShardMap;
 
 /** What a wave tells each worker to do before it reports. */
 @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME)

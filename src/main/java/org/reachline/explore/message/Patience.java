@@ -1,7 +1,7 @@
 package org.reachline.explore.message;
 
 import java.util.List;
-import org.reachline.transport.Peer;
+import org.reachline.platform.transport.Peer;
 
 /**
  * How long the readers of a checkpoint wait for a node that does not answer.

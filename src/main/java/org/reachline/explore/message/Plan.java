@@ -1,7 +1,7 @@
 package org.reachline.explore.message;
 
 import java.util.List;
-import org.reachline.transport.Peer;
+import org.reachline.platform.transport.Peer;
 
 /**
  * The fixed facts of an attempt.

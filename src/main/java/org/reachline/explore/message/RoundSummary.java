@@ -1,7 +1,7 @@
 package org.reachline.explore.message;
 
 import com.fasterxml.jackson.annotation.JsonFormat;
-import org.reachline.shard.RoundWork;
+import org.reachline.explore.shard.RoundWork;
 
 /**
  * What some owners say of one round. From that of all of them, each decides alike how to go on.

@@ -1,7 +1,7 @@
 package org.reachline.explore.message;
 
 import java.util.List;
-import org.reachline.transport.Peer;
+import org.reachline.platform.transport.Peer;
 
 /** A party of an attempt, and its node. No number is given twice in an attempt. */
 public record Seat(int number, Peer node) {

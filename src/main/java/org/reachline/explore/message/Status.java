@@ -4,7 +4,7 @@ import com.google.common.collect.Iterables;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import org.reachline.shard.SightingLog;
+import org.reachline.explore.shard.SightingLog;
 
 /**
  * What some workers report, added up.

@@ -3,7 +3,7 @@ package org.reachline.explore.message;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import com.fasterxml.jackson.annotation.JsonFormat;
-import org.reachline.task.OwnerTime;
+import org.reachline.model.task.OwnerTime;
 
 /**
  * Where some owners' time went, added up. Pauses of the JVM, and the work of links that share an owner's core, count towards

@@ -9,11 +9,11 @@ import java.util.concurrent.Executor;
 import java.util.function.Function;
 import org.reachline.explore.group.RunFiles;
 import org.reachline.explore.message.Sweep;
-import org.reachline.shard.SpillFiles;
-import org.reachline.store.Cbor;
-import org.reachline.transport.Peer;
-import org.reachline.transport.Topic;
-import org.reachline.transport.Transport;
+import org.reachline.explore.shard.SpillFiles;
+import org.reachline.platform.store.Cbor;
+import org.reachline.platform.transport.Peer;
+import org.reachline.platform.transport.Topic;
+import org.reachline.platform.transport.Transport;
 
 /** A run's files on this node's disk and, through the transport, on other nodes' disks. Thread-safe. */
 final class CopiedFiles implements RunFiles {

@@ -6,7 +6,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import org.reachline.explore.group.CopyTargets;
-import org.reachline.transport.Peer;
+import org.reachline.platform.transport.Peer;
 
 /**
  * Orders the nodes that are asked to keep a copy of a file. An attempt's own candidates are fixed when it starts, and may

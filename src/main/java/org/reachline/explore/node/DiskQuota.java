@@ -6,7 +6,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.function.LongSupplier;
 import java.util.stream.Stream;
-import org.reachline.task.NoVerdictException;
+import org.reachline.platform.failure.NoVerdictException;
 
 /**
  * Keeps each run's files to half of the room that it could have on a node's disk, so that an endless search leaves room

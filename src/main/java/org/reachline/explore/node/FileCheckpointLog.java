@@ -9,8 +9,8 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.reachline.explore.CheckpointLog;
-import org.reachline.store.Cbor;
-import org.reachline.store.DurableFiles;
+import org.reachline.platform.store.Cbor;
+import org.reachline.platform.store.DurableFiles;
 
 /** The checkpoint log of a local check: one file, which also holds the task so that no other can resume from it. */
 final class FileCheckpointLog implements CheckpointLog {

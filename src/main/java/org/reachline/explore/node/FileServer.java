@@ -5,7 +5,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Semaphore;
 import org.reachline.explore.message.Sweep;
-import org.reachline.store.Cbor;
+import org.reachline.platform.store.Cbor;
 
 /**
  * Answers other nodes' {@link CopiedFiles}. Thread-safe.

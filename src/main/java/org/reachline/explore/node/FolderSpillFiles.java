@@ -2,8 +2,8 @@ package org.reachline.explore.node;
 
 import java.io.UncheckedIOException;
 import org.reachline.explore.InterruptedAttemptException;
-import org.reachline.shard.SpillFiles;
-import org.reachline.task.NoVerdictException;
+import org.reachline.explore.shard.SpillFiles;
+import org.reachline.platform.failure.NoVerdictException;
 
 /** A worker's spilled states, in its run's folder. They leave room on the disk for the catalog and the store. */
 record FolderSpillFiles(RunFolders folders, String run, String prefix) implements SpillFiles {

@@ -22,7 +22,7 @@ import org.reachline.explore.message.Order;
 import org.reachline.explore.message.Plan;
 import org.reachline.explore.message.Seat;
 import org.reachline.explore.worker.Worker;
-import org.reachline.transport.Peer;
+import org.reachline.platform.transport.Peer;
 
 /**
  * Keeps the actors of the attempts on one node, and fences them: a message reaches only the attempt that it names, a

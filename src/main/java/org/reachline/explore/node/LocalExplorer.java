@@ -20,17 +20,17 @@ import org.jspecify.annotations.Nullable;
 import org.reachline.explore.Assignment;
 import org.reachline.explore.Exploration;
 import org.reachline.explore.InterruptedAttemptException;
-import org.reachline.markings.MarkingDiagram;
-import org.reachline.shard.Sighting;
-import org.reachline.shard.StateSpaces;
-import org.reachline.store.Checksum;
-import org.reachline.store.Folders;
-import org.reachline.task.CheckOptions;
-import org.reachline.task.MemoryPool;
-import org.reachline.task.NoVerdictException;
-import org.reachline.task.Outcome;
-import org.reachline.task.Progress;
-import org.reachline.task.Work;
+import org.reachline.explore.shard.Sighting;
+import org.reachline.explore.shard.StateSpaces;
+import org.reachline.model.task.CheckOptions;
+import org.reachline.model.task.Outcome;
+import org.reachline.model.task.Progress;
+import org.reachline.model.task.Work;
+import org.reachline.platform.failure.NoVerdictException;
+import org.reachline.platform.memory.MemoryPool;
+import org.reachline.platform.store.Checksum;
+import org.reachline.platform.store.Folders;
+import org.reachline.states.markings.MarkingDiagram;
 import org.slf4j.LoggerFactory;
 
 /**

@@ -5,9 +5,9 @@ import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import org.reachline.transport.Peer;
-import org.reachline.transport.Topic;
-import org.reachline.transport.Transport;
+import org.reachline.platform.transport.Peer;
+import org.reachline.platform.transport.Topic;
+import org.reachline.platform.transport.Transport;
 
 /** The transport of a machine that explores alone. */
 final class NoLinks implements Transport {

@@ -7,7 +7,6 @@ import java.util.Set;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
-import org.reachline.concurrent.ThreadPools;
 import org.reachline.explore.Assignment;
 import org.reachline.explore.CheckpointLog;
 import org.reachline.explore.Exploration;
@@ -17,12 +16,13 @@ import org.reachline.explore.group.Environment;
 import org.reachline.explore.group.Limits;
 import org.reachline.explore.group.RunFiles;
 import org.reachline.explore.message.Envelope;
-import org.reachline.shard.StateSpaces;
-import org.reachline.store.Cbor;
-import org.reachline.task.MemoryPool;
-import org.reachline.transport.Peer;
-import org.reachline.transport.Topic;
-import org.reachline.transport.Transport;
+import org.reachline.explore.shard.StateSpaces;
+import org.reachline.platform.concurrent.ThreadPools;
+import org.reachline.platform.memory.MemoryPool;
+import org.reachline.platform.store.Cbor;
+import org.reachline.platform.transport.Peer;
+import org.reachline.platform.transport.Topic;
+import org.reachline.platform.transport.Transport;
 
 /** The explorer of a real node: a thread for each actor, files on its disk, and messages over its transport. */
 public final class NodeExplorer implements Explorer {

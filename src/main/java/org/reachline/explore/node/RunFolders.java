@@ -23,11 +23,11 @@ import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import org.reachline.store.Checksum;
-import org.reachline.store.DurableFiles;
-import org.reachline.store.Folders;
-import org.reachline.task.NoVerdictException;
-import org.reachline.transport.Transport;
+import org.reachline.platform.failure.NoVerdictException;
+import org.reachline.platform.store.Checksum;
+import org.reachline.platform.store.DurableFiles;
+import org.reachline.platform.store.Folders;
+import org.reachline.platform.transport.Transport;
 import org.slf4j.LoggerFactory;
 
 /**

@@ -11,8 +11,8 @@ import org.reachline.explore.group.FileFinder;
 import org.reachline.explore.message.Batch;
 import org.reachline.explore.message.Note;
 import org.reachline.explore.message.StoredFile;
-import org.reachline.shard.Shards;
-import org.reachline.store.Cbor;
+import org.reachline.explore.shard.Shards;
+import org.reachline.platform.store.Cbor;
 
 /** Reads some files of a checkpoint into one worker's shards, a few ahead. Used by that worker's thread. */
 final class CheckpointReader {

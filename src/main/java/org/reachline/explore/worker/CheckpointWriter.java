@@ -5,7 +5,7 @@ import java.util.List;
 import java.util.function.Consumer;
 import org.reachline.explore.message.FileRange;
 import org.reachline.explore.message.Note;
-import org.reachline.transport.Peer;
+import org.reachline.platform.transport.Peer;
 
 /**
  * Saves one worker's part of one checkpoint: its log so far, and a snapshot. The worker holds only until the files are

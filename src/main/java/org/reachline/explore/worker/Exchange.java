@@ -13,7 +13,7 @@ import org.reachline.explore.message.Message;
 import org.reachline.explore.message.Order;
 import org.reachline.explore.message.Seat;
 import org.reachline.explore.message.StageEnd;
-import org.reachline.shard.Shards;
+import org.reachline.explore.shard.Shards;
 
 /**
  * One worker's batches during one epoch: those that wait to be taken in, to leave, or to be passed on. Used by that

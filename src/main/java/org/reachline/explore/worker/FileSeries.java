@@ -10,8 +10,8 @@ import org.reachline.explore.group.Actor;
 import org.reachline.explore.group.Session;
 import org.reachline.explore.message.Batch;
 import org.reachline.explore.message.FileRange;
-import org.reachline.store.Cbor;
-import org.reachline.transport.Peer;
+import org.reachline.platform.store.Cbor;
+import org.reachline.platform.transport.Peer;
 
 /**
  * Numbered files of one worker, each with one batch. They are written in the background, and made durable only when a

@@ -15,12 +15,12 @@ import org.reachline.explore.message.Note;
 import org.reachline.explore.message.Order;
 import org.reachline.explore.message.Seat;
 import org.reachline.explore.message.Status;
+import org.reachline.explore.shard.BackwardShards;
+import org.reachline.explore.shard.SetOrder;
+import org.reachline.explore.shard.Shards;
+import org.reachline.explore.shard.Sighting;
 import org.reachline.explore.worker.Timekeeper.Activity;
-import org.reachline.graph.OutgrownException;
-import org.reachline.shard.BackwardShards;
-import org.reachline.shard.SetOrder;
-import org.reachline.shard.Shards;
-import org.reachline.shard.Sighting;
+import org.reachline.states.graph.OutgrownException;
 
 /** One worker's shards, and what it does with them under each order and between orders. Used by that worker's thread. */
 final class Owner implements AutoCloseable {

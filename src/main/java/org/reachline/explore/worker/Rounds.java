@@ -6,9 +6,9 @@ import java.util.concurrent.TimeUnit;
 import org.reachline.explore.message.Message;
 import org.reachline.explore.message.RoundSummary;
 import org.reachline.explore.message.StageEnd;
-import org.reachline.shard.Admission;
-import org.reachline.shard.RoundWork;
-import org.reachline.shard.Shards;
+import org.reachline.explore.shard.Admission;
+import org.reachline.explore.shard.RoundWork;
+import org.reachline.explore.shard.Shards;
 
 /**
  * Keeps one owner in step with all others, during one epoch. Used by that worker's thread.

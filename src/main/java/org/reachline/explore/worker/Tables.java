@@ -3,16 +3,16 @@ package org.reachline.explore.worker;
 import it.unimi.dsi.fastutil.HashCommon;
 import java.util.SplittableRandom;
 import java.util.function.Supplier;
+import org.reachline.explore.disk.SpillBudget;
+import org.reachline.explore.disk.SpilledShards;
 import org.reachline.explore.group.Session;
 import org.reachline.explore.message.CheckpointId;
 import org.reachline.explore.message.Order;
 import org.reachline.explore.message.Seat;
 import org.reachline.explore.message.Spill;
-import org.reachline.shard.MemoryShards;
-import org.reachline.shard.Shards;
-import org.reachline.shard.spill.SpillBudget;
-import org.reachline.shard.spill.SpilledShards;
-import org.reachline.task.MemoryPool;
+import org.reachline.explore.shard.MemoryShards;
+import org.reachline.explore.shard.Shards;
+import org.reachline.platform.memory.MemoryPool;
 
 /** Opens a worker's shards, in memory or on disk. */
 final class Tables {

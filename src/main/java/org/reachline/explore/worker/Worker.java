@@ -11,7 +11,7 @@ import org.reachline.explore.message.Message;
 import org.reachline.explore.message.Order;
 import org.reachline.explore.message.Seat;
 import org.reachline.explore.message.Status;
-import org.reachline.shard.Sighting;
+import org.reachline.explore.shard.Sighting;
 
 /**
  * A worker's side of the protocol: it passes waves on, has its {@link Owner} obey them, and leaves when it is told to or

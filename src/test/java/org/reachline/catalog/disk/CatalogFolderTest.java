@@ -13,7 +13,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.reachline.catalog.protocol.Group;
 import org.reachline.catalog.protocol.Listing;
 import org.reachline.catalog.protocol.Roster;
-import org.reachline.store.Folders;
+import org.reachline.platform.store.Folders;
 
 class CatalogFolderTest {
     @TempDir

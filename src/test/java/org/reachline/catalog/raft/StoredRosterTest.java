@@ -14,9 +14,9 @@ import org.reachline.catalog.protocol.Group;
 import org.reachline.catalog.protocol.Listing;
 import org.reachline.catalog.protocol.Position;
 import org.reachline.catalog.protocol.Roster;
+import org.reachline.platform.transport.Peer;
 import org.reachline.testing.MemoryNetwork;
 import org.reachline.testing.ReleasedFiles;
-import org.reachline.transport.Peer;
 
 /** Converts copies that have stored only their members. */
 class StoredRosterTest {

@@ -13,14 +13,14 @@ import org.reachline.check.Job;
 import org.reachline.check.Result;
 import org.reachline.check.ScriptedRunner;
 import org.reachline.check.Status;
-import org.reachline.concurrent.Interruption;
-import org.reachline.language.ModelReader;
-import org.reachline.task.CheckOptions;
-import org.reachline.task.Outcome;
-import org.reachline.task.Share;
+import org.reachline.model.language.ModelReader;
+import org.reachline.model.task.CheckOptions;
+import org.reachline.model.task.Outcome;
+import org.reachline.model.task.Share;
+import org.reachline.platform.concurrent.Interruption;
+import org.reachline.semantics.warning.Warning;
 import org.reachline.testing.Models;
 import org.reachline.testing.PlainExplorer;
-import org.reachline.warning.Warning;
 
 /** A job that is told to end does not first finish the searches that follow its last task. */
 final class InterruptionTest {

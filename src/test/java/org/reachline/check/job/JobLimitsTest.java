@@ -13,19 +13,20 @@ import org.reachline.check.Expectations;
 import org.reachline.check.Job;
 import org.reachline.check.Result;
 import org.reachline.check.ScriptedRunner;
+import org.reachline.check.report.Json;
+import org.reachline.check.report.TextReport;
 import org.reachline.cluster.protocol.TaskEnding;
-import org.reachline.language.ModelReader;
 import org.reachline.model.Move;
-import org.reachline.report.Json;
-import org.reachline.report.TextReport;
-import org.reachline.store.Cbor;
-import org.reachline.task.CheckOptions;
-import org.reachline.task.Goal;
-import org.reachline.task.NoVerdictException;
-import org.reachline.task.Outcome;
-import org.reachline.task.Share;
-import org.reachline.task.Witness;
-import org.reachline.task.Work;
+import org.reachline.model.language.ModelReader;
+import org.reachline.model.task.CheckOptions;
+import org.reachline.model.task.FailureWithWitnesses;
+import org.reachline.model.task.Goal;
+import org.reachline.model.task.Outcome;
+import org.reachline.model.task.Share;
+import org.reachline.model.task.Witness;
+import org.reachline.model.task.Work;
+import org.reachline.platform.failure.NoVerdictException;
+import org.reachline.platform.store.Cbor;
 import org.reachline.testing.Models;
 
 /** What a job does when its tasks fail, take long, or bring more than a result can hold. */
@@ -45,7 +46,7 @@ final class JobLimitsTest {
         List<Move> moves = Collections.nCopies(100_000, new Move.Fire(0, List.of(0)));
         Witness late = new Witness(new Goal(Goal.Kind.INVARIANT, 0, 0), 0, moves);
         NoVerdictException failure =
-                new NoVerdictException(NoVerdictException.Reason.OUT_OF_MEMORY, "full", List.of(late));
+                new FailureWithWitnesses(NoVerdictException.Reason.OUT_OF_MEMORY, "full", List.of(late));
         runner.ready(run -> run.task().model().switches().isEmpty())
                 .getFirst()
                 .answer()

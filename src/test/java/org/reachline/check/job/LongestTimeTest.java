@@ -11,10 +11,10 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.reachline.check.PropertyResult;
 import org.reachline.check.Result;
-import org.reachline.check.local.LocalChecker;
-import org.reachline.language.ModelReader;
+import org.reachline.cluster.local.LocalChecker;
+import org.reachline.model.language.ModelReader;
+import org.reachline.model.task.CheckOptions;
 import org.reachline.property.ReachableSets;
-import org.reachline.task.CheckOptions;
 import org.reachline.testing.Models;
 
 /** Chains of long timers with short cuts, whose longest times lie on both sides of what can be measured. */

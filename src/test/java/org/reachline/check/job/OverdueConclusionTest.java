@@ -8,12 +8,12 @@ import org.junit.jupiter.api.Test;
 import org.reachline.check.Result;
 import org.reachline.check.ScriptedRunner;
 import org.reachline.check.Undecided;
-import org.reachline.concurrent.Interruption;
-import org.reachline.language.ModelReader;
-import org.reachline.language.ParsedModel;
-import org.reachline.task.CheckOptions;
-import org.reachline.task.Witness;
-import org.reachline.task.Work;
+import org.reachline.model.language.ModelReader;
+import org.reachline.model.language.ParsedModel;
+import org.reachline.model.task.CheckOptions;
+import org.reachline.model.task.Witness;
+import org.reachline.model.task.Work;
+import org.reachline.platform.concurrent.Interruption;
 import org.reachline.testing.Models;
 
 /** A counted model keeps its counts, although the time limit ends the searches that follow. */

@@ -7,11 +7,11 @@ import java.util.List;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 import org.reachline.check.PropertyResult;
-import org.reachline.concurrent.Interruption;
-import org.reachline.language.ModelReader;
-import org.reachline.language.ParsedModel;
-import org.reachline.task.Verdict;
-import org.reachline.task.Witness;
+import org.reachline.model.language.ModelReader;
+import org.reachline.model.language.ParsedModel;
+import org.reachline.model.task.Verdict;
+import org.reachline.model.task.Witness;
+import org.reachline.platform.concurrent.Interruption;
 import org.reachline.testing.ExtremeModels;
 import org.reachline.testing.Models;
 

@@ -12,17 +12,17 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.reachline.check.PropertyResult;
 import org.reachline.check.Result;
-import org.reachline.check.local.LocalChecker;
-import org.reachline.interpreter.Interpreter;
-import org.reachline.language.ParsedModel;
+import org.reachline.check.report.Playback;
+import org.reachline.check.report.PropertyReplay;
+import org.reachline.cluster.local.LocalChecker;
 import org.reachline.model.Location;
 import org.reachline.model.Property;
+import org.reachline.model.language.ParsedModel;
+import org.reachline.model.task.CheckOptions;
+import org.reachline.model.task.Task;
 import org.reachline.property.ClaimJudge;
 import org.reachline.property.InterpretedSets;
-import org.reachline.report.Playback;
-import org.reachline.report.PropertyReplay;
-import org.reachline.task.CheckOptions;
-import org.reachline.task.Task;
+import org.reachline.semantics.interpreter.Interpreter;
 import org.reachline.testing.RandomClaims;
 
 /** Holds whole checks of random properties to the verdicts on the listed graph, and replays their traces by name. */

@@ -16,18 +16,18 @@ import org.reachline.check.PropertyResult;
 import org.reachline.check.Result;
 import org.reachline.check.ScriptedRunner;
 import org.reachline.compose.Composer;
-import org.reachline.language.ModelReader;
-import org.reachline.language.ParsedModel;
-import org.reachline.store.Store;
-import org.reachline.task.CheckOptions;
-import org.reachline.task.Goal;
-import org.reachline.task.MemoryPool;
-import org.reachline.task.NoVerdictException;
-import org.reachline.task.Outcome;
-import org.reachline.task.Task;
-import org.reachline.task.Witness;
+import org.reachline.model.language.ModelReader;
+import org.reachline.model.language.ParsedModel;
+import org.reachline.model.task.CheckOptions;
+import org.reachline.model.task.Goal;
+import org.reachline.model.task.Outcome;
+import org.reachline.model.task.Task;
+import org.reachline.model.task.Witness;
+import org.reachline.platform.failure.NoVerdictException;
+import org.reachline.platform.memory.MemoryPool;
+import org.reachline.platform.store.Store;
+import org.reachline.semantics.warning.Warning;
 import org.reachline.testing.Models;
-import org.reachline.warning.Warning;
 
 /** What a job makes of an answer that lacks its time locks, as when the states went to disk, and when it asks for none. */
 final class TimeLocksTest {

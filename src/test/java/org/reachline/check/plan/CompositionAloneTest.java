@@ -7,7 +7,7 @@ import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.reachline.check.FakeExploration;
-import org.reachline.task.NoVerdictException;
+import org.reachline.platform.failure.NoVerdictException;
 
 final class CompositionAloneTest {
     private final CompositionAlone minuteAPoll = new CompositionAlone(

@@ -6,11 +6,11 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
-import org.reachline.shard.Sighting;
-import org.reachline.task.Goal;
-import org.reachline.task.MemoryPool;
-import org.reachline.task.Task;
-import org.reachline.task.Witness;
+import org.reachline.explore.shard.Sighting;
+import org.reachline.model.task.Goal;
+import org.reachline.model.task.Task;
+import org.reachline.model.task.Witness;
+import org.reachline.platform.memory.MemoryPool;
 import org.reachline.testing.Models;
 
 final class LateTracingTest {

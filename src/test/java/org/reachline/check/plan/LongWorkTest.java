@@ -9,18 +9,18 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
-import org.reachline.canonical.CanonicalTask;
 import org.reachline.check.FakeExploration;
 import org.reachline.check.TaskRun;
-import org.reachline.concurrent.Interruption;
 import org.reachline.explore.Assignment;
 import org.reachline.explore.Exploration;
 import org.reachline.explore.node.LocalExplorer;
-import org.reachline.task.CheckOptions;
-import org.reachline.task.MemoryPool;
-import org.reachline.task.Outcome;
-import org.reachline.task.Progress;
-import org.reachline.task.Task;
+import org.reachline.model.canonical.CanonicalTask;
+import org.reachline.model.task.CheckOptions;
+import org.reachline.model.task.Outcome;
+import org.reachline.model.task.Progress;
+import org.reachline.model.task.Task;
+import org.reachline.platform.concurrent.Interruption;
+import org.reachline.platform.memory.MemoryPool;
 import org.reachline.testing.Models;
 
 /** One long piece of work shows as progress, so that its run is not ended as stuck. */

@@ -5,7 +5,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
-import org.reachline.store.Store;
+import org.reachline.platform.store.Store;
 
 /** A store on the heap that counts its reads. */
 final class MemoryStore implements Store {

@@ -22,18 +22,18 @@ import org.reachline.compose.Budget;
 import org.reachline.compose.ComponentUse;
 import org.reachline.explore.Assignment.Member;
 import org.reachline.explore.Exploration;
-import org.reachline.task.Goal;
-import org.reachline.task.MemoryAccount;
-import org.reachline.task.NoVerdictException;
-import org.reachline.task.NoVerdictException.Reason;
-import org.reachline.task.Outcome;
-import org.reachline.task.OwnerTime;
-import org.reachline.task.Progress;
-import org.reachline.task.Progress.Phase;
-import org.reachline.task.Witness;
+import org.reachline.model.task.Goal;
+import org.reachline.model.task.Outcome;
+import org.reachline.model.task.OwnerTime;
+import org.reachline.model.task.Progress;
+import org.reachline.model.task.Progress.Phase;
+import org.reachline.model.task.Witness;
+import org.reachline.platform.failure.NoVerdictException;
+import org.reachline.platform.failure.NoVerdictException.Reason;
+import org.reachline.platform.memory.MemoryAccount;
+import org.reachline.platform.transport.Peer;
 import org.reachline.testing.Models;
 import org.reachline.testing.PlainExplorer;
-import org.reachline.transport.Peer;
 
 final class MethodRaceTest {
     private static final Outcome OUTCOME = PlainExplorer.explore(Models.parse(Models.PUSHER));

@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
-import org.reachline.task.Task;
+import org.reachline.model.task.Task;
 import org.reachline.testing.Models;
 
 class ModuleHashesTest {

@@ -6,12 +6,12 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.reachline.canonical.CanonicalTask;
 import org.reachline.check.ScriptedRunner;
 import org.reachline.check.TaskRun;
-import org.reachline.task.CheckOptions;
-import org.reachline.task.Task;
-import org.reachline.task.Work;
+import org.reachline.model.canonical.CanonicalTask;
+import org.reachline.model.task.CheckOptions;
+import org.reachline.model.task.Task;
+import org.reachline.model.task.Work;
 import org.reachline.testing.Models;
 
 final class SharedRunsTest {

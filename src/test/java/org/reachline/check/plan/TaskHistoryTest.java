@@ -6,7 +6,7 @@ import java.util.Optional;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.reachline.task.Task;
+import org.reachline.model.task.Task;
 import org.reachline.testing.Models;
 
 final class TaskHistoryTest {

@@ -13,9 +13,9 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junitpioneer.jupiter.ExpectedToFail;
-import org.reachline.check.local.LocalChecker;
-import org.reachline.language.ModelReader;
-import org.reachline.task.CheckOptions;
+import org.reachline.cluster.local.LocalChecker;
+import org.reachline.model.language.ModelReader;
+import org.reachline.model.task.CheckOptions;
 import org.reachline.testing.Models;
 
 /** Separate commands share a folder in a zip archive, which is a file system without extended attributes. */

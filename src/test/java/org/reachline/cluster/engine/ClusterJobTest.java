@@ -19,10 +19,10 @@ import org.reachline.cluster.protocol.JobSpec;
 import org.reachline.cluster.protocol.Order;
 import org.reachline.cluster.protocol.TaskSpec;
 import org.reachline.cluster.worker.Engine;
-import org.reachline.language.Sources;
-import org.reachline.store.FolderStore;
-import org.reachline.task.CheckOptions;
-import org.reachline.task.MemoryPool;
+import org.reachline.model.language.Sources;
+import org.reachline.model.task.CheckOptions;
+import org.reachline.platform.memory.MemoryPool;
+import org.reachline.platform.store.FolderStore;
 import org.reachline.testing.Models;
 
 /** No task here is ever answered. */

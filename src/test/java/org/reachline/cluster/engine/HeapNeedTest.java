@@ -6,7 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.reachline.language.ParsedModel;
+import org.reachline.model.language.ParsedModel;
 import org.reachline.testing.Models;
 
 class HeapNeedTest {

@@ -13,14 +13,14 @@ import org.reachline.cluster.protocol.AttemptSpec;
 import org.reachline.cluster.protocol.TaskEnding;
 import org.reachline.cluster.protocol.TaskSpec;
 import org.reachline.explore.Assignment;
-import org.reachline.schedule.Estimate;
-import org.reachline.task.CheckOptions;
-import org.reachline.task.NoVerdictException;
-import org.reachline.task.Progress;
-import org.reachline.task.Task;
+import org.reachline.model.task.CheckOptions;
+import org.reachline.model.task.Estimate;
+import org.reachline.model.task.Progress;
+import org.reachline.model.task.Task;
+import org.reachline.platform.failure.NoVerdictException;
+import org.reachline.platform.transport.Peer;
 import org.reachline.testing.Models;
 import org.reachline.testing.PlainExplorer;
-import org.reachline.transport.Peer;
 
 /** The planner's run here never ends by itself, like a composition that goes on after the exploration has failed. */
 class PlannedAttemptTest {

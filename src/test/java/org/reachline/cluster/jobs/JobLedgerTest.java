@@ -24,8 +24,8 @@ import org.reachline.cluster.Submission;
 import org.reachline.cluster.TooLargeException;
 import org.reachline.cluster.protocol.JobSpec;
 import org.reachline.cluster.protocol.PackedSources;
-import org.reachline.language.Sources;
-import org.reachline.task.CheckOptions;
+import org.reachline.model.language.Sources;
+import org.reachline.model.task.CheckOptions;
 
 /** What a key means, and what happens when room runs out. */
 @Timeout(300)

@@ -14,11 +14,11 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.reachline.check.Result;
+import org.reachline.check.report.Json;
 import org.reachline.cluster.Submission;
-import org.reachline.language.Sources;
-import org.reachline.report.Json;
+import org.reachline.model.language.Sources;
+import org.reachline.platform.transport.Peer;
 import org.reachline.testing.ReleasedFiles;
-import org.reachline.transport.Peer;
 
 /** The jobs in a catalog that a released version left. */
 @Timeout(120)

@@ -19,11 +19,11 @@ import org.reachline.cluster.protocol.JobOutline;
 import org.reachline.cluster.protocol.JobSpec;
 import org.reachline.cluster.protocol.Packed;
 import org.reachline.cluster.protocol.PackedSources;
-import org.reachline.task.CheckOptions;
-import org.reachline.task.Progress;
+import org.reachline.model.task.CheckOptions;
+import org.reachline.model.task.Progress;
+import org.reachline.platform.transport.Peer;
 import org.reachline.testing.Models;
 import org.reachline.testing.ReleasedFiles;
-import org.reachline.transport.Peer;
 
 /** What a released version stored is judged by today's rules, though it called some jobs ok whose model has a fault. */
 @Timeout(120)

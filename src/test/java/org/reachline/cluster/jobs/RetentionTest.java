@@ -15,8 +15,8 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.reachline.cluster.Submission;
 import org.reachline.cluster.protocol.JobSpec;
-import org.reachline.language.Sources;
-import org.reachline.task.CheckOptions;
+import org.reachline.model.language.Sources;
+import org.reachline.model.task.CheckOptions;
 
 /** A job stays for its retention, and no longer, whatever the clocks do. */
 @Timeout(120)

@@ -17,8 +17,8 @@ import org.reachline.cluster.Submission;
 import org.reachline.cluster.protocol.Environment;
 import org.reachline.cluster.protocol.JobSpec;
 import org.reachline.cluster.protocol.Packet;
+import org.reachline.platform.transport.Peer;
 import org.reachline.testing.MemoryNetwork;
-import org.reachline.transport.Peer;
 
 /** A ledger on a real catalog of one member, with clocks that the test moves. For one thread. */
 final class TestLedger implements Environment, AutoCloseable {

@@ -7,9 +7,9 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.reachline.check.Status;
-import org.reachline.schedule.Estimate;
-import org.reachline.task.CheckOptions;
-import org.reachline.task.Progress;
+import org.reachline.model.task.CheckOptions;
+import org.reachline.model.task.Estimate;
+import org.reachline.model.task.Progress;
 
 /** Beside a backlog of short jobs that never runs dry, a task that needs all nodes gains in its turns, and ends. */
 class BusyClusterTest {

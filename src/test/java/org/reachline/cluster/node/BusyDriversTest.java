@@ -7,7 +7,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import org.reachline.check.Result;
-import org.reachline.task.CheckOptions;
+import org.reachline.model.task.CheckOptions;
 
 /** To wait for a driver's seat costs a job time, but not its answer. */
 class BusyDriversTest {

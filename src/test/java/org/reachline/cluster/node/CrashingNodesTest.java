@@ -10,7 +10,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import org.reachline.check.Status;
 import org.reachline.cluster.protocol.TaskEnding;
-import org.reachline.task.CheckOptions;
+import org.reachline.model.task.CheckOptions;
 
 /** Crashes never fail work that is not to blame, and work that ends its nodes leaves the catalog its majority. */
 class CrashingNodesTest {

@@ -9,7 +9,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.reachline.check.Result;
 import org.reachline.check.Status;
-import org.reachline.task.CheckOptions;
+import org.reachline.model.task.CheckOptions;
 
 /** What becomes of a job whose driver runs out of heap, or whose orders throw. */
 class DriverFailureTest {

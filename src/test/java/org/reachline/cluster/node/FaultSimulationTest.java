@@ -11,7 +11,7 @@ import org.junit.jupiter.api.Test;
 import org.reachline.check.Result;
 import org.reachline.check.Status;
 import org.reachline.cluster.jobs.LedgerLimits;
-import org.reachline.task.CheckOptions;
+import org.reachline.model.task.CheckOptions;
 
 /**
  * Random jobs under random faults. {@code -Dreachline.seeds=N} runs more seeds, and {@code -Dreachline.seed=S} starts

@@ -14,7 +14,7 @@ import org.reachline.cluster.protocol.Packet;
 import org.reachline.cluster.protocol.Report;
 import org.reachline.cluster.protocol.TaskEnding;
 import org.reachline.cluster.protocol.Vitals;
-import org.reachline.store.Cbor;
+import org.reachline.platform.store.Cbor;
 
 /** Watches the leaders from outside: none may accept a checkpoint or an answer from an attempt that it has replaced. */
 final class FenceWatch {

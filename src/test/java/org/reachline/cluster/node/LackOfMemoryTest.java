@@ -11,10 +11,10 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import org.reachline.check.Status;
 import org.reachline.cluster.protocol.TaskEnding;
-import org.reachline.task.CheckOptions;
-import org.reachline.task.NoVerdictException;
-import org.reachline.task.Progress;
-import org.reachline.transport.Peer;
+import org.reachline.model.task.CheckOptions;
+import org.reachline.model.task.Progress;
+import org.reachline.platform.failure.NoVerdictException;
+import org.reachline.platform.transport.Peer;
 
 /** A lack of memory is final only for a task that has had all its nodes to itself, and no retry is made in vain. */
 class LackOfMemoryTest {

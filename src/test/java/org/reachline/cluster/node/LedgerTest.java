@@ -8,7 +8,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.reachline.check.Status;
 import org.reachline.cluster.jobs.LedgerLimits;
-import org.reachline.task.CheckOptions;
+import org.reachline.model.task.CheckOptions;
 
 /** The limits on what the catalog holds, in a simulated cluster. */
 class LedgerTest {

@@ -20,10 +20,10 @@ import org.reachline.cluster.protocol.Frame;
 import org.reachline.cluster.protocol.Order;
 import org.reachline.cluster.protocol.Packet;
 import org.reachline.cluster.protocol.Report;
-import org.reachline.store.Cbor;
-import org.reachline.transport.NettyTransport;
-import org.reachline.transport.Peer;
-import org.reachline.transport.Topic;
+import org.reachline.platform.store.Cbor;
+import org.reachline.platform.transport.NettyTransport;
+import org.reachline.platform.transport.Peer;
+import org.reachline.platform.transport.Topic;
 
 /** A message that is null, or lacks its parts, costs a node nothing. */
 @Timeout(120)
@@ -68,7 +68,7 @@ class MalformedMessagesTest {
         for (Class<?> family : List.of(
                 Packet.class,
                 Request.class,
-                Class.forName("org.reachline.store.StoreRequest"),
+                Class.forName("org.reachline.platform.store.StoreRequest"),
                 org.reachline.catalog.protocol.Request.class)) {
             for (Class<?> kind : family.getPermittedSubclasses()) {
                 messages.add(Cbor.write(Map.of("@type", kind.getSimpleName())));

@@ -12,8 +12,8 @@ import org.junitpioneer.jupiter.StdErr;
 import org.junitpioneer.jupiter.StdIo;
 import org.reachline.cluster.jobs.LedgerLimits;
 import org.reachline.cluster.jobs.RetentionLedger;
-import org.reachline.task.CheckOptions;
-import org.reachline.transport.Peer;
+import org.reachline.model.task.CheckOptions;
+import org.reachline.platform.transport.Peer;
 
 /** Which member's retention counts, in a simulated cluster whose job is to be kept for ten minutes. */
 class MembersRetentionTest {

@@ -9,8 +9,8 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import org.reachline.check.Status;
 import org.reachline.cluster.protocol.TaskEnding;
-import org.reachline.task.CheckOptions;
-import org.reachline.task.NoVerdictException;
+import org.reachline.model.task.CheckOptions;
+import org.reachline.platform.failure.NoVerdictException;
 
 /** One node's bad disk costs a retry, while the others have good ones. */
 class NodeDiskTest {

@@ -45,13 +45,13 @@ import org.reachline.cluster.protocol.JobSpec;
 import org.reachline.cluster.protocol.JobUpdates;
 import org.reachline.cluster.protocol.Message;
 import org.reachline.cluster.protocol.PackedSources;
-import org.reachline.language.Sources;
-import org.reachline.task.CheckOptions;
-import org.reachline.task.Share;
+import org.reachline.model.language.Sources;
+import org.reachline.model.task.CheckOptions;
+import org.reachline.model.task.Share;
+import org.reachline.platform.transport.Peer;
 import org.reachline.testing.Models;
 import org.reachline.testing.PlainExplorer;
 import org.reachline.testing.RandomModels;
-import org.reachline.transport.Peer;
 
 /** Three whole nodes in this process, with real sockets, folders and engines. */
 @Timeout(300)

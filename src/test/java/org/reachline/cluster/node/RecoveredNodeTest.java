@@ -14,8 +14,8 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.reachline.catalog.CatalogAdmin;
 import org.reachline.cluster.ClusterFile;
-import org.reachline.transport.NettyTransport;
-import org.reachline.transport.Peer;
+import org.reachline.platform.transport.NettyTransport;
+import org.reachline.platform.transport.Peer;
 
 @Timeout(120)
 class RecoveredNodeTest {

@@ -15,18 +15,18 @@ import org.junit.jupiter.api.io.TempDir;
 import org.reachline.catalog.CatalogMember;
 import org.reachline.catalog.protocol.Listing;
 import org.reachline.check.Result;
+import org.reachline.check.report.Json;
 import org.reachline.cluster.ClusterFile;
 import org.reachline.cluster.jobs.JobLedger;
 import org.reachline.cluster.jobs.JobRecord;
 import org.reachline.cluster.jobs.LedgerLimits;
 import org.reachline.cluster.protocol.JobOutline;
-import org.reachline.language.ModelReader;
-import org.reachline.report.Json;
+import org.reachline.model.language.ModelReader;
+import org.reachline.platform.transport.NettyTransport;
+import org.reachline.platform.transport.Peer;
+import org.reachline.platform.transport.Transport;
 import org.reachline.testing.MemoryNetwork;
 import org.reachline.testing.ReleasedFiles;
-import org.reachline.transport.NettyTransport;
-import org.reachline.transport.Peer;
-import org.reachline.transport.Transport;
 
 /** Opens the connection file and the catalog that a released version left. */
 @Timeout(120)

@@ -11,8 +11,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.reachline.check.Result;
 import org.reachline.check.Status;
 import org.reachline.cluster.protocol.TaskEnding;
-import org.reachline.schedule.Estimate;
-import org.reachline.task.CheckOptions;
+import org.reachline.model.task.CheckOptions;
+import org.reachline.model.task.Estimate;
 
 /**
  * What the scheduler does in particular situations. All times are simulated: a core counts a million states a second.

@@ -15,9 +15,9 @@ import org.reachline.cluster.RefusedException;
 import org.reachline.cluster.Submission;
 import org.reachline.cluster.leader.Desk;
 import org.reachline.cluster.protocol.JobSpec;
-import org.reachline.task.CheckOptions;
+import org.reachline.model.task.CheckOptions;
+import org.reachline.platform.transport.Peer;
 import org.reachline.testing.Models;
-import org.reachline.transport.Peer;
 
 /** How workers find the leader and stay with it. All times are simulated. */
 class SessionsTest {

@@ -14,12 +14,12 @@ import org.reachline.cluster.protocol.TaskEnding;
 import org.reachline.cluster.worker.Engine;
 import org.reachline.explore.Assignment;
 import org.reachline.explore.CheckpointLog;
-import org.reachline.store.Cbor;
-import org.reachline.task.NoVerdictException;
-import org.reachline.task.OwnerTime;
-import org.reachline.task.Progress;
-import org.reachline.task.Progress.Phase;
-import org.reachline.transport.Peer;
+import org.reachline.model.task.OwnerTime;
+import org.reachline.model.task.Progress;
+import org.reachline.model.task.Progress.Phase;
+import org.reachline.platform.failure.NoVerdictException;
+import org.reachline.platform.store.Cbor;
+import org.reachline.platform.transport.Peer;
 
 /**
  * An attempt that prepares, composes, restores, searches and traces at the pace of its {@link SimulatedGroup}, takes checkpoints,

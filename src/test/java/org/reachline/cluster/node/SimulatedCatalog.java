@@ -12,8 +12,8 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import org.reachline.catalog.Catalog;
 import org.reachline.cluster.schedule.Lead;
-import org.reachline.store.Cbor;
-import org.reachline.transport.Peer;
+import org.reachline.platform.store.Cbor;
+import org.reachline.platform.transport.Peer;
 
 /**
  * A catalog that keeps its contract and no more. A deposed leader goes on believing that it leads, and reading its own

@@ -15,10 +15,10 @@ import org.reachline.cluster.UnknownJobException;
 import org.reachline.cluster.leader.Desk;
 import org.reachline.cluster.protocol.JobSpec;
 import org.reachline.cluster.protocol.Packed;
-import org.reachline.language.Sources;
-import org.reachline.store.Cbor;
-import org.reachline.task.CheckOptions;
-import org.reachline.transport.Peer;
+import org.reachline.model.language.Sources;
+import org.reachline.model.task.CheckOptions;
+import org.reachline.platform.store.Cbor;
+import org.reachline.platform.transport.Peer;
 
 /** Submits one job until that is acknowledged, then keeps asking any member that claims to lead for its result. */
 final class SimulatedClient {

@@ -19,8 +19,8 @@ import org.reachline.cluster.protocol.Vitals;
 import org.reachline.cluster.worker.Engine;
 import org.reachline.explore.CheckpointLog;
 import org.reachline.explore.coordinator.Coordinator;
-import org.reachline.store.Cbor;
-import org.reachline.transport.Peer;
+import org.reachline.platform.store.Cbor;
+import org.reachline.platform.transport.Peer;
 
 /** An engine whose jobs are lists of {@link SimulatedTask}, and whose results add up their answers. */
 final class SimulatedEngine implements Engine {

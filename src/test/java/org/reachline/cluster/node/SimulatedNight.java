@@ -12,9 +12,9 @@ import java.util.SplittableRandom;
 import java.util.function.IntFunction;
 import org.reachline.check.Status;
 import org.reachline.cluster.jobs.LedgerLimits;
-import org.reachline.schedule.Estimate;
-import org.reachline.task.CheckOptions;
-import org.reachline.task.Progress;
+import org.reachline.model.task.CheckOptions;
+import org.reachline.model.task.Estimate;
+import org.reachline.model.task.Progress;
 
 /**
  * A night like a real one: 300 revisions of 120 owners arrive within 5 s, and bring 240 tasks that are not stored. The

@@ -13,7 +13,7 @@ import org.reachline.cluster.protocol.Environment;
 import org.reachline.cluster.protocol.Packet;
 import org.reachline.cluster.protocol.Report;
 import org.reachline.cluster.worker.Worker;
-import org.reachline.transport.Peer;
+import org.reachline.platform.transport.Peer;
 
 /** A machine with a disk, and the real {@link Roles} in a process that can be paused, killed and started again. */
 final class SimulatedNode {

@@ -1,7 +1,7 @@
 package org.reachline.cluster.node;
 
 import com.google.common.math.DoubleMath;
-import org.reachline.task.OwnerTime;
+import org.reachline.model.task.OwnerTime;
 
 /**
  * What a kind of model gains from a group of one-core machines, and how its owners spend their time. The figures of timed

@@ -1,6 +1,6 @@
 package org.reachline.cluster.node;
 
-import org.reachline.schedule.Estimate;
+import org.reachline.model.task.Estimate;
 
 /**
  * A task with a known answer. An average core searches a million states a second.

@@ -12,9 +12,9 @@ import java.util.stream.IntStream;
 import org.reachline.cluster.jobs.LedgerLimits;
 import org.reachline.cluster.protocol.Packet;
 import org.reachline.cluster.protocol.Sender;
-import org.reachline.store.Cbor;
-import org.reachline.task.CheckOptions;
-import org.reachline.transport.Peer;
+import org.reachline.model.task.CheckOptions;
+import org.reachline.platform.store.Cbor;
+import org.reachline.platform.transport.Peer;
 
 /**
  * A whole cluster's scheduling, on one thread and from one seed. Only the engines, the catalog and the network are

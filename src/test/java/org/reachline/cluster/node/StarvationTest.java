@@ -15,10 +15,10 @@ import org.reachline.check.Status;
 import org.reachline.cluster.jobs.LedgerLimits;
 import org.reachline.cluster.protocol.Packed;
 import org.reachline.cluster.protocol.TaskEnding;
-import org.reachline.schedule.Estimate;
-import org.reachline.store.Cbor;
-import org.reachline.task.CheckOptions;
-import org.reachline.task.NoVerdictException;
+import org.reachline.model.task.CheckOptions;
+import org.reachline.model.task.Estimate;
+import org.reachline.platform.failure.NoVerdictException;
+import org.reachline.platform.store.Cbor;
 
 /** Every task and every owner gets a turn, whatever the others have queued. */
 class StarvationTest {

@@ -11,7 +11,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
-import org.reachline.transport.Peer;
+import org.reachline.platform.transport.Peer;
 
 class ProcessesTest {
     @TempDir

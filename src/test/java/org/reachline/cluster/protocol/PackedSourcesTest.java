@@ -11,9 +11,9 @@ import java.util.Random;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 import org.reachline.cluster.TooLargeException;
-import org.reachline.language.Sources;
-import org.reachline.language.diagnostic.ModelException;
-import org.reachline.store.Cbor;
+import org.reachline.model.language.Sources;
+import org.reachline.model.language.diagnostic.ModelException;
+import org.reachline.platform.store.Cbor;
 
 class PackedSourcesTest {
     private final SplittableRandom random = new SplittableRandom(1);

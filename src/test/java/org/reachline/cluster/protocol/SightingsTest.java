@@ -9,10 +9,10 @@ import org.junit.jupiter.api.Test;
 import org.reachline.check.Answer;
 import org.reachline.check.Source;
 import org.reachline.model.Move;
-import org.reachline.task.Goal;
-import org.reachline.task.Outcome;
-import org.reachline.task.Task;
-import org.reachline.task.Witness;
+import org.reachline.model.task.Goal;
+import org.reachline.model.task.Outcome;
+import org.reachline.model.task.Task;
+import org.reachline.model.task.Witness;
 import org.reachline.testing.Models;
 import org.reachline.testing.PlainExplorer;
 

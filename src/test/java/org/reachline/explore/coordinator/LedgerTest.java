@@ -8,9 +8,9 @@ import org.junit.jupiter.api.Test;
 import org.reachline.explore.message.Note;
 import org.reachline.explore.message.Status;
 import org.reachline.explore.message.TimeAccount;
-import org.reachline.graph.Tally;
-import org.reachline.task.OwnerTime;
-import org.reachline.task.Progress;
+import org.reachline.model.task.OwnerTime;
+import org.reachline.model.task.Progress;
+import org.reachline.states.graph.Tally;
 import org.reachline.testing.Models;
 
 final class LedgerTest {

@@ -9,7 +9,7 @@ import org.junit.jupiter.api.Test;
 import org.reachline.explore.message.CheckpointId;
 import org.reachline.explore.message.FileRange;
 import org.reachline.explore.message.StoredFile;
-import org.reachline.transport.Peer;
+import org.reachline.platform.transport.Peer;
 
 class ManifestTest {
     @Test

@@ -4,10 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.reachline.shard.Sighting;
-import org.reachline.task.Goal;
-import org.reachline.task.MemoryPool;
-import org.reachline.task.Task;
+import org.reachline.explore.shard.Sighting;
+import org.reachline.model.task.Goal;
+import org.reachline.model.task.Task;
+import org.reachline.platform.memory.MemoryPool;
 import org.reachline.testing.Models;
 
 final class PathsTest {

@@ -5,9 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.reachline.explore.message.CheckpointId;
-import org.reachline.store.Cbor;
-import org.reachline.store.Release;
-import org.reachline.transport.Peer;
+import org.reachline.platform.store.Cbor;
+import org.reachline.platform.store.Release;
+import org.reachline.platform.transport.Peer;
 
 class PointerTest {
     private static final CheckpointId ID = new CheckpointId(3, 1);

@@ -10,10 +10,10 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.reachline.explore.message.Seat;
-import org.reachline.shard.Division;
-import org.reachline.shard.ShardMap;
+import org.reachline.explore.shard.Division;
+import org.reachline.explore.shard.ShardMap;
+import org.reachline.platform.transport.Peer;
 import org.reachline.testing.MemoryNetwork;
-import org.reachline.transport.Peer;
 
 class ShardDealerTest {
     private static final int GROUP = 32;

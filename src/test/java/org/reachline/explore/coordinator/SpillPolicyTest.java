@@ -8,8 +8,8 @@ import org.junit.jupiter.api.Test;
 import org.reachline.explore.group.Environment;
 import org.reachline.explore.group.Session;
 import org.reachline.explore.message.Plan;
-import org.reachline.task.MemoryPool;
-import org.reachline.task.Progress;
+import org.reachline.model.task.Progress;
+import org.reachline.platform.memory.MemoryPool;
 import org.reachline.testing.MemoryNetwork;
 
 final class SpillPolicyTest {

@@ -9,7 +9,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.reachline.task.NoVerdictException;
+import org.reachline.platform.failure.NoVerdictException;
 
 class DiskQuotaTest {
     private static final long DISK_BYTES = 2L << 30;

@@ -14,21 +14,21 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import org.reachline.canonical.CanonicalTask;
 import org.reachline.explore.Assignment;
 import org.reachline.explore.Exploration;
-import org.reachline.language.ModelReader;
-import org.reachline.language.ParsedModel;
 import org.reachline.model.Move;
 import org.reachline.model.Property;
-import org.reachline.task.MemoryPool;
-import org.reachline.task.Task;
-import org.reachline.task.Verdict;
-import org.reachline.task.Witness;
+import org.reachline.model.canonical.CanonicalTask;
+import org.reachline.model.language.ModelReader;
+import org.reachline.model.language.ParsedModel;
+import org.reachline.model.task.Task;
+import org.reachline.model.task.Verdict;
+import org.reachline.model.task.Witness;
+import org.reachline.platform.memory.MemoryPool;
+import org.reachline.platform.transport.Transport;
 import org.reachline.testing.ExtremeModels;
 import org.reachline.testing.MemoryNetwork;
 import org.reachline.testing.Models;
-import org.reachline.transport.Transport;
 
 /** Tasks of a few states that strain the messages between nodes, or that no worker could finish. */
 @Timeout(value = 300, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)

@@ -13,7 +13,7 @@ import java.util.List;
 import java.util.Queue;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.reachline.store.Cbor;
+import org.reachline.platform.store.Cbor;
 import org.reachline.testing.OpenPaths;
 
 class FileServerTest {

@@ -5,12 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.math.BigInteger;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import org.reachline.canonical.CanonicalTask;
 import org.reachline.check.TaskSpaces;
-import org.reachline.shard.StateSpaces;
-import org.reachline.task.CheckOptions;
-import org.reachline.task.Outcome;
-import org.reachline.task.Task;
+import org.reachline.explore.shard.StateSpaces;
+import org.reachline.model.canonical.CanonicalTask;
+import org.reachline.model.task.CheckOptions;
+import org.reachline.model.task.Outcome;
+import org.reachline.model.task.Task;
 import org.reachline.testing.Models;
 
 /** Tasks of a known size: counters that run down independently, and deadlock when all have. */

@@ -10,12 +10,12 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.reachline.canonical.CanonicalTask;
-import org.reachline.task.Goal;
-import org.reachline.task.MemoryPool;
-import org.reachline.task.Outcome;
-import org.reachline.task.Task;
-import org.reachline.task.Witness;
+import org.reachline.model.canonical.CanonicalTask;
+import org.reachline.model.task.Goal;
+import org.reachline.model.task.Outcome;
+import org.reachline.model.task.Task;
+import org.reachline.model.task.Witness;
+import org.reachline.platform.memory.MemoryPool;
 import org.reachline.testing.Models;
 
 /** Models that are made to exhaust a node. Each ends by itself, frees its memory, and leaves no files. */

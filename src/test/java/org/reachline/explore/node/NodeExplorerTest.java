@@ -26,13 +26,13 @@ import org.reachline.explore.InterruptedAttemptException;
 import org.reachline.explore.message.Envelope;
 import org.reachline.explore.message.Message;
 import org.reachline.explore.message.Order;
-import org.reachline.store.Cbor;
-import org.reachline.task.MemoryPool;
-import org.reachline.task.Outcome;
-import org.reachline.task.Progress;
+import org.reachline.model.task.Outcome;
+import org.reachline.model.task.Progress;
+import org.reachline.platform.memory.MemoryPool;
+import org.reachline.platform.store.Cbor;
+import org.reachline.platform.transport.Peer;
+import org.reachline.platform.transport.Transport;
 import org.reachline.testing.MemoryNetwork;
-import org.reachline.transport.Peer;
-import org.reachline.transport.Transport;
 
 class NodeExplorerTest {
     private static final byte[] TASK = Grids.grid(6, 12);

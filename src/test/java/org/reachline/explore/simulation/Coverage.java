@@ -13,15 +13,15 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.IntStream;
+import org.reachline.explore.forward.ClockSetSpace;
 import org.reachline.explore.message.Batch;
 import org.reachline.explore.message.Envelope;
 import org.reachline.explore.message.Message;
 import org.reachline.explore.message.Note;
 import org.reachline.explore.message.Order;
 import org.reachline.explore.message.Seat;
+import org.reachline.explore.shard.SetOrder;
 import org.reachline.property.SetOperation;
-import org.reachline.shard.SetOrder;
-import org.reachline.shard.timed.ClockSetSpace;
 
 /** Notes which parts of the protocol a simulation has reached, and requires that no worker is asked to join twice. */
 final class Coverage {

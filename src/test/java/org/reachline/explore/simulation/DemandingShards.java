@@ -5,11 +5,11 @@ import com.google.common.reflect.Reflection;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Method;
 import java.util.Arrays;
-import org.reachline.shard.BackwardShards;
-import org.reachline.shard.MemoryShards;
-import org.reachline.shard.Shards;
-import org.reachline.task.MemoryAccount;
-import org.reachline.task.MemoryPool;
+import org.reachline.explore.shard.BackwardShards;
+import org.reachline.explore.shard.MemoryShards;
+import org.reachline.explore.shard.Shards;
+import org.reachline.platform.memory.MemoryAccount;
+import org.reachline.platform.memory.MemoryPool;
 
 /** Tables that make a small model run out of memory in the middle of any work, as a large one would. */
 final class DemandingShards extends AbstractInvocationHandler {

@@ -8,13 +8,13 @@ import java.util.List;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.reachline.explore.Exploration;
-import org.reachline.language.ModelReader;
-import org.reachline.language.ParsedModel;
 import org.reachline.model.Property;
-import org.reachline.task.Goal;
-import org.reachline.task.Outcome;
-import org.reachline.task.Task;
-import org.reachline.task.Verdict;
+import org.reachline.model.language.ModelReader;
+import org.reachline.model.language.ParsedModel;
+import org.reachline.model.task.Goal;
+import org.reachline.model.task.Outcome;
+import org.reachline.model.task.Task;
+import org.reachline.model.task.Verdict;
 import org.reachline.testing.Models;
 
 /** What a search shows before it ends, which is all that a job has at its time limit. */

@@ -11,12 +11,12 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.reachline.explore.Assignment;
 import org.reachline.explore.Exploration;
-import org.reachline.shard.packed.PackedSpace;
-import org.reachline.task.Progress;
-import org.reachline.task.Task;
+import org.reachline.explore.untimed.PackedSpace;
+import org.reachline.model.task.Progress;
+import org.reachline.model.task.Task;
+import org.reachline.platform.transport.Peer;
 import org.reachline.testing.Models;
 import org.reachline.testing.Outcomes;
-import org.reachline.transport.Peer;
 
 /** The checkpoints of an untimed search share a log, whose first files were copied long ago. */
 class LostCopiesTest {

@@ -10,11 +10,11 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import org.reachline.explore.Exploration;
-import org.reachline.task.Progress;
-import org.reachline.task.Task;
+import org.reachline.model.task.Progress;
+import org.reachline.model.task.Task;
+import org.reachline.platform.transport.Peer;
 import org.reachline.testing.Models;
 import org.reachline.testing.Outcomes;
-import org.reachline.transport.Peer;
 
 /** Three nodes save checkpoints and lose power, and a fourth resumes. */
 class RecoveryTest {

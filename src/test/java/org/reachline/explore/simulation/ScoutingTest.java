@@ -10,13 +10,13 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.reachline.explore.Assignment;
 import org.reachline.explore.Exploration;
-import org.reachline.shard.Scout;
-import org.reachline.shard.timed.ClockSetSpace;
-import org.reachline.task.MemoryAccount;
-import org.reachline.task.Task;
+import org.reachline.explore.forward.ClockSetSpace;
+import org.reachline.explore.shard.Scout;
+import org.reachline.model.task.Task;
+import org.reachline.platform.memory.MemoryAccount;
+import org.reachline.platform.transport.Peer;
 import org.reachline.testing.Outcomes;
 import org.reachline.testing.PlainExplorer;
-import org.reachline.transport.Peer;
 
 /** A scout costs a search neither its verdict nor its checkpoint. */
 class ScoutingTest {

@@ -9,12 +9,12 @@ import org.junit.jupiter.api.Test;
 import org.reachline.explore.Assignment;
 import org.reachline.explore.Exploration;
 import org.reachline.explore.InterruptedAttemptException;
-import org.reachline.shard.packed.PackedSpace;
-import org.reachline.task.Progress;
-import org.reachline.task.Task;
+import org.reachline.explore.untimed.PackedSpace;
+import org.reachline.model.task.Progress;
+import org.reachline.model.task.Task;
+import org.reachline.platform.transport.Peer;
 import org.reachline.testing.Models;
 import org.reachline.testing.Outcomes;
-import org.reachline.transport.Peer;
 
 class ShrinkingTest {
     /** A grid, and then a long chain. */

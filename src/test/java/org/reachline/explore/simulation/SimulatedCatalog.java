@@ -13,8 +13,8 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.reachline.explore.CheckpointLog;
 import org.reachline.explore.message.CheckpointId;
-import org.reachline.store.Cbor;
-import org.reachline.transport.Peer;
+import org.reachline.platform.store.Cbor;
+import org.reachline.platform.transport.Peer;
 
 /** The run's checkpoint log. It requires that what is committed is durable, and is not deleted while it is the newest. */
 final class SimulatedCatalog {

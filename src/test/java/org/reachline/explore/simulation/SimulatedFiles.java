@@ -13,8 +13,8 @@ import java.util.function.Supplier;
 import org.reachline.explore.InterruptedAttemptException;
 import org.reachline.explore.group.RunFiles;
 import org.reachline.explore.message.Sweep;
-import org.reachline.shard.SpillFiles;
-import org.reachline.transport.Peer;
+import org.reachline.explore.shard.SpillFiles;
+import org.reachline.platform.transport.Peer;
 
 /**
  * A node's view of the simulated disks. Each operation takes effect after a delay, unless the node has crashed by then.

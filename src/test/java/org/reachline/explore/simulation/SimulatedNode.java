@@ -8,11 +8,11 @@ import org.reachline.explore.group.Limits;
 import org.reachline.explore.group.RunFiles;
 import org.reachline.explore.message.Envelope;
 import org.reachline.explore.node.Host;
+import org.reachline.explore.shard.StateSpaces;
 import org.reachline.explore.worker.Worker;
-import org.reachline.shard.StateSpaces;
-import org.reachline.store.Cbor;
-import org.reachline.task.MemoryPool;
-import org.reachline.transport.Peer;
+import org.reachline.platform.memory.MemoryPool;
+import org.reachline.platform.store.Cbor;
+import org.reachline.platform.transport.Peer;
 
 /**
  * One life of a node, from its start to its crash. It runs the real host, coordinator and workers on simulated time.

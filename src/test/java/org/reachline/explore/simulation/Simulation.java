@@ -14,10 +14,10 @@ import org.reachline.explore.Assignment;
 import org.reachline.explore.Exploration;
 import org.reachline.explore.InterruptedAttemptException;
 import org.reachline.explore.group.Limits;
-import org.reachline.task.CheckOptions;
-import org.reachline.task.Outcome;
-import org.reachline.task.Task;
-import org.reachline.transport.Peer;
+import org.reachline.model.task.CheckOptions;
+import org.reachline.model.task.Outcome;
+import org.reachline.model.task.Task;
+import org.reachline.platform.transport.Peer;
 
 /**
  * Explores one task on simulated nodes while faults strike, with a careless scheduler that resizes groups at random and

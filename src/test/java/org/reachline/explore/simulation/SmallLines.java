@@ -2,7 +2,7 @@ package org.reachline.explore.simulation;
 
 import java.util.SplittableRandom;
 import java.util.StringJoiner;
-import org.reachline.task.Task;
+import org.reachline.model.task.Task;
 import org.reachline.testing.Models;
 
 /** Seeded production lines: timed stations with buffers between them, which have hundreds of markings. */

@@ -4,15 +4,15 @@ import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
-import org.reachline.graph.Expander;
-import org.reachline.graph.OutgrownException;
-import org.reachline.graph.StateBuffer;
-import org.reachline.graph.StateGraph;
-import org.reachline.graph.StateGraphs;
-import org.reachline.graph.Tally;
-import org.reachline.markings.PackedField;
+import org.reachline.explore.shard.Sighting;
 import org.reachline.model.State;
-import org.reachline.shard.Sighting;
+import org.reachline.states.graph.Expander;
+import org.reachline.states.graph.OutgrownException;
+import org.reachline.states.graph.StateBuffer;
+import org.reachline.states.graph.StateGraph;
+import org.reachline.states.graph.StateGraphs;
+import org.reachline.states.graph.Tally;
+import org.reachline.states.markings.PackedField;
 
 /** Graphs whose first encodings are outgrown by a state picked by hash, so that any model can force a restart. */
 record TightGraphs(StateGraphs real, int tightEncodings) implements StateGraphs {

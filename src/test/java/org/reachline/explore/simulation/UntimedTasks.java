@@ -2,11 +2,11 @@ package org.reachline.explore.simulation;
 
 import java.util.List;
 import java.util.Optional;
-import org.reachline.encoding.PackedGraphs;
 import org.reachline.model.Configuration;
 import org.reachline.model.Model;
 import org.reachline.model.Transition;
-import org.reachline.task.Task;
+import org.reachline.model.task.Task;
+import org.reachline.states.encoding.PackedGraphs;
 import org.reachline.testing.PlainExplorer;
 import org.reachline.testing.RandomModels;
 

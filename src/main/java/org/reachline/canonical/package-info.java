@@ -1,2 +1,0 @@
-/** Forms that are equal for whatever differs only in names and order. */
-package org.reachline.canonical;

@@ -1,2 +1,0 @@
-/** Runs jobs side by side on one machine's threads and memory. */
-package org.reachline.check.local;

@@ -1,0 +1,120 @@
+package org.reachline.check.report;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import org.reachline.check.Against;
+import org.reachline.check.Counterexample;
+import org.reachline.check.Finding;
+import org.reachline.check.Findings;
+import org.reachline.check.Result;
+import org.reachline.check.Status;
+
+/** Puts into words how a revision compares with an old model. */
+public final class AgainstText {
+    private AgainstText() {}
+
+    /** Returns a line for the summary of many results, unless this one has nothing new at all. */
+    public static Optional<String> news(Result result) {
+        return Optional.ofNullable(result.against())
+                .filter(against -> against.verdict(result.status()) != Against.Verdict.NOTHING_NEW
+                        || remarks(against).isPresent())
+                .map(against -> Printable.line(result.model() + ": " + verdict(against, result.status())));
+    }
+
+    public static String verdict(Against against, Status status) {
+        return switch (against.verdict(status)) {
+            case NEW -> "NEW: " + Words.some(against.fresh());
+            case UNSURE -> "UNSURE: " + doubt(against, status);
+            case NOTHING_NEW -> withoutNewFindings(against);
+        };
+    }
+
+    private static String withoutNewFindings(Against against) {
+        return remarks(against).map("no new finding, but "::concat).orElse("nothing new");
+    }
+
+    /** Returns what is worth a look although it is no finding. */
+    private static Optional<String> remarks(Against against) {
+        List<String> remarks = new ArrayList<>();
+        if (!against.newWarnings().isEmpty()) {
+            remarks.add(Words.count(against.newWarnings().size(), "NEW warning"));
+        }
+        if (!against.weakened().isEmpty()) {
+            remarks.add("it CHECKS LESS");
+        }
+        return remarks.stream().reduce((first, second) -> first + ", and " + second);
+    }
+
+    private static String doubt(Against against, Status status) {
+        if (!against.fresh().isEmpty()) {
+            return "the old model has no verdict, so these may be old: " + Words.some(against.fresh());
+        }
+        if (against.hasInvalidOld()) {
+            return "the old model is invalid, so nothing is compared";
+        }
+        return switch (status) {
+            case COMPLETE -> {
+                if (!against.undecided().isEmpty()) {
+                    yield "undecided: " + Words.some(against.undecided());
+                }
+                yield against.unchecked().isEmpty()
+                        ? withoutNewFindings(against)
+                        : "no longer checked: " + Words.some(against.unchecked());
+            }
+            case STOPPED -> "stopped at a known finding, so the rest is not checked";
+            default -> "the check did not finish";
+        };
+    }
+
+    /** Returns what was edited, fixed, left unchecked and weakened, and the new warnings. */
+    static List<String> details(Against against) {
+        List<String> lines = new ArrayList<>();
+        if (against.error() != null) {
+            lines.add("The old model has no verdict, so a finding or warning may be older than it looks. It is "
+                    + against.error());
+        }
+        if (!against.edits().isEmpty()) {
+            lines.add("Edited:");
+        } else if (against.error() == null) {
+            lines.add("Edited: nothing that changes the meaning");
+        }
+        against.edits().forEach(edit -> lines.add("  " + edit));
+        if (!against.fixed().isEmpty()) {
+            lines.add("Fixed: " + Words.some(against.fixed()));
+        }
+        if (!against.unchecked().isEmpty()) {
+            lines.add("Unchecked, so not known to be fixed: " + Words.some(against.unchecked()));
+        }
+        if (!against.weakened().isEmpty()) {
+            lines.add("Checks less:");
+        }
+        against.weakened().forEach(line -> lines.add("  " + line));
+        if (!against.newWarnings().isEmpty()) {
+            lines.add("New warnings:");
+        }
+        Words.someLines(against.newWarnings()).forEach(line -> lines.add("  " + line));
+        return lines;
+    }
+
+    /** Returns the word that goes before a finding: is it new, or known? */
+    static String age(@Nullable Against against, Finding finding) {
+        if (against == null) {
+            return "";
+        }
+        String ifNew = against.error() == null ? "NEW: " : "perhaps new: ";
+        return against.isNew(finding) ? ifNew : "known: ";
+    }
+
+    /** Returns the counterexamples of the new findings. Without an old model every finding counts as new. */
+    static List<Counterexample> newCounterexamples(Result result) {
+        Against against = result.against();
+        Set<Finding> findings = Set.copyOf(Findings.of(result));
+        return Findings.counterexamples(result).stream()
+                .filter(one ->
+                        findings.contains(Finding.of(one)) && (against == null || against.isNew(Finding.of(one))))
+                .toList();
+    }
+}

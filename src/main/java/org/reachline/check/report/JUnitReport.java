@@ -1,0 +1,202 @@
+package org.reachline.check.report;
+
+import com.ctc.wstx.stax.WstxOutputFactory;
+import com.google.common.base.Suppliers;
+import com.google.common.collect.Multimaps;
+import com.google.common.collect.Streams;
+import java.io.ByteArrayOutputStream;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import javax.xml.stream.XMLStreamException;
+import javax.xml.stream.XMLStreamWriter;
+import org.jspecify.annotations.Nullable;
+import org.reachline.check.Against;
+import org.reachline.check.ConfigurationResult;
+import org.reachline.check.Counterexample;
+import org.reachline.check.Findings;
+import org.reachline.check.PropertyResult;
+import org.reachline.check.Result;
+import org.reachline.check.Undecided;
+import org.reachline.model.Model;
+import org.reachline.semantics.warning.Warning;
+
+/**
+ * Results as JUnit XML: a suite for each model and a case for each configuration and property. A finding is a failure, and a model
+ * or property without a verdict an error. An instance is the suite of one model, and immutable.
+ */
+public final class JUnitReport {
+    private static final String WHOLE_MODEL = "model";
+    private static final int TOLD_IN_A_CASE = 20;
+
+    private final Suite suite;
+
+    private JUnitReport(Suite suite) {
+        this.suite = suite;
+    }
+
+    private enum Mark {
+        PASSED,
+        FAILURE,
+        ERROR,
+        SKIPPED
+    }
+
+    private record Case(String name, Mark mark, String message, String detail) {}
+
+    private record Suite(String name, double seconds, List<Case> cases, List<String> output) {}
+
+    /** The model is asked for only if there is a counterexample to tell. */
+    public static JUnitReport of(Result result, Supplier<Model> model) {
+        Supplier<Playback> playback = Suppliers.memoize(() -> new Playback(model.get()));
+        Suite suite = switch (result) {
+            case Result.Complete complete ->
+                new Suite(
+                        result.model(),
+                        complete.work().seconds(),
+                        Streams.concat(
+                                        complete.configurations().stream()
+                                                .map(row -> caseOf(row, result.against(), playback)),
+                                        complete.properties().stream()
+                                                .map(property -> caseOf(property, result.against(), playback)),
+                                        complete.undecided().stream().map(JUnitReport::caseOf))
+                                .toList(),
+                        complete.warnings().stream().map(Warning::toString).toList());
+            case Result.Stopped stopped -> {
+                Counterexample found = stopped.counterexample();
+                Case only = new Case(
+                        found.configuration(), Mark.FAILURE, Endings.title(found), tell(List.of(found), playback));
+                yield new Suite(result.model(), stopped.work().seconds(), List.of(only), List.of());
+            }
+            case Result.Pending _ -> withoutVerdict(result, "no verdict yet", playback);
+            case Result.Unanswered unanswered -> withoutVerdict(result, unanswered.error(), playback);
+        };
+        Against against = result.against();
+        if (against != null) {
+            List<Case> cases = new ArrayList<>(suite.cases());
+            cases.addFirst(caseOf(against, result, playback));
+            List<String> output = new ArrayList<>(AgainstText.details(against));
+            output.addAll(suite.output());
+            suite = new Suite(suite.name(), suite.seconds(), cases, output);
+        }
+        return new JUnitReport(suite);
+    }
+
+    /** Returns one file for several models. */
+    public static byte[] toXml(List<JUnitReport> reports) {
+        List<Suite> suites = reports.stream().map(report -> report.suite).toList();
+        ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+        try {
+            XMLStreamWriter xml = new WstxOutputFactory().createXMLStreamWriter(bytes, "UTF-8");
+            xml.writeStartDocument("UTF-8", "1.0");
+            start(xml, "testsuites", "reachline");
+            writeCounts(
+                    xml,
+                    suites.stream().flatMap(suite -> suite.cases().stream()).toList());
+            for (Suite suite : suites) {
+                write(xml, suite);
+            }
+            xml.writeEndElement();
+            xml.writeCharacters("\n");
+            xml.writeEndDocument();
+            xml.close();
+        } catch (XMLStreamException e) {
+            throw new IllegalStateException(e);
+        }
+        return bytes.toByteArray();
+    }
+
+    private static Suite withoutVerdict(Result result, String cause, Supplier<Playback> playback) {
+        List<Case> cases = new ArrayList<>();
+        cases.add(new Case(WHOLE_MODEL, Mark.ERROR, result.status().word() + ": " + cause, cause));
+        Multimaps.asMap(Multimaps.index(Findings.counterexamples(result), Counterexample::configuration))
+                .forEach((name, found) -> cases.add(
+                        new Case(name, Mark.FAILURE, Endings.title(found.getFirst()), tell(found, playback))));
+        return new Suite(result.model(), 0, cases, List.of());
+    }
+
+    private static Case caseOf(Against against, Result result, Supplier<Playback> playback) {
+        String detail = String.join("\n", AgainstText.details(against)) + "\n\n"
+                + tell(AgainstText.newCounterexamples(result), playback);
+        Mark mark = switch (against.verdict(result.status())) {
+            case NOTHING_NEW -> Mark.PASSED;
+            case NEW -> Mark.FAILURE;
+            case UNSURE -> Mark.ERROR;
+        };
+        return new Case("new findings", mark, AgainstText.verdict(against, result.status()), detail);
+    }
+
+    private static Case caseOf(ConfigurationResult row, @Nullable Against against, Supplier<Playback> playback) {
+        Mark unlessFailed = row.states().signum() == 0 ? Mark.SKIPPED : Mark.PASSED;
+        Mark mark = row.findings().isEmpty() ? unlessFailed : Mark.FAILURE;
+        return new Case(
+                row.name(), mark, VerdictText.of(row, List.of(), List.of(), against), tell(row.findings(), playback));
+    }
+
+    private static Case caseOf(PropertyResult property, @Nullable Against against, Supplier<Playback> playback) {
+        List<String> failures = VerdictText.failures(property, against);
+        String name = "property " + property.name();
+        if (failures.isEmpty()) {
+            return new Case(name, Mark.PASSED, "", "");
+        }
+        String paths = tell(
+                property.failures()
+                        .flatMap(failure -> Stream.ofNullable(failure.counterexample()))
+                        .toList(),
+                playback);
+        return new Case(
+                name, Mark.FAILURE, failures.getFirst(), (String.join("\n", failures) + "\n\n" + paths).strip());
+    }
+
+    private static Case caseOf(Undecided open) {
+        return new Case("property " + open.asFinding().name(), Mark.ERROR, open.toString(), open.message());
+    }
+
+    private static String tell(List<Counterexample> counterexamples, Supplier<Playback> playback) {
+        return String.join("\n", CounterexampleText.tell(counterexamples, TOLD_IN_A_CASE, playback))
+                .strip();
+    }
+
+    private static void write(XMLStreamWriter xml, Suite suite) throws XMLStreamException {
+        start(xml, "testsuite", suite.name());
+        writeCounts(xml, suite.cases());
+        // Jenkins' xUnit schema allows this count on a suite, but not on the root.
+        xml.writeAttribute("skipped", count(suite.cases(), Mark.SKIPPED));
+        xml.writeAttribute("time", String.format(Locale.ROOT, "%.3f", suite.seconds()));
+        for (Case test : suite.cases()) {
+            start(xml, "testcase", test.name());
+            xml.writeAttribute("classname", Printable.line(suite.name()));
+            if (test.mark() != Mark.PASSED) {
+                xml.writeStartElement(test.mark().name().toLowerCase(Locale.ROOT));
+                xml.writeAttribute("message", Printable.line(test.message()));
+                xml.writeCharacters(Printable.lines(test.detail()));
+                xml.writeEndElement();
+            }
+            xml.writeEndElement();
+        }
+        if (!suite.output().isEmpty()) {
+            xml.writeStartElement("system-out");
+            xml.writeCharacters(Printable.lines(String.join("\n", suite.output())));
+            xml.writeEndElement();
+        }
+        xml.writeEndElement();
+    }
+
+    private static void start(XMLStreamWriter xml, String element, String name) throws XMLStreamException {
+        xml.writeCharacters("\n");
+        xml.writeStartElement(element);
+        xml.writeAttribute("name", Printable.line(name));
+    }
+
+    private static void writeCounts(XMLStreamWriter xml, List<Case> cases) throws XMLStreamException {
+        xml.writeAttribute("tests", Integer.toString(cases.size()));
+        xml.writeAttribute("failures", count(cases, Mark.FAILURE));
+        xml.writeAttribute("errors", count(cases, Mark.ERROR));
+    }
+
+    private static String count(List<Case> cases, Mark mark) {
+        return Long.toString(cases.stream().filter(test -> test.mark() == mark).count());
+    }
+}

@@ -1,0 +1,128 @@
+package org.reachline.check.report;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.reachline.check.Counterexample;
+import org.reachline.check.KeepLoss;
+import org.reachline.model.Configuration;
+import org.reachline.model.Model;
+import org.reachline.model.Move;
+import org.reachline.model.State;
+import org.reachline.model.Switch;
+import org.reachline.model.Transition;
+import org.reachline.semantics.interpreter.Interpreter;
+
+/** Fires counterexamples by their names with the plain interpreter. One thread uses it at a time. */
+public final class Playback {
+    private final Model model;
+    private final Interpreter interpreter;
+    private final Map<String, Integer> switchIndexes;
+    private final Map<Integer, Map<String, Integer>> transitionIndexes = new HashMap<>();
+
+    /**
+     * Where a playback ended.
+     *
+     * @param fault is why the counterexample is none, or null if it holds. Whether it shows a standstill, a time lock or the
+     *     failure of one of the model's own properties takes a search, and is left to {@link PropertyReplay}.
+     */
+    public record End(
+            State state, List<Move> moves, @Nullable String fault) {}
+
+    public Playback(Model model) {
+        this.model = model;
+        interpreter = new Interpreter(model);
+        switchIndexes = indexes(model.switches().stream().map(Switch::name).toList());
+    }
+
+    Model model() {
+        return model;
+    }
+
+    /** Shows the initial state and each step to the viewer, until the trace ends or an entry is no edge. */
+    public End play(Counterexample counterexample, Consumer<Step> viewer) {
+        Step step = new Step(0, 0, null, null, interpreter.initial());
+        viewer.accept(step);
+        if (counterexample.traceLeftOut() != null) {
+            return new End(step.after(), List.of(), counterexample.traceLeftOut());
+        }
+        boolean own = counterexample.concernsOwnProperty();
+        List<Move> moves = new ArrayList<>();
+        for (Counterexample.Entry entry : counterexample.trace()) {
+            State state = step.after();
+            Optional<Move> named = move(entry, state);
+            named.ifPresent(moves::add);
+            Optional<State> next = named.flatMap(
+                    move -> own ? interpreter.followAtAnyMoment(state, move) : interpreter.follow(state, move));
+            step = new Step(step.number() + 1, step.time() + entry.delay(), entry, state, next.orElse(state));
+            if (next.isEmpty()) {
+                return new End(
+                        state,
+                        moves,
+                        "entry %s is not an edge: wait %s, %s".formatted(step.number(), entry.delay(), step.action()));
+            }
+            viewer.accept(step);
+        }
+        return new End(step.after(), moves, disproof(counterexample, step.after()));
+    }
+
+    private Optional<Move> move(Counterexample.Entry entry, State state) {
+        if (entry.fire() == null) {
+            return Optional.ofNullable(switchIndexes.get(entry.switchName()))
+                    .map(index -> new Move.Reconfigure(entry.delay(), index));
+        }
+        Map<String, Integer> indexes = transitionIndexes.computeIfAbsent(
+                state.configuration(),
+                _ -> indexes(configuration(state).transitions().stream()
+                        .map(Transition::name)
+                        .toList()));
+        if (entry.switchName() != null || !indexes.keySet().containsAll(entry.fire())) {
+            return Optional.empty();
+        }
+        return Optional.of(new Move.Fire(
+                entry.delay(), entry.fire().stream().map(indexes::get).sorted().toList()));
+    }
+
+    private @Nullable String disproof(Counterexample claim, State end) {
+        Configuration configuration = configuration(end);
+        if (!configuration.name().equals(claim.configuration())) {
+            return "the trace ends in " + configuration.name() + ", not in " + claim.configuration();
+        }
+        if (PropertyReplay.appliesTo(claim)) {
+            return null;
+        }
+        return switch (claim.kind()) {
+            case DEADLOCK -> interpreter.isDeadlock(end) ? null : "the last state is no deadlock";
+            case PROPERTY ->
+                KeepLoss.PROPERTY.equals(claim.property())
+                                && KeepLoss.in(model).stream().anyMatch(loss -> loss.occursIn(end))
+                        ? null
+                        : "the last state does not break a property named " + claim.property();
+            case INVARIANT ->
+                interpreter.violated(end).stream()
+                                .anyMatch(index -> configuration
+                                        .invariants()
+                                        .get(index)
+                                        .name()
+                                        .equals(claim.invariant()))
+                        ? null
+                        : "the last state does not violate an invariant named " + claim.invariant();
+        };
+    }
+
+    private Configuration configuration(State state) {
+        return model.configurations().get(state.configuration());
+    }
+
+    private static Map<String, Integer> indexes(List<String> names) {
+        Map<String, Integer> indexes = new HashMap<>();
+        for (int index = 0; index < names.size(); index++) {
+            indexes.put(names.get(index), index);
+        }
+        return indexes;
+    }
+}

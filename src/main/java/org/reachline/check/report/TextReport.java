@@ -1,0 +1,157 @@
+package org.reachline.check.report;
+
+import com.google.common.base.Suppliers;
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.ListMultimap;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import org.reachline.check.Against;
+import org.reachline.check.ConfigurationResult;
+import org.reachline.check.Finding;
+import org.reachline.check.JobWork;
+import org.reachline.check.PropertyResult;
+import org.reachline.check.Result;
+import org.reachline.check.Reuse;
+import org.reachline.model.Model;
+import org.reachline.model.language.text.Allowance;
+import org.reachline.semantics.warning.Warning;
+
+/** One model's result for a person: the verdict, a table of configurations, counterexamples and warnings. */
+public final class TextReport {
+    private static final int TOLD_COUNTEREXAMPLES = 3;
+
+    private final List<String> lines = new ArrayList<>();
+    private final Supplier<Playback> playback;
+
+    private final @Nullable Against against;
+
+    private TextReport(Supplier<Model> model, @Nullable Against against) {
+        this.against = against;
+        playback = Suppliers.memoize(() -> new Playback(model.get()));
+    }
+
+    /** The model is asked for only if there is a counterexample to tell. */
+    public static String of(Result result, Supplier<Model> model) {
+        TextReport report = new TextReport(model, result.against());
+        report.addComparison(result);
+        switch (result) {
+            case Result.Complete complete -> report.addComplete(complete);
+            case Result.Stopped stopped -> {
+                report.lines.add(stopped.model() + ": STOPPED at the first counterexample");
+                report.addCounterexamples(stopped);
+            }
+            case Result.Pending pending ->
+                report.lines.add("%s: %s, %s so far"
+                        .formatted(
+                                pending.model(),
+                                pending.status().word(),
+                                Words.count(pending.progress().states(), "state")));
+            case Result.Unanswered unanswered -> {
+                report.lines.addAll(of(unanswered).lines().toList());
+                report.addCounterexamples(unanswered);
+            }
+        }
+        return report.lines.stream().map(Printable::line).collect(Collectors.joining("\n"));
+    }
+
+    /** A cause that starts with its file and line stands as it is, so that editors can jump to it. */
+    public static String of(Result.Unanswered result) {
+        boolean located = result.error().startsWith(result.model() + ":");
+        String prefix = located ? "" : result.model() + ": " + result.status().word() + ": ";
+        return Printable.line(prefix) + Printable.lines(result.error());
+    }
+
+    private void addComparison(Result result) {
+        if (against != null) {
+            lines.add(result.model() + ": " + AgainstText.verdict(against, result.status()));
+            AgainstText.details(against).forEach(line -> lines.add("  " + line));
+        }
+    }
+
+    private void addComplete(Result.Complete result) {
+        lines.add((against == null ? result.model() + ": " : "  In all: ") + VerdictText.of(result));
+        String edges = result.edges() == null ? "" : ", " + Words.count(result.edges(), "edge");
+        lines.add("  " + Words.count(result.states(), "state") + edges + ", " + work(result.work()));
+        lines.add("");
+        TextTable table = new TextTable("Configuration", ">States", ">Edges", "Verdict", "Answer");
+        ListMultimap<String, Finding> failures = ArrayListMultimap.create();
+        result.propertyFailures().forEach(failure -> failures.put(failure.configuration(), Finding.of(failure)));
+        ListMultimap<String, String> undecided = ArrayListMultimap.create();
+        result.undecided().forEach(open -> undecided.put(open.configuration(), open.name()));
+        for (ConfigurationResult row : result.configurations()) {
+            table.add(
+                    row.name(),
+                    Words.number(row.states()),
+                    row.edges() == null ? "-" : Words.number(row.edges()),
+                    VerdictText.of(row, failures.get(row.name()), undecided.get(row.name()), against),
+                    origin(row.reuse()));
+        }
+        table.lines().forEach(line -> lines.add("  " + line));
+        addOwnProperties(result);
+        for (PropertyResult property : result.failedProperties()) {
+            lines.add("");
+            VerdictText.failures(property, against).forEach(line -> lines.add("  " + line));
+        }
+        if (!result.undecided().isEmpty()) {
+            lines.add("");
+            Words.someLines(result.undecided()).forEach(line -> lines.add("  " + line));
+        }
+        addCounterexamples(result);
+        addWarnings(result.warnings());
+    }
+
+    private void addOwnProperties(Result.Complete result) {
+        List<PropertyResult> own = result.properties().stream()
+                .filter(property -> Allowance.named(property.name()).isEmpty())
+                .toList();
+        if (!own.isEmpty()) {
+            TextTable table = new TextTable("Property", "Verdict", ">Value");
+            own.forEach(property -> table.add(
+                    property.name(),
+                    property.holds() ? "holds" : "FAILS",
+                    property.value() == null ? "" : Words.number(property.value())));
+            lines.add("");
+            table.lines().forEach(line -> lines.add("  " + line));
+        }
+    }
+
+    private void addCounterexamples(Result result) {
+        CounterexampleText.tell(AgainstText.newCounterexamples(result), TOLD_COUNTEREXAMPLES, playback)
+                .forEach(line -> lines.add(line.isEmpty() ? line : "  " + line));
+    }
+
+    private void addWarnings(List<Warning> warnings) {
+        if (!warnings.isEmpty()) {
+            lines.add("");
+            lines.add("  Warnings:");
+        }
+        Words.someLines(warnings).forEach(line -> lines.add("    " + line));
+    }
+
+    private static String work(JobWork work) {
+        String resumed = work.resumedStates() == 0
+                ? ""
+                : ", " + Words.count(work.resumedStates(), "state") + " from a checkpoint";
+        String saved = work.savedCpuSeconds() < 1
+                ? ""
+                : String.format(Locale.ROOT, ", reuse saved %,.0f s of processor time", work.savedCpuSeconds());
+        return String.format(Locale.ROOT, "%.2f s%s%s", work.seconds(), resumed, saved);
+    }
+
+    private static String origin(Reuse reuse) {
+        return switch (reuse.source()) {
+            case NONE -> "";
+            case STORED -> "reused";
+            case COMPOSED -> "composed" + changes(reuse);
+            case EXPLORED -> "explored" + changes(reuse);
+        };
+    }
+
+    private static String changes(Reuse reuse) {
+        return reuse.changed().isEmpty() ? "" : " (not checked before: " + Words.some(reuse.changed()) + ")";
+    }
+}

@@ -1,0 +1,106 @@
+package org.reachline.check.report;
+
+import com.fasterxml.jackson.core.JsonGenerator;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+import org.reachline.check.Counterexample;
+import org.reachline.model.Configuration;
+import org.reachline.model.Instance;
+import org.reachline.model.Model;
+import org.reachline.model.State;
+
+/**
+ * A counterexample sorted by module, for the web page to step through. Its size is the steps times the places that each
+ * changes, which has no limit, so it is written a step at a time.
+ */
+public final class Timeline {
+    private Timeline() {}
+
+    /** One step, with what it did to each module that it touched. */
+    public record Moment(
+            long time, String configuration, String action, boolean switched, Map<String, Activity> modules) {}
+
+    /** The transitions that a module fired, and the new tokens of its places that changed, by their local names. */
+    public record Activity(List<String> fired, Map<String, Integer> tokens) {}
+
+    /**
+     * Writes an object: the {@code title}; the {@code moments}, from the initial state on; the {@code ending}, which says
+     * what is wrong with the last state; and the modules that the finding concerns as {@code suspects}, the likeliest first.
+     */
+    public static void write(Model model, Counterexample counterexample, JsonGenerator json) throws IOException {
+        Owners owners = new Owners(model);
+        json.writeStartObject();
+        json.writeStringField("title", CounterexampleText.heading(counterexample));
+        json.writeArrayFieldStart("moments");
+        Playback.End end = new Playback(model).play(counterexample, step -> {
+            try {
+                json.writeObject(moment(model, owners, step));
+            } catch (IOException e) {
+                throw new UncheckedIOException(e);
+            }
+        });
+        json.writeEndArray();
+        json.writeObjectField("ending", Endings.explain(model, counterexample, end.state()));
+        json.writeObjectField(
+                "suspects",
+                counterexample.traceLeftOut() == null ? suspects(model, counterexample, end.state()) : List.of());
+        json.writeEndObject();
+    }
+
+    private static List<Suspect> suspects(Model model, Counterexample counterexample, State end) {
+        if (counterexample.kind() == Counterexample.Kind.DEADLOCK || counterexample.endsInStandstill()) {
+            return Endings.suspectsAtDeadlock(model, end);
+        }
+        Configuration last = model.configurations().get(end.configuration());
+        Owners owners = new Owners(model);
+        return last.invariants().stream()
+                .filter(invariant -> invariant.name().equals(counterexample.invariant()))
+                .flatMap(invariant -> invariant.formula().places())
+                .map(place -> new Suspect(
+                        owners.split(last.places().get(place).name()).module(), List.of(), false))
+                .distinct()
+                .toList();
+    }
+
+    private static Moment moment(Model model, Owners owners, Step step) {
+        Map<String, Activity> modules = new LinkedHashMap<>();
+        Function<Owners.Name, Activity> activity = name ->
+                modules.computeIfAbsent(name.module(), _ -> new Activity(new ArrayList<>(), new LinkedHashMap<>()));
+        for (Step.Change change : step.changes(model)) {
+            Owners.Name name = owners.split(change.place());
+            activity.apply(name).tokens().put(name.local(), change.after());
+        }
+        if (step.entry() != null && step.entry().fire() != null) {
+            step.entry().fire().stream()
+                    .map(owners::split)
+                    .forEach(name -> activity.apply(name).fired().add(name.local()));
+        }
+        return new Moment(
+                step.time(),
+                model.configurations().get(step.after().configuration()).name(),
+                step.action(),
+                step.entry() != null && step.entry().fire() == null,
+                modules);
+    }
+
+    /** Splits full names. A PNML net is one module without a path, and its names may hold dots. */
+    private record Owners(Model model) {
+        record Name(String module, String local) {}
+
+        Name split(String name) {
+            Instance first = model.configurations().stream()
+                    .flatMap(configuration -> configuration.instances().stream())
+                    .findFirst()
+                    .orElseThrow();
+            int dot = name.lastIndexOf('.');
+            return first.path().isEmpty() || dot < 0
+                    ? new Name(first.module(), name)
+                    : new Name(name.substring(0, dot), name.substring(dot + 1));
+        }
+    }
+}

@@ -1,0 +1,131 @@
+package org.reachline.cli.output;
+
+import java.math.BigInteger;
+import java.time.Instant;
+import java.time.ZoneId;
+import java.time.format.DateTimeFormatter;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.LongUnaryOperator;
+import org.reachline.check.Status;
+import org.reachline.check.report.AgainstText;
+import org.reachline.check.report.TextTable;
+import org.reachline.check.report.VerdictText;
+import org.reachline.check.report.Words;
+import org.reachline.cluster.ClusterStatus;
+import org.reachline.cluster.JobSummary;
+import org.reachline.model.task.OwnerTime;
+import org.reachline.model.task.Progress;
+import org.reachline.platform.transport.Peer;
+
+/** A cluster's nodes, queue and newest jobs, for a person. */
+public final class StatusReport {
+    private static final DateTimeFormatter DATE =
+            DateTimeFormatter.ofPattern("uuuu-MM-dd HH:mm").withZone(ZoneId.systemDefault());
+
+    private StatusReport() {}
+
+    public static String of(ClusterStatus status, List<JobSummary> jobs) {
+        List<String> lines = new ArrayList<>(nodes(status));
+        ClusterStatus.Backlog backlog = status.backlog();
+        lines.add("");
+        lines.add("Jobs:  %s running, %s queued, %s ended"
+                .formatted(backlog.runningJobs(), backlog.queuedJobs(), backlog.endedJobs()));
+        lines.add("Tasks: %s running, %s queued; %s stored, frontier %s"
+                .formatted(
+                        backlog.runningTasks(),
+                        backlog.queuedTasks(),
+                        Words.count(status.progress().states(), "state"),
+                        Words.number(status.progress().frontier())));
+        OwnerTime time = status.progress().time();
+        if (time.totalMillis() > 0) {
+            lines.add("Time:  " + shares(time));
+        }
+        if (!jobs.isEmpty()) {
+            lines.add("");
+            lines.addAll(jobs(jobs));
+        }
+        return String.join("\n", lines);
+    }
+
+    private static String shares(OwnerTime time) {
+        LongUnaryOperator percent = millis -> Math.round(100.0 * millis / time.totalMillis());
+        return "%s%% searching, %s%% batches, %s%% waiting"
+                .formatted(
+                        percent.applyAsLong(time.searchingMillis()),
+                        percent.applyAsLong(time.batchMillis()),
+                        percent.applyAsLong(time.waitingMillis()));
+    }
+
+    private static List<String> nodes(ClusterStatus status) {
+        TextTable table = new TextTable(
+                "Node", "Machine", "Address", "Release", "Role", ">Busy threads", ">Memory, MiB", ">Free disk, MiB");
+        Set<String> silent = new TreeSet<>(status.catalog());
+        for (ClusterStatus.NodeStatus node : status.nodes()) {
+            Peer peer = node.peer();
+            String role = silent.remove(peer.name()) ? "catalog" : "";
+            table.add(
+                    peer.name(),
+                    peer.machine(),
+                    peer.host() + ":" + peer.port(),
+                    node.release(),
+                    peer.name().equals(status.leader()) ? "leader" : role,
+                    node.busyThreads() + " of " + node.threads(),
+                    Words.number(node.usedMemoryBytes() >> 20) + " of " + Words.number(node.memoryBytes() >> 20),
+                    Words.number(node.freeDiskBytes() >> 20));
+        }
+        for (ClusterStatus.LostNode node : status.lost()) {
+            Peer peer = node.peer();
+            String role = silent.remove(peer.name()) ? "catalog, DOWN" : "LOST";
+            table.add(peer.name(), peer.machine(), peer.host() + ":" + peer.port(), "", role, "", "", "");
+        }
+        silent.forEach(name -> table.add(name, "", "", "", "catalog, DOWN", "", "", ""));
+        return table.lines();
+    }
+
+    private static List<String> jobs(List<JobSummary> jobs) {
+        TextTable table = new TextTable("Job", "Model", "Owner", "Submitted", "Status", ">States");
+        for (JobSummary job : jobs) {
+
+            BigInteger states = job.verdicts().stream()
+                    .map(JobSummary.Verdict::states)
+                    .reduce(BigInteger::add)
+                    .orElse(BigInteger.valueOf(job.progress().states()));
+
+            table.add(
+                    job.job(),
+                    job.model(),
+                    job.owner(),
+                    DATE.format(Instant.ofEpochMilli(job.submittedMillis())),
+                    job.status().word() + phase(job.progress()) + verdict(job),
+                    Words.number(states));
+        }
+        return table.lines();
+    }
+
+    private static String phase(Progress progress) {
+        return progress.cpuMillis() > 0 ? ", " + progress.phase().word() : "";
+    }
+
+    private static String verdict(JobSummary job) {
+        if (job.answersQuery()) {
+            return ", a query";
+        }
+        if (job.against() != null) {
+            return ", " + AgainstText.verdict(job.against(), job.status());
+        }
+        String undecided = job.undecided().isEmpty() ? "" : ", " + VerdictText.undecided(job.undecided());
+        long failing = job.verdicts().stream()
+                .filter(verdict -> verdict.deadlock() || !verdict.violated().isEmpty())
+                .count();
+        if (failing > 0) {
+            return ", FINDINGS in " + Words.count(failing, "configuration") + undecided;
+        }
+        if (!job.findings().isEmpty()) {
+            return ", FINDINGS: " + Words.some(job.findings()) + undecided;
+        }
+        return job.status() == Status.COMPLETE && undecided.isEmpty() ? ", ok" : undecided;
+    }
+}

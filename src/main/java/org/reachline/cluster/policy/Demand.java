@@ -1,0 +1,37 @@
+package org.reachline.cluster.policy;
+
+import org.reachline.model.task.Progress;
+
+/**
+ * One task, running or waiting, as the allocator sees it.
+ *
+ * @param owner whose share it counts against
+ * @param needed whether some job cannot end without it; otherwise it is speculative
+ * @param progress what it has done so far, the cores that it can use well in the next seconds, and its memory
+ * @param leastCores the fewest cores that it may run on, apart from what its memory calls for
+ * @param heldCores 0 while it waits
+ * @param lostCores while it waits, those that it held until its attempt failed; otherwise 0
+ * @param stateMillis for how long it has been running, or waiting
+ * @param steadyMillis for how long it has held its present cores
+ */
+public record Demand(
+        String owner,
+        boolean needed,
+        Outlook outlook,
+        Progress progress,
+        int leastCores,
+        int heldCores,
+        int lostCores,
+        long stateMillis,
+        long steadyMillis,
+        Turn turn) {
+    /** Returns the fewest cores that it can run on. */
+    public int coresForMemory(Capacity capacity) {
+        long cores = (long) Math.ceil(progress.memoryBytes() / (Progress.MEMORY_FILL * capacity.bytesPerCore()));
+        return Math.clamp(Math.max(cores, leastCores), 1, capacity.cores());
+    }
+
+    boolean running() {
+        return heldCores > 0;
+    }
+}

@@ -1,0 +1,71 @@
+package org.reachline.cluster.policy;
+
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
+import java.util.Comparator;
+import java.util.List;
+import java.util.PriorityQueue;
+import java.util.Queue;
+import java.util.function.ToIntFunction;
+
+/**
+ * Gives out the cores that admission has left, one at a time to where it is likeliest to shorten the night: to a task
+ * that would end late, and that gains from it. So tasks that gain alike end together, on the smallest groups that allow it.
+ *
+ * <p>First each owner is brought up to a third of an equal share, so that one giant cannot hold everybody else to one
+ * core. Speculative tasks get only what needed ones cannot use.
+ */
+final class Widening {
+    private static final int GUARANTEE_DIVISOR = 3;
+
+    /**
+     * The sum of the tasks' times to this power is made least. That is nearly to serve the last to end, but allows that
+     * forecasts err: one that would end in half the time is served first if its time falls by 16 times as large a part.
+     */
+    private static final int LATENESS_POWER = 4;
+
+    private record Candidate(Grant grant, double gain) {}
+
+    private final Capacity capacity;
+    private int freeCores;
+
+    private Widening(Capacity capacity, int freeCores) {
+        this.capacity = capacity;
+        this.freeCores = freeCores;
+    }
+
+    static void share(List<Grant> admitted, Capacity capacity) {
+        Widening widening = new Widening(capacity, capacity.cores() - Grant.coresOf(admitted));
+        List<Grant> needed =
+                admitted.stream().filter(grant -> grant.demand.needed()).toList();
+        Multiset<String> tasks = HashMultiset.create();
+        needed.forEach(grant -> tasks.add(grant.demand.owner()));
+        int guaranteed = capacity.cores()
+                / GUARANTEE_DIVISOR
+                / Math.max(1, tasks.elementSet().size());
+        widening.fill(needed, grant -> Math.min(grant.usefulCores, guaranteed / tasks.count(grant.demand.owner())));
+        widening.fill(needed, grant -> grant.usefulCores);
+        widening.fill(admitted, grant -> grant.usefulCores);
+    }
+
+    private void fill(List<Grant> grants, ToIntFunction<Grant> mostCores) {
+        Queue<Candidate> bestFirst = new PriorityQueue<>(Comparator.comparingDouble(candidate -> -candidate.gain()));
+        grants.forEach(grant -> offer(bestFirst, grant, mostCores));
+        for (; freeCores > 0 && !bestFirst.isEmpty(); freeCores--) {
+            Grant grant = bestFirst.remove().grant();
+            grant.cores++;
+            offer(bestFirst, grant, mostCores);
+        }
+    }
+
+    private void offer(Queue<Candidate> queue, Grant grant, ToIntFunction<Grant> mostCores) {
+        if (grant.cores < mostCores.applyAsInt(grant)) {
+            double millis = grant.millisOn(grant.cores);
+            if (millis > capacity.moveMillis()) {
+                double gain =
+                        Math.pow(millis, LATENESS_POWER) - Math.pow(grant.millisOn(grant.cores + 1), LATENESS_POWER);
+                queue.add(new Candidate(grant, gain));
+            }
+        }
+    }
+}

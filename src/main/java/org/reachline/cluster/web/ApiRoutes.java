@@ -1,0 +1,153 @@
+package org.reachline.cluster.web;
+
+import io.javalin.config.RoutesConfig;
+import io.javalin.http.Context;
+import io.javalin.http.Handler;
+import io.javalin.http.HttpResponseException;
+import io.javalin.http.HttpStatus;
+import io.javalin.http.NotFoundResponse;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.stream.Stream;
+import org.reachline.check.Counterexample;
+import org.reachline.check.Finding;
+import org.reachline.check.Findings;
+import org.reachline.check.report.Json;
+import org.reachline.check.report.Timeline;
+import org.reachline.cluster.EncodedResult;
+import org.reachline.cluster.JobQuery;
+import org.reachline.cluster.protocol.JobService;
+import org.reachline.model.Model;
+import org.reachline.model.language.ModelReader;
+import org.reachline.model.language.Sources;
+
+/** Maps each request of the API to the job service. Thread-safe. */
+final class ApiRoutes {
+    static final String ROOT = "/api/v1";
+    static final String ALIVE = ROOT + "/alive";
+
+    private static final String JOB = ROOT + "/jobs/{job}";
+    private static final int LONGEST_WAIT_SECONDS = 60;
+
+    private interface Route {
+        void serve(Context context, QueryParameters parameters) throws IOException;
+    }
+
+    private final JobService jobs;
+    private final Uploads uploads = new Uploads();
+    private final ReplyRooms rooms = new ReplyRooms();
+
+    ApiRoutes(JobService jobs) {
+        this.jobs = jobs;
+    }
+
+    void addTo(RoutesConfig routes) {
+        routes.post(ROOT + "/jobs", taking(List.of(), this::submit));
+        get(routes, ROOT + "/jobs", JobQueries.PARAMETERS, this::list);
+        get(routes, JOB, List.of("wait"), this::result);
+        routes.post(JOB + "/cancel", taking(List.of(), this::cancel));
+        get(routes, JOB + "/sources", List.of(), this::sources);
+        get(routes, JOB + "/timeline", List.of("counterexample", "finding"), this::timeline);
+        get(
+                routes,
+                ROOT + "/status",
+                List.of(),
+                (context, _) -> Replies.send(context, jobs.status().join()));
+        get(routes, ALIVE, List.of(), (context, _) -> context.status(HttpStatus.NO_CONTENT));
+        get(routes, "/metrics", List.of(), this::metrics);
+        new BulkRoutes(jobs, uploads, rooms).addTo(routes);
+        routes.exception(HttpResponseException.class, ApiErrors::reply);
+        routes.exception(Exception.class, ApiErrors::reply);
+    }
+
+    /** Without a route of its own, Javalin answers every HEAD with 200. */
+    private static void get(RoutesConfig routes, String path, List<String> parameters, Route route) {
+        routes.get(path, taking(parameters, route));
+        routes.head(path, taking(parameters, route));
+    }
+
+    private static Handler taking(List<String> parameters, Route route) {
+        return ApiErrors.guarded(
+                context -> route.serve(context, new QueryParameters(context.queryString(), parameters)));
+    }
+
+    private void submit(Context context, QueryParameters none) throws IOException {
+        String job = uploads.receive(
+                context,
+                body -> jobs.submit(Json.readStrictly(body, JobRequest.class).resolve())
+                        .join());
+        Replies.send(context.status(HttpStatus.CREATED), new Replies.Accepted(job));
+    }
+
+    private void list(Context context, QueryParameters parameters) throws IOException {
+        JobQuery query = JobQueries.read(parameters);
+        try (ReplyRoom.Share _ = rooms.lists().reserve(ReplyRooms.PAGE_BYTES)) {
+            Replies.sendJobs(context, jobs, query);
+        }
+    }
+
+    private void result(Context context, QueryParameters parameters) throws IOException {
+        Duration wait = Duration.ofSeconds(parameters.number("wait", 0, LONGEST_WAIT_SECONDS));
+        EncodedResult result = jobs.encodedResult(job(context), wait).join();
+        try (ReplyRoom.Share _ = rooms.results().take(result.size())) {
+            if (EarlierCommands.mayHaveSent(context) && parameters.text("wait").isPresent()) {
+                EarlierCommands.requireUnderstood(result);
+            }
+            Replies.sendResult(context, result);
+        }
+    }
+
+    private void cancel(Context context, QueryParameters none) throws IOException {
+        EncodedResult result = jobs.cancel(job(context)).join();
+        try (ReplyRoom.Share _ = rooms.results().take(result.size())) {
+            Replies.sendResult(context, result);
+        }
+    }
+
+    private void metrics(Context context, QueryParameters none) {
+        context.contentType("text/plain; version=0.0.4; charset=utf-8")
+                .result(jobs.metrics().join());
+    }
+
+    private void timeline(Context context, QueryParameters parameters) throws IOException {
+        Optional<String> finding = parameters.text("finding");
+        int index = parameters.number("counterexample", 0, Integer.MAX_VALUE);
+        try (ReplyRoom.Share _ = rooms.timelines().reserve(ReplyRooms.TIMELINE_BYTES)) {
+            Counterexample found =
+                    Findings.counterexamples(jobs.encodedResult(job(context), Duration.ZERO)
+                                    .join()
+                                    .decode())
+                            .stream()
+                            .filter(one ->
+                                    finding.map(Finding.of(one)::isCalled).orElse(true))
+                            .skip(index)
+                            .findFirst()
+                            .orElseThrow(() -> new NotFoundResponse("the job has no such counterexample"));
+            Model model = ModelReader.read(sourcesOf(context));
+            Replies.sendLarge(context, json -> Timeline.write(model, found, json));
+        }
+    }
+
+    private void sources(Context context, QueryParameters none) throws IOException {
+        try (ReplyRoom.Share share = rooms.files().reserve(ReplyRooms.FILES_BYTES)) {
+            Sources sources = sourcesOf(context);
+            share.keepOnly(Stream.of(sources, sources.against())
+                    .filter(Objects::nonNull)
+                    .flatMap(model -> model.files().values().stream())
+                    .mapToLong(file -> file.length)
+                    .sum());
+            Replies.sendLarge(context, json -> json.writeObject(sources));
+        }
+    }
+
+    private Sources sourcesOf(Context context) {
+        return jobs.spec(job(context)).join().sources().unpack();
+    }
+
+    private static String job(Context context) {
+        return context.pathParam("job");
+    }
+}

@@ -1,0 +1,128 @@
+package org.reachline.cluster.web;
+
+import com.google.common.base.Throwables;
+import com.google.common.io.Resources;
+import io.javalin.Javalin;
+import io.javalin.compression.CompressionStrategy;
+import io.javalin.config.RoutesConfig;
+import io.javalin.util.JavalinException;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.util.List;
+import org.eclipse.jetty.server.DetectorConnectionFactory;
+import org.eclipse.jetty.server.HttpConfiguration;
+import org.eclipse.jetty.server.HttpConnectionFactory;
+import org.eclipse.jetty.server.NetworkConnectionLimit;
+import org.eclipse.jetty.server.SecureRequestCustomizer;
+import org.eclipse.jetty.server.Server;
+import org.eclipse.jetty.server.ServerConnector;
+import org.eclipse.jetty.server.SslConnectionFactory;
+import org.eclipse.jetty.util.ssl.SslContextFactory;
+import org.eclipse.jetty.util.thread.QueuedThreadPool;
+import org.reachline.cluster.protocol.JobService;
+import org.reachline.platform.transport.Credentials;
+
+/** Serves the API, the metrics and the web page, all behind the cluster's secret. Each request has a thread. */
+public final class ApiServer implements AutoCloseable {
+    private static final int MAX_CONNECTIONS = 4_096;
+    private static final int SERVER_THREADS = 4;
+    private static final int ACCEPT_QUEUE = 512;
+
+    private static final List<String> SCRIPTS = List.of(
+            "address",
+            "api",
+            "counterexamples",
+            "dom",
+            "filters",
+            "job",
+            "lanes",
+            "main",
+            "matrix",
+            "night",
+            "nodes",
+            "standing",
+            "timeline",
+            "verdicts");
+
+    private final Javalin server;
+
+    public ApiServer(JobService jobs, Credentials credentials, InetSocketAddress listen) throws IOException {
+        this(jobs, credentials, listen, !listen.getAddress().isLoopbackAddress());
+    }
+
+    ApiServer(JobService jobs, Credentials credentials, InetSocketAddress listen, boolean secure) throws IOException {
+        server = Javalin.create(config -> {
+            config.startup.showJavalinBanner = false;
+            config.startup.showOldJavalinVersionWarning = false;
+            config.startup.startupWatcherEnabled = false;
+            config.jetty.threadPool = threads();
+            config.http.compressionStrategy = CompressionStrategy.NONE;
+            config.jetty.addConnector((jetty, http) -> connector(jetty, http, credentials, listen, secure));
+            config.jetty.modifyServer(jetty -> jetty.addBean(new NetworkConnectionLimit(MAX_CONNECTIONS, jetty)));
+            config.jetty.modifyServer(jetty -> jetty.setErrorHandler(ApiErrors.beforeRoutes()));
+            config.routes.before(new Gate(credentials, InetAddress::isLoopbackAddress));
+            new ApiRoutes(jobs).addTo(config.routes);
+            addPage(config.routes);
+        });
+        try {
+            server.start();
+        } catch (JavalinException e) {
+            throw new IOException(
+                    "cannot serve HTTP on " + listen.getHostString() + ":" + listen.getPort() + ": "
+                            + Throwables.getRootCause(e).getMessage(),
+                    e);
+        }
+    }
+
+    public int port() {
+        return server.port();
+    }
+
+    @Override
+    public void close() {
+        server.stop();
+    }
+
+    /** Virtual threads are not preempted: on one core, a large reply would hold up every other request. */
+    private static QueuedThreadPool threads() {
+        QueuedThreadPool threads = new QueuedThreadPool(MAX_CONNECTIONS + SERVER_THREADS, SERVER_THREADS);
+        threads.setName("http");
+        threads.setDaemon(true);
+        return threads;
+    }
+
+    /** Beyond loopback the port speaks TLS. It still takes plain requests, so that the gate can admit local ones. */
+    private static ServerConnector connector(
+            Server jetty, HttpConfiguration http, Credentials credentials, InetSocketAddress listen, boolean secure) {
+        http.setSendServerVersion(false);
+        ServerConnector connector = new ServerConnector(jetty, 0, 1, new HttpConnectionFactory(http));
+        if (secure) {
+            SslContextFactory.Server tls = new SslContextFactory.Server();
+            tls.setSslContext(credentials.serverContext());
+            // All nodes share one certificate, which clients pin instead of matching a host name.
+            http.addCustomizer(new SecureRequestCustomizer(false));
+            connector.addFirstConnectionFactory(
+                    new DetectorConnectionFactory(new SslConnectionFactory(tls, "HTTP/1.1")));
+        }
+        connector.setHost(listen.getAddress().getHostAddress());
+        connector.setPort(listen.getPort());
+        connector.setAcceptQueueSize(ACCEPT_QUEUE);
+        return connector;
+    }
+
+    private static void addPage(RoutesConfig routes) {
+        addFile(routes, "/", "index.html", "text/html");
+        addFile(routes, "/style.css", "style.css", "text/css");
+        for (String script : SCRIPTS) {
+            addFile(routes, "/" + script + ".js", script + ".js", "text/javascript");
+        }
+    }
+
+    private static void addFile(RoutesConfig routes, String path, String file, String type) {
+        routes.get(
+                path,
+                context -> context.contentType(type + "; charset=utf-8")
+                        .result(Resources.toByteArray(Resources.getResource(ApiServer.class, file))));
+    }
+}

@@ -1,0 +1,105 @@
+package org.reachline.cluster.web;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import io.javalin.config.RoutesConfig;
+import io.javalin.http.Context;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.stream.Stream;
+import org.reachline.cluster.MissingPartsException;
+import org.reachline.cluster.RefusedException;
+import org.reachline.cluster.protocol.JobService;
+import org.reachline.cluster.protocol.JobUpdates;
+import org.reachline.platform.concurrent.Completions;
+import org.reachline.platform.store.Cbor;
+
+/** Serves the {@link BulkMessages}. It passes files and results on without unpacking them. Thread-safe. */
+final class BulkRoutes {
+    private final JobService jobs;
+    private final Uploads uploads;
+    private final ReplyRooms rooms;
+
+    BulkRoutes(JobService jobs, Uploads uploads, ReplyRooms rooms) {
+        this.jobs = jobs;
+        this.uploads = uploads;
+        this.rooms = rooms;
+    }
+
+    void addTo(RoutesConfig routes) {
+        routes.post(
+                BulkMessages.JOBS,
+                ApiErrors.guarded(context -> reply(context, Cbor.write(uploads.receive(context, this::submit)))));
+        routes.post(BulkMessages.UPDATES, ApiErrors.guarded(this::updates));
+        routes.get(BulkMessages.SOURCES + "/{job}", ApiErrors.guarded(this::sources));
+    }
+
+    private void updates(Context context) throws IOException {
+        JobUpdates updates = uploads.receive(context, request -> watch(request, EarlierCommands.mayHaveSent(context)));
+        byte[] body = Cbor.write(updates);
+        try (ReplyRoom.Share _ = rooms.results().take(body.length)) {
+            reply(context, body);
+        }
+    }
+
+    private void sources(Context context) throws IOException {
+        try (ReplyRoom.Share share = rooms.files().reserve(ReplyRooms.PACKED_FILES_BYTES)) {
+            byte[] body = Cbor.write(jobs.spec(context.pathParam("job")).join().sources());
+            share.keepOnly(body.length);
+            reply(context, body);
+        }
+    }
+
+    /** If the cluster is unavailable for one job, the whole request fails. All of it is safe to repeat. */
+    private BulkMessages.Receipt[] submit(byte[] body) {
+        BulkMessages.Job[] upload = read(body, BulkMessages.Job[].class);
+        checkArgument(
+                upload.length <= BulkMessages.MAX_JOBS && Stream.of(upload).allMatch(Objects::nonNull),
+                "an upload holds at most %s jobs",
+                BulkMessages.MAX_JOBS);
+        List<CompletableFuture<BulkMessages.Receipt>> receipts = Stream.of(upload)
+                .map(job -> CompletableFuture.completedFuture(job)
+                        .thenCompose(_ -> jobs.submit(job.resolve()))
+                        .<BulkMessages.Receipt>thenApply(BulkMessages.Receipt.Accepted::new)
+                        .exceptionally(BulkRoutes::receiptOf))
+                .toList();
+        return receipts.stream().map(CompletableFuture::join).toArray(BulkMessages.Receipt[]::new);
+    }
+
+    private JobUpdates watch(byte[] body, boolean fromEarlierCommand) {
+        BulkMessages.Watch watch = read(body, BulkMessages.Watch.class);
+        JobUpdates updates = jobs.updates(watch.jobs(), Duration.ofMillis(watch.waitMillis()), watch.withProgress())
+                .join();
+        return fromEarlierCommand ? EarlierCommands.understood(updates, watch.waitMillis() > 0, rooms) : updates;
+    }
+
+    private static BulkMessages.Receipt receiptOf(Throwable failure) {
+        Throwable cause = Completions.unwrap(failure);
+        return switch (cause) {
+            case MissingPartsException missing -> new BulkMessages.Receipt.Incomplete(missing.digests());
+            case RefusedException _, IllegalArgumentException _ ->
+                new BulkMessages.Receipt.Refused(String.valueOf(cause.getMessage()));
+            default -> throw new CompletionException(cause);
+        };
+    }
+
+    private static <T> T read(byte[] body, Class<T> type) {
+        try {
+            return Cbor.read(body, type);
+        } catch (UncheckedIOException e) {
+            throw new IllegalArgumentException(
+                    "the request is malformed, or from a later release than this cluster's", e);
+        }
+    }
+
+    /** Returns only when the body is sent, so that its room is held as long as it is. */
+    private static void reply(Context context, byte[] body) throws IOException {
+        context.contentType(BulkMessages.TYPE).res().setContentLength(body.length);
+        context.res().getOutputStream().write(body);
+    }
+}

@@ -1,0 +1,163 @@
+package org.reachline.cluster.web;
+
+import io.javalin.http.HttpStatus;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.URI;
+import java.net.http.HttpResponse;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import org.reachline.check.Result;
+import org.reachline.check.report.Json;
+import org.reachline.cluster.ClusterFile;
+import org.reachline.cluster.ClusterStatus;
+import org.reachline.cluster.JobPage;
+import org.reachline.cluster.JobQuery;
+import org.reachline.cluster.JobSummary;
+import org.reachline.cluster.RefusedException;
+import org.reachline.cluster.UnavailableException;
+import org.reachline.cluster.UnknownJobException;
+import org.reachline.cluster.protocol.JobSpec;
+import org.reachline.cluster.protocol.JobUpdates;
+import org.reachline.cluster.protocol.Packed;
+import org.reachline.cluster.protocol.PackedSources;
+import org.reachline.model.language.Sources;
+import org.reachline.platform.store.Cbor;
+import org.reachline.platform.transport.Credentials;
+import org.reachline.platform.transport.Peer;
+
+/**
+ * Calls a cluster's API, on whichever catalog member answers. Thread-safe; calls block.
+ *
+ * <p>Any call throws {@link UnavailableException} once the cluster has stayed out of reach, and {@link
+ * RefusedException} if the secret is wrong. A call that names a job may throw {@link UnknownJobException}.
+ */
+public final class ClusterClient implements AutoCloseable {
+    private static final String JOBS = ApiRoutes.ROOT + "/jobs";
+
+    private final Failover members;
+    private final JobUploads uploads;
+
+    public ClusterClient(ClusterFile cluster) {
+        this(cluster, new Patience(System::nanoTime));
+    }
+
+    ClusterClient(ClusterFile cluster, Patience patience) {
+        members = new Failover(cluster, patience);
+        uploads = new JobUploads(members);
+    }
+
+    /** Does ahead of time the slow part of opening the first client. */
+    public static void prepare() {
+        Credentials.prepare();
+        Cbor.prepare(BulkMessages.Job.class);
+    }
+
+    /** Returns the address of the web page on a catalog member. */
+    public static URI page(Peer member) throws IOException {
+        return Failover.address(member);
+    }
+
+    /**
+     * Completes with a job's id once it is durable, and blocks while the uploads are far behind. However often the
+     * request is repeated, its key makes it one job.
+     */
+    public CompletableFuture<String> submit(JobSpec job) {
+        return uploads.submit(job);
+    }
+
+    /**
+     * Sends no further job, and waits at most this long for those on their way. Returns the ids of all jobs that this client
+     * has made or may have made.
+     */
+    public List<String> stopSubmitting(Duration wait) {
+        return uploads.stop(wait);
+    }
+
+    /** Waits at most this long until one of at most {@link JobUpdates#MAX_JOBS} jobs has ended or is not known. */
+    public JobUpdates updates(List<String> jobs, Duration wait, boolean withProgress) {
+        byte[] body = Cbor.write(new BulkMessages.Watch(jobs, wait.toMillis(), withProgress));
+        return readBulk(members.send(BulkMessages.UPDATES, body, wait), JobUpdates.class);
+    }
+
+    /** Reads a result of {@link #updates}. */
+    public static Result decode(Packed result) {
+        ByteArrayOutputStream json = new ByteArrayOutputStream();
+        try {
+            Json.transcode(new ByteArrayInputStream(result.unpack()), json);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+        return Json.readReply(json.toByteArray(), Result.class);
+    }
+
+    /** Waits for a job to end, for at most these whole seconds. */
+    public Result result(String job, Duration wait) {
+        return Json.readReply(onJob(JOBS, job, "?wait=" + wait.toSeconds(), null, wait), Result.class);
+    }
+
+    public Result cancel(String job) {
+        return Json.readReply(onJob(JOBS, job, "/cancel", new byte[0], Duration.ZERO), Result.class);
+    }
+
+    public Sources sources(String job) {
+        return Cbor.read(onJob(BulkMessages.SOURCES, job, "", null, Duration.ZERO), PackedSources.class)
+                .unpack();
+    }
+
+    /** Lists jobs, newest first, in as many requests as the query's limit takes. */
+    public List<JobSummary> jobs(JobQuery query) {
+        List<JobSummary> jobs = new ArrayList<>();
+        for (JobQuery rest = query; rest != null; ) {
+            JobPage page = read(members.send(JOBS + "?" + JobQueries.write(rest), null, Duration.ZERO), JobPage.class);
+            jobs.addAll(page.jobs());
+            rest = rest.rest(page).orElse(null);
+        }
+        return jobs;
+    }
+
+    public ClusterStatus status() {
+        return read(members.send(ApiRoutes.ROOT + "/status", null, Duration.ZERO), ClusterStatus.class);
+    }
+
+    @Override
+    public void close() {
+        uploads.close();
+        members.close();
+    }
+
+    private byte[] onJob(String prefix, String job, String suffix, byte @Nullable [] body, Duration wait) {
+        if (!job.matches("[\\w-]{1,200}")) {
+            throw new UnknownJobException(job);
+        }
+        HttpResponse<byte[]> response = members.send(prefix + "/" + job + suffix, body, wait);
+        if (response.statusCode() == HttpStatus.NOT_FOUND.getCode()) {
+            throw new UnknownJobException(job);
+        }
+        return body(response);
+    }
+
+    static <T> T readBulk(HttpResponse<byte[]> response, Class<T> type) {
+        if (response.statusCode() == HttpStatus.NOT_FOUND.getCode()) {
+            throw new RefusedException(
+                    "the cluster runs an earlier release: upgrade it, or use that release's command");
+        }
+        return Cbor.read(body(response), type);
+    }
+
+    private static <T> T read(HttpResponse<byte[]> response, Class<T> type) {
+        return Json.readReply(body(response), type);
+    }
+
+    private static byte[] body(HttpResponse<byte[]> response) {
+        if (!HttpStatus.forStatus(response.statusCode()).isSuccess()) {
+            throw new RefusedException(Replies.Problem.in(response));
+        }
+        return response.body();
+    }
+}

@@ -1,0 +1,153 @@
+package org.reachline.cluster.web;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.base.Joiner;
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
+import com.google.common.net.HostAndPort;
+import com.google.common.util.concurrent.Uninterruptibles;
+import java.io.IOException;
+import java.net.ConnectException;
+import java.net.InetAddress;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeoutException;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import org.reachline.cluster.ClusterFile;
+import org.reachline.cluster.UnavailableException;
+import org.reachline.platform.transport.Peer;
+
+/**
+ * Repeats a request on one catalog member after another until one serves it, so every request must be safe to repeat.
+ * A member that is dead, silent or cut off from the leader is passed over, and is asked last from then on. Thread-safe.
+ */
+final class Failover implements AutoCloseable {
+    private static final Duration FIRST_TIMEOUT = Duration.ofSeconds(2);
+
+    private static final int MOST_DOUBLINGS = 4;
+    private static final Duration PAUSE = Duration.ofMillis(200);
+    private static final int TIMED_OUT = 408;
+    private static final int FIRST_SERVER_ERROR = 500;
+    private static final int UNAVAILABLE = 503;
+
+    private final ClusterFile cluster;
+    private final Patience patience;
+    private final HttpClient http;
+    private final Set<Peer> failed = ConcurrentHashMap.newKeySet();
+
+    Failover(ClusterFile cluster, Patience patience) {
+        this.cluster = cluster;
+        this.patience = patience;
+        http = HttpClient.newBuilder()
+                .version(HttpClient.Version.HTTP_1_1)
+                .proxy(HttpClient.Builder.NO_PROXY)
+                .sslContext(cluster.credentials().clientContext())
+                .build();
+    }
+
+    /** Returns where a member serves: over TLS, unless it is on loopback. A URI cannot hold every host name. */
+    static URI address(Peer member) throws IOException {
+        InetAddress host = InetAddress.getByName(member.host());
+        String scheme = host.isLoopbackAddress() ? "http" : "https";
+        return URI.create(
+                scheme + "://" + HostAndPort.fromParts(host.getHostAddress(), ClusterFile.apiPort(member)) + "/");
+    }
+
+    /** Whether a proxy may answer this when it fails itself, or for a member that is down or silent. */
+    static boolean isProxyFailure(int status) {
+        return status == TIMED_OUT || (status >= FIRST_SERVER_ERROR && status != UNAVAILABLE);
+    }
+
+    /**
+     * Returns the first reply that is not "unavailable", or throws {@link UnavailableException}.
+     *
+     * @param body makes the request a POST
+     * @param wait is how long the server is asked to hold the request
+     */
+    HttpResponse<byte[]> send(String path, byte @Nullable [] body, Duration wait) {
+        return send(path, body, body, wait);
+    }
+
+    /** Sends another body from the second try on, when the first may have taken effect. */
+    HttpResponse<byte[]> send(String path, byte @Nullable [] firstBody, byte @Nullable [] laterBody, Duration wait) {
+        patience.requireHope();
+        byte[] body = firstBody;
+        long startNanos = patience.nowNanos();
+        Multiset<Peer> timeouts = HashMultiset.create();
+        while (true) {
+            SortedMap<String, String> causes = new TreeMap<>();
+            for (Peer member : nextOrder()) {
+                try {
+                    Duration timeout =
+                            FIRST_TIMEOUT.multipliedBy(1L << Math.min(timeouts.count(member), MOST_DOUBLINGS));
+                    HttpResponse<byte[]> response = sendTo(member, path, body, wait, timeout);
+                    failed.remove(member);
+                    patience.served();
+                    return response;
+                } catch (TimeoutException e) {
+                    // A busy member looks like a paused one, so it gets longer next time.
+                    timeouts.add(member);
+                    causes.put(member.name(), "no answer");
+                } catch (IOException e) {
+                    causes.put(
+                            member.name(),
+                            e instanceof ConnectException ? "cannot connect" : String.valueOf(e.getMessage()));
+                }
+                failed.add(member);
+                body = laterBody;
+            }
+            if (patience.isExhausted(startNanos)) {
+                throw patience.giveUp("the cluster is unreachable: "
+                        + Joiner.on("; ").withKeyValueSeparator(": ").join(causes));
+            }
+            Uninterruptibles.sleepUninterruptibly(PAUSE);
+        }
+    }
+
+    @Override
+    public void close() {
+        http.shutdownNow();
+    }
+
+    private List<Peer> nextOrder() {
+        Map<Boolean, List<Peer>> byFailure =
+                cluster.catalog().stream().collect(Collectors.partitioningBy(failed::contains));
+        List<Peer> order = new ArrayList<>(requireNonNull(byFailure.get(false)));
+        order.addAll(requireNonNull(byFailure.get(true)));
+        return order;
+    }
+
+    private HttpResponse<byte[]> sendTo(
+            Peer member, String path, byte @Nullable [] body, Duration wait, Duration timeout)
+            throws IOException, TimeoutException {
+        HttpRequest.Builder request = HttpRequest.newBuilder(address(member).resolve(path))
+                .header("Authorization", Gate.BEARER + cluster.credentials().secret())
+                // Tells this release from the EarlierCommands.
+                .header("Accept", "*/*");
+        if (body != null) {
+            request.header("Content-Type", BulkMessages.TYPE).POST(HttpRequest.BodyPublishers.ofByteArray(body));
+        }
+        HttpResponse<byte[]> response = new Exchange(http, request.build()).complete(wait, timeout);
+        if (isProxyFailure(response.statusCode())
+                && !Replies.Problem.in(response).equals(ApiErrors.INTERNAL)) {
+            throw new IOException("its proxy answers " + response.statusCode());
+        }
+        if (response.statusCode() == UNAVAILABLE) {
+            patience.heard();
+            throw new IOException(Replies.Problem.in(response));
+        }
+        return response;
+    }
+}

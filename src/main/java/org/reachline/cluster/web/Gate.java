@@ -1,0 +1,84 @@
+package org.reachline.cluster.web;
+
+import io.javalin.http.BadRequestResponse;
+import io.javalin.http.Context;
+import io.javalin.http.ForbiddenResponse;
+import io.javalin.http.Handler;
+import io.javalin.http.HandlerType;
+import io.javalin.http.Header;
+import io.javalin.http.UnauthorizedResponse;
+import io.javalin.security.BasicAuthCredentials;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.util.Objects;
+import java.util.function.Predicate;
+import org.eclipse.jetty.ee10.servlet.ServletContextRequest;
+import org.eclipse.jetty.io.EndPoint;
+import org.reachline.platform.transport.Credentials;
+
+/**
+ * Admits only requests that carry the cluster's secret, over TLS unless they come from loopback.
+ *
+ * <p>A browser gives the secret as a password, and then adds it even to requests that other sites cause. So a password
+ * only reads, or cancels together with a header that a browser lets only this server's own page send.
+ */
+final class Gate implements Handler {
+    static final String BEARER = "Bearer ";
+
+    private static final String METHOD_OVERRIDE = "X-HTTP-Method-Override";
+    private static final String PAGE_HEADER = "X-Reachline-Page";
+
+    private final Credentials credentials;
+    private final Predicate<InetAddress> isLoopback;
+
+    Gate(Credentials credentials, Predicate<InetAddress> isLoopback) {
+        this.credentials = credentials;
+        this.isLoopback = isLoopback;
+    }
+
+    @Override
+    public void handle(Context context) {
+        context.header(Header.CONTENT_SECURITY_POLICY, "default-src 'self'; img-src data:; frame-ancestors 'none'");
+        context.header(Header.X_CONTENT_TYPE_OPTIONS, "nosniff");
+        context.header(Header.CACHE_CONTROL, "no-store");
+        // The request's own isSecure() follows the scheme that its first line claims.
+        EndPoint connection = ServletContextRequest.getServletContextRequest(context.req())
+                .getServletChannel()
+                .getEndPoint();
+        if (connection.getSslSessionData() == null
+                && !isLoopback.test(((InetSocketAddress) connection.getRemoteSocketAddress()).getAddress())) {
+            throw new ForbiddenResponse("use HTTPS");
+        }
+        // Javalin routes by this header, so that what a proxy takes for a GET could cancel a job.
+        if (context.header(METHOD_OVERRIDE) != null) {
+            throw new BadRequestResponse(METHOD_OVERRIDE + " is not supported; use the method itself");
+        }
+        if (!credentials.accepts(presentedSecret(context))) {
+            context.header(
+                    Header.WWW_AUTHENTICATE, "Basic realm=\"Reachline: any user, the cluster's secret as password\"");
+            throw new UnauthorizedResponse("the cluster's secret is missing or wrong");
+        }
+    }
+
+    private static boolean takesPassword(Context context) {
+        return context.method().equals(HandlerType.GET)
+                || (context.method().equals(HandlerType.POST)
+                        && context.path().endsWith("/cancel")
+                        && context.header(PAGE_HEADER) != null
+                        && Objects.requireNonNullElse(context.header("Sec-Fetch-Site"), "same-origin")
+                                .equals("same-origin"));
+    }
+
+    private static String presentedSecret(Context context) {
+        String authorization = Objects.requireNonNullElse(context.header(Header.AUTHORIZATION), "");
+        if (authorization.regionMatches(true, 0, BEARER, 0, BEARER.length())) {
+            return authorization.substring(BEARER.length());
+        }
+        try {
+            BasicAuthCredentials login = context.basicAuthCredentials();
+            return login != null && takesPassword(context) ? login.getPassword() : "";
+        } catch (IllegalArgumentException | IndexOutOfBoundsException _) {
+            return ""; // it is not the Base64 of "user:password"
+        }
+    }
+}

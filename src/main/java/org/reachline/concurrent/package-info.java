@@ -1,2 +1,0 @@
-/** What all layers share in their use of futures and threads. */
-package org.reachline.concurrent;

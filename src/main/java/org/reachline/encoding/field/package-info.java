@@ -1,2 +1,0 @@
-/** States packed as bit fields of tokens, which any model allows. */
-package org.reachline.encoding.field;

@@ -1,2 +1,0 @@
-/** States packed as tuples of component-state numbers, with successors looked up in the components' spaces. */
-package org.reachline.encoding.part;

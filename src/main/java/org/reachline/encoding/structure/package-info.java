@@ -1,2 +1,0 @@
-/** Facts about all reachable markings that follow from a net's arcs alone, whatever its tests, signals and timers. */
-package org.reachline.encoding.structure;

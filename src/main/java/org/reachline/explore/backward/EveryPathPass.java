@@ -1,0 +1,55 @@
+package org.reachline.explore.backward;
+
+import static org.reachline.states.clocks.Sets.EMPTY;
+
+import java.util.Arrays;
+import java.util.function.IntUnaryOperator;
+import org.reachline.states.symbolic.Preimages;
+
+/**
+ * Finds the states from which every path leads through a set into a goal. A state becomes pending whenever one of its edges
+ * leads to news, and is news itself once none leads elsewhere.
+ */
+class EveryPathPass extends SomePathPass {
+    /** The states of each marking and copy that are not news, as far as this owner has heard. */
+    private final int[] doubtful = newColumn();
+
+    /** Each state that a path may pass has an edge. */
+    EveryPathPass(Ground ground, IntUnaryOperator through, IntUnaryOperator goal) {
+        super(ground, through, goal);
+        Arrays.fill(doubtful, Preimages.EVERYTHING);
+    }
+
+    @Override
+    int accept(int marking, int states) {
+        int inGoal = backward.difference(states, left[marking]);
+        int sure = backward.intersection(states, left[marking]);
+        MarkingGraph.Lists leaving = markings.leaving();
+        for (int at = leaving.first()[marking];
+                sure != EMPTY && at < leaving.first()[marking + 1];
+                at += MarkingGraph.PAIR) {
+            if (takes(leaving.cells()[at + 1])) {
+                sure = backward.difference(
+                        sure, sources(marking, sure, leaving.cells()[at + 1], doubtful[leaving.cells()[at]]));
+            }
+        }
+        int news = diagrams.intern(diagrams.union(inGoal, sure));
+        if (news == EMPTY) {
+            return EMPTY;
+        }
+        int before = doubtful[marking] == Preimages.EVERYTHING ? markings.visited.cells[marking] : doubtful[marking];
+        doubtful[marking] = diagrams.intern(backward.difference(before, news));
+        return super.accept(marking, news);
+    }
+
+    @Override
+    void tell(Mail mail, int owner, int copy, int marking, int news) {
+        mail.send(owner, copy, 0, doubtful[marking], news);
+    }
+
+    @Override
+    void receive(int copy, int layer, int summary, int news) {
+        doubtful[copy] = summary;
+        offer(copy, news);
+    }
+}

@@ -1,0 +1,40 @@
+package org.reachline.explore.backward;
+
+import java.util.function.IntUnaryOperator;
+import org.reachline.states.symbolic.Preimages;
+
+/** Finds the states with an edge into a set. Only the set's own states are ever news. */
+final class PredecessorPass extends BackwardPass {
+    private final IntUnaryOperator targets;
+    private final Preimages.Delay delayOfSwitches;
+    private final int[] left = newColumn();
+
+    PredecessorPass(Ground ground, IntUnaryOperator targets, Preimages.Delay delayOfSwitches) {
+        super(ground);
+        this.targets = targets;
+        this.delayOfSwitches = delayOfSwitches;
+    }
+
+    @Override
+    void begin(int marking) {
+        left[marking] = markings.visited.cells[marking];
+        offer(marking, targets.applyAsInt(marking));
+    }
+
+    @Override
+    int accept(int marking, int states) {
+        return states == markings.visited.cells[marking] ? Preimages.EVERYTHING : states;
+    }
+
+    @Override
+    void follow(int source, int effect, int target, int news) {
+        Preimages.Delay delay = preimages.isSwitch(effect) ? delayOfSwitches : Preimages.Delay.ANY;
+        int found = preimages.sources(left[source], markings.shapeOf(source), effect, news, delay);
+        left[source] = diagrams.intern(backward.difference(left[source], found));
+    }
+
+    @Override
+    int result(int marking) {
+        return backward.difference(markings.visited.cells[marking], left[marking]);
+    }
+}

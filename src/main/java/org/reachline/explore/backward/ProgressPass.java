@@ -1,0 +1,104 @@
+package org.reachline.explore.backward;
+
+import static org.reachline.states.clocks.Sets.EMPTY;
+
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.function.IntUnaryOperator;
+import org.reachline.states.symbolic.Preimages;
+
+/**
+ * Finds the states of a set that can go on within it for ever, or to one of its ends, by more than switching in no time. The
+ * news are the states that have lost a way to do so.
+ *
+ * <p>States that switch back and forth must not vouch for each other, so they are held in <i>layers</i>. Layer 0 has the ends,
+ * and the states with a step or a switch after a wait into the last layer. Each further one has the layer before it, and the states
+ * with a switch into that. All begin with every state and only shrink, and the last is the result.
+ */
+final class ProgressPass extends BackwardPass {
+    private final IntUnaryOperator within;
+    private final IntUnaryOperator ends;
+    private final int[][] layers;
+    /** The layers that have shrunk in the turn at hand. */
+    private final BitSet shrunk = new BitSet();
+
+    /** {@code row} is the most switches in a row that count. */
+    ProgressPass(Ground ground, IntUnaryOperator within, IntUnaryOperator ends, int row) {
+        super(ground);
+        this.within = within;
+        this.ends = ends;
+        layers = new int[row + 1][];
+        for (int layer = 0; layer <= row; layer++) {
+            layers[layer] = newColumn();
+            Arrays.fill(layers[layer], Preimages.EVERYTHING);
+        }
+    }
+
+    @Override
+    void begin(int marking) {
+        for (int[] layer : layers) {
+            layer[marking] = markings.visited.cells[marking];
+        }
+        offer(marking, markings.visited.cells[marking]);
+    }
+
+    @Override
+    int accept(int marking, int states) {
+        shrunk.clear();
+        int outside = backward.difference(states, within.applyAsInt(marking));
+        int news = EMPTY;
+        int unsupported = backward.difference(backward.difference(states, outside), ends.applyAsInt(marking));
+        for (int layer = 0; layer < layers.length; layer++) {
+            unsupported = withoutSupport(marking, unsupported, layer);
+            int lost = backward.intersection(diagrams.union(outside, unsupported), layers[layer][marking]);
+            if (lost != EMPTY) {
+                layers[layer][marking] = diagrams.intern(backward.difference(layers[layer][marking], lost));
+                news = diagrams.union(news, lost);
+                shrunk.set(layer);
+            }
+        }
+        return diagrams.intern(news);
+    }
+
+    /** Takes out of some states, none of which belongs in the layer before, those that have a move that puts them in a layer. */
+    private int withoutSupport(int marking, int states, int layer) {
+        MarkingGraph.Lists leaving = markings.leaving();
+        int[] targets = layers[layer == 0 ? layers.length - 1 : layer - 1];
+        int left = states;
+        for (int at = leaving.first()[marking];
+                left != EMPTY && at < leaving.first()[marking + 1];
+                at += MarkingGraph.PAIR) {
+            int effect = leaving.cells()[at + 1];
+            boolean isSwitch = preimages.isSwitch(effect);
+            if (layer == 0 || isSwitch) {
+                Preimages.Delay delay = layer == 0 && isSwitch ? Preimages.Delay.POSITIVE : Preimages.Delay.ANY;
+                left = backward.difference(
+                        left,
+                        preimages.sources(
+                                left, markings.shapeOf(marking), effect, targets[leaving.cells()[at]], delay));
+            }
+        }
+        return left;
+    }
+
+    @Override
+    void follow(int source, int effect, int target, int news) {
+        offer(source, sources(source, result(source), effect, news));
+    }
+
+    @Override
+    void tell(Mail mail, int owner, int copy, int marking, int news) {
+        shrunk.stream().forEach(layer -> mail.send(owner, copy, layer, layers[layer][marking], news));
+    }
+
+    @Override
+    void receive(int copy, int layer, int summary, int news) {
+        layers[layer][copy] = summary;
+        offer(copy, news);
+    }
+
+    @Override
+    int result(int marking) {
+        return layers[layers.length - 1][marking];
+    }
+}

@@ -1,0 +1,55 @@
+package org.reachline.explore.backward;
+
+import static org.reachline.states.clocks.Sets.EMPTY;
+
+import java.util.function.IntUnaryOperator;
+import org.reachline.states.symbolic.Preimages;
+
+/** Finds the states from which some path leads through a set into a goal. */
+class SomePathPass extends BackwardPass {
+    /** The states that a path may pass, and that are not yet news. */
+    final int[] left = newColumn();
+
+    private final IntUnaryOperator through;
+    private final IntUnaryOperator goal;
+
+    SomePathPass(Ground ground, IntUnaryOperator through, IntUnaryOperator goal) {
+        super(ground);
+        this.through = through;
+        this.goal = goal;
+    }
+
+    @Override
+    void begin(int marking) {
+        int arrived = goal.applyAsInt(marking);
+        left[marking] = diagrams.intern(backward.difference(through.applyAsInt(marking), arrived));
+        offer(marking, arrived);
+    }
+
+    @Override
+    int accept(int marking, int states) {
+        left[marking] = diagrams.intern(backward.difference(left[marking], states));
+        int all = markings.visited.cells[marking];
+        return states == all || (left[marking] == EMPTY && through.applyAsInt(marking) == all)
+                ? Preimages.EVERYTHING
+                : states;
+    }
+
+    @Override
+    void follow(int source, int effect, int target, int news) {
+        if (takes(effect) && left[source] != EMPTY && left[source] != pending(source)) {
+            offer(source, sources(source, left[source], effect, news));
+        }
+    }
+
+    /** Whether a path may take the moves with this effect. */
+    boolean takes(int effect) {
+        return true;
+    }
+
+    @Override
+    int result(int marking) {
+        return diagrams.union(
+                goal.applyAsInt(marking), backward.difference(through.applyAsInt(marking), left[marking]));
+    }
+}

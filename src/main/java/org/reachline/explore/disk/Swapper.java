@@ -1,0 +1,209 @@
+package org.reachline.explore.disk;
+
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Supplier;
+import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
+import org.reachline.explore.shard.BitCensus;
+import org.reachline.explore.shard.MemoryShards;
+import org.reachline.explore.shard.Sighting;
+import org.reachline.explore.shard.SliceTree;
+import org.reachline.model.task.Goal;
+import org.reachline.platform.failure.NoVerdictException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Gives one owner's slices their turns in memory. It splits a slice that takes too much of it. One thread uses it.
+ */
+final class Swapper implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(Swapper.class);
+
+    /** Each split sorts the slice again, and a half would soon be split once more. */
+    private static final int PARTS_PER_SPLIT = 4;
+
+    private static final SliceTree UNDIVIDED = SliceTree.of(0);
+
+    private final Supplier<MemoryShards> newTables;
+    private final SpillBudget budget;
+    private final BatchStore store;
+    private final Slices slices;
+    private final Map<Goal, Sighting> sightings = new LinkedHashMap<>();
+    private BitCensus census = BitCensus.empty(0);
+    private @Nullable Turn turn;
+    private SliceTree parts = UNDIVIDED;
+    private long sampledBytes;
+    private long censusBytes;
+
+    /** How many unsorted batches a turn takes in. What it only passes on fills its tables too, and no split helps that. */
+    private int mostSorted = Integer.MAX_VALUE;
+
+    Swapper(Supplier<MemoryShards> newTables, SpillBudget budget, BatchStore store, Slices slices) {
+        this.newTables = newTables;
+        this.budget = budget;
+        this.store = store;
+        this.slices = slices;
+    }
+
+    Optional<Turn> turn() {
+        return Optional.ofNullable(turn);
+    }
+
+    /** Returns the latest census of a slice. It is empty before the first turn. */
+    BitCensus census() {
+        return census;
+    }
+
+    /** Returns the first sighting of each goal so far. */
+    Collection<Sighting> sightings() {
+        keepSightings();
+        return sightings.values();
+    }
+
+    void addEntries() {
+        try (MemoryShards tables = newTables.get()) {
+            slices.disown(tables);
+            tables.addEntries();
+            while (tables.hasOutgoing()) {
+                tables.drain((_, batch) -> slices.unsorted.add(store.put(batch)));
+            }
+        }
+    }
+
+    /** Does a bounded amount of work, and returns false if there was none. */
+    boolean advance(boolean expanding) {
+        if (turn != null) {
+            continueTurn(turn, expanding);
+            return true;
+        }
+        Optional<Slice> next = slices.next(expanding);
+        next.ifPresent(slice -> begin(slice, false));
+        return next.isPresent();
+    }
+
+    /** Does the same to count the slices. One may have to be split even then. */
+    boolean count() {
+        if (advance(false)) {
+            return true;
+        }
+        Optional<Slice> next =
+                slices.all().stream().filter(slice -> slice.tallies == null).findFirst();
+        next.ifPresent(slice -> begin(slice, true));
+        return next.isPresent();
+    }
+
+    private void begin(Slice slice, boolean counting) {
+        parts = UNDIVIDED;
+        sampledBytes = 0;
+        try {
+            turn = new Turn(slice, counting, mostSorted, newTables.get(), slices, store);
+            slices.confine(turn.tables, slice);
+        } catch (NoVerdictException failure) {
+            endTurn();
+            if (failure.reason() != NoVerdictException.Reason.OUT_OF_MEMORY || !budget.payForRetry(0)) {
+                throw failure;
+            }
+        }
+    }
+
+    private void continueTurn(Turn current, boolean expanding) {
+        long statesBefore = LongStream.of(current.slice.states).sum();
+        try {
+            if (current.advance(expanding)) {
+                cutShortIfCrowded(current);
+                return;
+            }
+        } catch (NoVerdictException failure) {
+            if (failure.reason() != NoVerdictException.Reason.OUT_OF_MEMORY) {
+                throw failure;
+            }
+            boolean divisible = divide(current, false);
+            long tableBytes = current.tables.memoryBytes();
+            endTurn();
+            if (divisible) {
+                split(current.slice);
+            } else if (!budget.payForRetry(tableBytes)) {
+                if (current.sorted() < 2) {
+                    throw failure;
+                }
+                mostSorted = current.sorted() / 2;
+            }
+            return;
+        }
+        if (slices.unsorted.isEmpty()) {
+            mostSorted = Integer.MAX_VALUE;
+        }
+        if (expanding) {
+            long newStates = LongStream.of(current.slice.states).sum() - statesBefore;
+            budget.payForTurn(
+                    current.slice.memoryBytes,
+                    current.expansions(),
+                    newStates,
+                    () -> current.tables.sampleBits(false).markings().stream().map(current.tables::unpack));
+        }
+        endTurn();
+        // Some unbounded models compress so well that they would take days to fill their files.
+        budget.requireRoomFor(
+                slices.all().stream().mapToLong(slice -> slice.memoryBytes).sum());
+        split(current.slice);
+    }
+
+    private void cutShortIfCrowded(Turn current) {
+        long bytes = current.tables.memoryBytes();
+        if (!current.growing()) {
+            return;
+        }
+        // One that could not be divided is looked at again when it has doubled.
+        if (bytes > Math.max(budget.sliceBytes(), 2 * sampledBytes)) {
+            sampledBytes = bytes;
+            if (divide(current, true)) {
+                current.cutShort();
+            }
+        } else if (slices.all().size() == 1 && bytes > 2 * censusBytes) {
+            // The group may need a census before any slice is crowded.
+            censusBytes = bytes;
+            census = current.tables.sampleBits(true);
+        }
+    }
+
+    /** Chooses the parts of the present slice, and returns whether there are several. */
+    private boolean divide(Turn current, boolean withSteps) {
+        if (!slices.maySplit()) {
+            return false;
+        }
+        BitCensus taken = current.tables.sampleBits(withSteps);
+        census = withSteps || census.markings().isEmpty() ? taken : new BitCensus(taken.markings(), census.changes());
+        parts = census.divide(PARTS_PER_SPLIT);
+        return parts.lastOwner() > 0;
+    }
+
+    private void split(Slice slice) {
+        if (parts.lastOwner() > 0) {
+            slices.split(slice, parts);
+            LOG.debug("{} slices", slices.all().size());
+        }
+    }
+
+    private void endTurn() {
+        if (turn != null) {
+            keepSightings();
+            Turn ended = turn;
+            turn = null;
+            ended.close();
+        }
+    }
+
+    private void keepSightings() {
+        if (turn != null) {
+            turn.tables.takeSightings().forEach(sighting -> sightings.putIfAbsent(sighting.goal(), sighting));
+        }
+    }
+
+    @Override
+    public void close() {
+        endTurn();
+    }
+}

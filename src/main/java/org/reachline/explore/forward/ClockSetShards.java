@@ -1,0 +1,375 @@
+package org.reachline.explore.forward;
+
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.Arrays;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.reachline.explore.backward.BackwardClockSets;
+import org.reachline.explore.shard.BackwardShards;
+import org.reachline.explore.shard.BitCensus;
+import org.reachline.explore.shard.MemoryShards;
+import org.reachline.explore.shard.Portions;
+import org.reachline.explore.shard.RoundWork;
+import org.reachline.explore.shard.Sample;
+import org.reachline.explore.shard.ShardMap;
+import org.reachline.explore.shard.Sighting;
+import org.reachline.explore.shard.SliceTree;
+import org.reachline.explore.shard.Stretches;
+import org.reachline.explore.tables.MarkingStore;
+import org.reachline.explore.tables.ShardFunction;
+import org.reachline.explore.tables.StoreCursor;
+import org.reachline.model.State;
+import org.reachline.platform.memory.MemoryAccount;
+import org.reachline.states.clocks.ClockSets;
+import org.reachline.states.graph.Tally;
+import org.reachline.states.markings.MarkingDiagram;
+import org.reachline.states.symbolic.KeyTable;
+import org.reachline.states.symbolic.Moves;
+import org.reachline.states.symbolic.SetGraph;
+import org.reachline.states.symbolic.StateSets;
+import org.reachline.states.symbolic.marking.MarkingCodec;
+
+/**
+ * One owner's markings, and the path of each set through it: offered to its marking, reduced to what is new, expanded,
+ * and offered again, here or by a batch to another owner.
+ *
+ * <p>Adding a set twice changes nothing, so each state is new, and can be counted, just once. See {@link CountingPlan}.
+ */
+final class ClockSetShards implements MemoryShards {
+    /** Work is counted in words of new nodes. A visit and a move cost about this much besides. */
+    private static final int WORK_PER_VISIT = 4;
+
+    private static final int WORK_PER_MOVE = 2;
+
+    // In rounds, the garbage at which an owner joins a collection, asks for one, and makes one by itself.
+    private static final double GARBAGE_TO_JOIN = 0.4;
+    private static final double GARBAGE_TO_ASK = 1.5;
+    private static final double GARBAGE_TO_GO_ALONE = 6;
+
+    /** A group of regions with this many markings for each unit of a portion stays where it is. Moving it would take about as long as finding it. */
+    private static final int HEAVY_GROUP_PER_PORTION = 3;
+
+    /** Listing the markings of regions takes a microsecond or more each, which is so many times the usual. */
+    private static final int LISTING_COST_IN_REGIONS = 5;
+
+    final SetGraph graph;
+    final MarkingStore store;
+    private final List<State> seeds;
+    private final Portions portions;
+    private final MemoryAccount memory;
+    private final ClockSets diagrams;
+    private final Router router;
+    private final StateSets sources;
+    private final Moves moves;
+    private final GoalWatch goals;
+    private final GrowthWatch growth;
+    private final ThinSets thin;
+    private final CountingPlan counting;
+    private final WorkMeter meter = new WorkMeter();
+    private final int[] shards = new int[StateSets.CAPACITY];
+    private final IntArrayList firstVisits = new IntArrayList();
+    private final ClockSets.Roots roots;
+    private int atOnce = 1;
+    private boolean inRounds;
+    private List<State> unsown = List.of();
+    private @Nullable StoreCursor uncounted;
+    private @Nullable MarkingLister lister;
+
+    /** Closing it closes the account. */
+    ClockSetShards(
+            MarkingCodec codec,
+            List<State> seeds,
+            GrowthWatch growth,
+            MemoryAccount memory,
+            long seed,
+            Portions portions) {
+        this.seeds = seeds;
+        this.portions = portions;
+        this.memory = memory;
+        graph = new SetGraph(codec, memory);
+        diagrams = graph.sets().diagrams();
+        sources = graph.newSources(StateSets.CAPACITY);
+        moves = graph.newMoves();
+        goals = new GoalWatch(graph, sources);
+        store = new MarkingStore(graph, seed, memory);
+        counting = new CountingPlan(graph, goals, store);
+        router = new Router(graph, store, counting, portions.batchBytes(), memory);
+        this.growth = growth;
+        thin = new ThinSets(graph, store, router, memory, portions.work());
+        roots = keep -> {
+            store.update(keep);
+            router.update(keep);
+        };
+    }
+
+    @Override
+    public void assign(ShardMap map, int self) {
+        inRounds = false;
+        store.frontier.goOnAlone();
+        router.assign(map, self);
+        int[] owners =
+                seeds.stream().mapToInt(seed -> map.owners()[shardOf(seed)]).toArray();
+        // Each further seed within a stretch would only have the states after it searched once more.
+        unsown = IntStream.range(1, owners.length)
+                .filter(index -> owners[index] == self && owners[index - 1] != self)
+                .mapToObj(seeds::get)
+                .toList();
+    }
+
+    @Override
+    public void confine(SliceTree slices) {
+        router.confine(slices);
+        // What is counted would be lost with these tables.
+        counting.giveUp();
+    }
+
+    @Override
+    public BitCensus sampleBits(boolean withSteps) {
+        return BitSampler.sample(graph, store, withSteps ? moves : null, this::collectIfDue);
+    }
+
+    @Override
+    public State unpack(long[] bits) {
+        int[] marking = new int[graph.codec().words()];
+        Arrays.setAll(marking, word -> (int) (bits[word / 2] >>> (word % 2 * Integer.SIZE)));
+        return graph.codec().unpack(marking, 0);
+    }
+
+    @Override
+    public void addEntries() {
+        graph.codec().nets().task().entries().forEach(entry -> graph.entry(entry, router::route));
+    }
+
+    /** The state is reachable, and fits the codec. */
+    void add(State state) {
+        graph.give(state, router::route);
+    }
+
+    @Override
+    public void absorb(byte[] batch) {
+        collectIfDue();
+        router.absorb(batch);
+    }
+
+    @Override
+    public boolean expand() {
+        // By now all the markings that were moved or restored have arrived.
+        unsown.forEach(this::add);
+        unsown = List.of();
+        boolean any = store.frontier.hasNext();
+        for (long work = 0; work < portions.work() && store.frontier.hasNext(); ) {
+            collectIfDue();
+            work += thin.isDue() ? thin.search(this::visitSome) : visitSome();
+        }
+        return any;
+    }
+
+    @Override
+    public RoundWork roundWork() {
+        return store.frontier.roundWork();
+    }
+
+    @Override
+    public void beginRound(boolean admit) {
+        inRounds = true;
+        store.frontier.beginRound(admit);
+    }
+
+    @Override
+    public boolean hasMuchGarbage() {
+        return diagrams.garbage(store.size()) > GARBAGE_TO_ASK;
+    }
+
+    @Override
+    public void collectGarbage() {
+        collectIfOver(GARBAGE_TO_JOIN);
+    }
+
+    /** Returns the work. */
+    private long visitSome() {
+        long before = diagrams.work();
+        int count = store.frontier.prepare(atOnce);
+        store.visit(count, sources, shards, firstVisits);
+        if (!firstVisits.isEmpty()) {
+            goals.seeMarkings(firstVisits);
+            // Only finitely many markings lie below any bound, so a sample of them shows growth.
+            growth.see(graph, sources, firstVisits.getInt(0));
+        }
+        graph.findMoves(sources, moves);
+        boolean asSets = !thin.expand(sources);
+        if (asSets) {
+            boolean counts = counting.chooseEarly(sources);
+            graph.findImages(sources, moves);
+            if (counts) {
+                counting.countExpanded(sources, moves);
+            }
+            router.route(sources, moves);
+        }
+        goals.seekDeadlocks();
+        counting.recordRepetition((diagrams.work() - before) * (count - firstVisits.size()) / count);
+        long work = adapt(count, diagrams.work() - before);
+        if (asSets) {
+            thin.record(sources, work);
+        }
+        store.frontier.recordWork(work, count, firstVisits.size());
+        meter.record(shards, count, work);
+        return work;
+    }
+
+    /** Chooses how many markings to take next, after some have made nodes of so many words. Returns their work. */
+    private long adapt(int count, long words) {
+        long work = words + (long) WORK_PER_VISIT * count + (long) WORK_PER_MOVE * moves.size;
+        long affordable = Math.min(Portions.WORK_AT_ONCE, portions.work()) * count / work;
+        atOnce = Math.clamp(affordable, 1, Math.min(2 * atOnce, sources.capacity()));
+        return work;
+    }
+
+    private void collectIfDue() {
+        collectIfOver(inRounds ? GARBAGE_TO_GO_ALONE : 1);
+    }
+
+    private void collectIfOver(double garbage) {
+        graph.sets().collectIfOver(garbage, store.size(), roots);
+    }
+
+    @Override
+    public boolean hasOutgoing() {
+        return router.hasOutgoing();
+    }
+
+    @Override
+    public boolean outgoingIsLarge() {
+        return router.outgoingIsLarge();
+    }
+
+    @Override
+    public void drain(Outlet outlet) {
+        router.drain(outlet);
+    }
+
+    @Override
+    public Iterator<byte[]> snapshot() {
+        return router.snapshot();
+    }
+
+    @Override
+    public Optional<List<Tally>> countSome() {
+        if (uncounted == null) {
+            counting.beginEnd();
+            uncounted = new StoreCursor(store, group -> !counting.isSkipped(group));
+        }
+        StoreCursor cursor = uncounted;
+        for (long work = 0; work < portions.work(); ) {
+            collectIfDue();
+            sources.size = 0;
+            while (sources.size < atOnce && cursor.advance()) {
+                sources.add(cursor.markings, cursor.at, cursor.visited);
+            }
+            if (sources.size == 0) {
+                return lister != null && lister.listSome() ? Optional.empty() : Optional.of(counting.tallies());
+            }
+            work += countSources();
+        }
+        return Optional.empty();
+    }
+
+    /** Returns the work. */
+    private long countSources() {
+        long before = diagrams.work();
+        graph.findMoves(sources, moves);
+        diagrams.prefetch(sources.sets, sources.size);
+        if (counting.choose(sources)) {
+            counting.count(sources, moves);
+        }
+        for (int index = 0; index < sources.size; index++) {
+            goals.seekStandstill(index);
+            if (lister != null) {
+                lister.addIfAtRest(sources, index);
+            }
+        }
+        return adapt(sources.size, diagrams.work() - before);
+    }
+
+    @Override
+    public BackwardShards turnBackward(ShardMap map, int self) {
+        return BackwardClockSets.of(this, graph, store, memory, map, self, portions);
+    }
+
+    @Override
+    public void listWhileCounting(long mostMarkings, int mostBytes) {
+        long cost = store.size() * (graph.codec().hasRegions() ? LISTING_COST_IN_REGIONS : 1);
+        lister = cost > mostMarkings ? null : new MarkingLister(graph, store, mostBytes, memory);
+    }
+
+    @Override
+    public Optional<List<MarkingDiagram>> markingLists() {
+        return lister == null ? Optional.empty() : lister.finish();
+    }
+
+    @Override
+    public long[] states() {
+        return store.states();
+    }
+
+    @Override
+    public long pendingMarkings() {
+        return store.frontier.size();
+    }
+
+    @Override
+    public long pendingWork() {
+        return store.frontier.usualRoundWork();
+    }
+
+    @Override
+    public long memoryBytes() {
+        return memory.heldBytes();
+    }
+
+    @Override
+    public List<Sighting> takeSightings() {
+        return goals.takeSightings();
+    }
+
+    @Override
+    public Sample takeSample(int size) {
+        if (!graph.codec().hasRegions()) {
+            return meter.take();
+        }
+        // An owner that is short of memory lets go of anything.
+        boolean hasRoom = memory.heldBytes() < 2 * memory.roomBytes();
+        int[] starts = IntStream.concat(
+                        seeds.stream().mapToInt(seed -> ShardFunction.groupOf(shardOf(seed))),
+                        IntStream.of(ShardFunction.GROUPS))
+                .toArray();
+        // A region that is larger than a group's part leaves the next groups empty. They count as searched with it.
+        return Stretches.sampleOf(IntStream.range(0, seeds.size())
+                .filter(index -> hasRoom && isHeavy(starts[index]))
+                .flatMap(index -> IntStream.range(starts[index], starts[index + 1])));
+    }
+
+    private boolean isHeavy(int group) {
+        KeyTable table = store.table(group);
+        return table != null && table.size() > HEAVY_GROUP_PER_PORTION * portions.work();
+    }
+
+    private int shardOf(State state) {
+        return store.shardOf(graph.codec().pack(state));
+    }
+
+    @Override
+    public Optional<Sample> weigh() {
+        return Optional.of(router.weigh());
+    }
+
+    @Override
+    public void close() {
+        if (lister != null) {
+            lister.close();
+        }
+        memory.close();
+    }
+}

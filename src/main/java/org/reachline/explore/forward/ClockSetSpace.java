@@ -1,0 +1,145 @@
+package org.reachline.explore.forward;
+
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import org.reachline.explore.shard.Division;
+import org.reachline.explore.shard.MemoryShards;
+import org.reachline.explore.shard.PathSearch;
+import org.reachline.explore.shard.Portions;
+import org.reachline.explore.shard.Sample;
+import org.reachline.explore.shard.Scout;
+import org.reachline.explore.shard.SpillFiles;
+import org.reachline.explore.shard.StateSpace;
+import org.reachline.explore.shard.Stretches;
+import org.reachline.explore.tables.ShardFunction;
+import org.reachline.model.State;
+import org.reachline.model.task.Goal;
+import org.reachline.model.task.Task;
+import org.reachline.platform.memory.MemoryAccount;
+import org.reachline.platform.memory.MemoryPool;
+import org.reachline.semantics.step.Nets;
+import org.reachline.states.encoding.Unboundedness;
+import org.reachline.states.symbolic.marking.MarkingCodec;
+
+/** A task's states as markings with sets of clock values. It suits every task. Thread-safe. */
+public final class ClockSetSpace implements StateSpace {
+    /**
+     * A round is shared less evenly the more owners it has, so n of them need this much work in it times n squared. The
+     * figures are in {@code journal/spreading-sets.md}.
+     */
+    private static final double WORK_PER_PAIR = 4_000;
+
+    /** Owners do half as much work again as one alone, so rounds that suit fewer than these are faster on one. */
+    private static final int FEWEST_OWNERS = 9;
+
+    private final Nets nets;
+    private final GrowthWatch growth;
+    private final Portions portions;
+    private @Nullable MarkingCodec open;
+
+    public ClockSetSpace(Task task) {
+        this(task, Portions.DEFAULT);
+    }
+
+    public ClockSetSpace(Task task, Portions portions) {
+        this.portions = portions;
+        nets = new Nets(task);
+        growth = new GrowthWatch(nets);
+    }
+
+    @Override
+    public Task task() {
+        return nets.task();
+    }
+
+    @Override
+    public void refuseIfUnbounded() {
+        Unboundedness.check(nets, task().entries().stream().map(nets::declared).toList());
+    }
+
+    @Override
+    public byte[] widen(byte[] encoding, State source) {
+        Unboundedness.check(nets, List.of(source));
+        SetEncoding old = SetEncoding.of(encoding);
+        return new SetEncoding(codecOf(old).nextGenerosity(), old.seeding()).toBytes();
+    }
+
+    @Override
+    public MemoryShards newShards(byte[] encoding, MemoryPool pool, long seed) {
+        SetEncoding parts = SetEncoding.of(encoding);
+        return newTables(codecOf(parts), parts.seeds(), pool, seed);
+    }
+
+    private ClockSetShards newTables(MarkingCodec codec, List<State> seeds, MemoryPool pool, long seed) {
+        return withAccount(pool, memory -> new ClockSetShards(codec, seeds, growth, memory, seed, portions));
+    }
+
+    @Override
+    public Optional<Scout> scout(byte[] encoding, MemoryPool pool) {
+        MarkingCodec codec = codecOf(SetEncoding.of(encoding));
+        return codec.hasRegions()
+                ? Optional.empty()
+                : Optional.of(new DepthScout(
+                        codec, portions.work(), new MemoryAccount(pool), () -> newTables(codec, List.of(), pool, 0)));
+    }
+
+    @Override
+    public Optional<Stretches> stretches(byte[] encoding) {
+        return Optional.ofNullable(SetEncoding.of(encoding).seeding())
+                .map(seeding -> new Stretches(ShardFunction.GROUPS, seeding.usefulOwners()));
+    }
+
+    @Override
+    public PathSearch frugalPaths(byte[] encoding, List<Goal> goals, MemoryPool pool, SpillFiles files) {
+        return withAccount(
+                pool, memory -> new LayeredPaths(codecOf(SetEncoding.of(encoding)), goals, memory, files, portions));
+    }
+
+    /** Makes what will close its own account. */
+    private static <T> T withAccount(MemoryPool pool, Function<MemoryAccount, T> make) {
+        MemoryAccount memory = new MemoryAccount(pool);
+        try {
+            return make.apply(memory);
+        } catch (RuntimeException | Error failure) {
+            memory.close();
+            throw failure;
+        }
+    }
+
+    /** The first owner builds it, and the others wait for it. */
+    private synchronized MarkingCodec codecOf(SetEncoding encoding) {
+        if (open == null || open.generosity() != encoding.generosity()) {
+            open = new MarkingCodec(nets, encoding.generosity());
+        }
+        Seeding seeding = encoding.seeding();
+        return seeding == null ? open : open.with(seeding.regions());
+    }
+
+    @Override
+    public Division divide(List<Sample> samples, int owners, byte[] currentFunction) {
+        return new Division(currentFunction, WorkMeter.shares(samples), ShardFunction.SHARDS_PER_GROUP);
+    }
+
+    @Override
+    public Optional<Division> divideByWeight(List<Sample> weights) {
+        return Optional.of(divide(weights, 1, new byte[0]));
+    }
+
+    @Override
+    public boolean needsRounds() {
+        return true;
+    }
+
+    @Override
+    public boolean searchesBackward() {
+        return true;
+    }
+
+    @Override
+    public int usefulOwners(long pendingWork) {
+        int owners = (int) Math.sqrt(pendingWork / WORK_PER_PAIR);
+        return owners < FEWEST_OWNERS ? 1 : Math.min(owners, ShardFunction.GROUPS);
+    }
+}

@@ -1,0 +1,235 @@
+package org.reachline.explore.forward;
+
+import static org.reachline.states.clocks.Sets.EMPTY;
+
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.Iterator;
+import java.util.List;
+import java.util.function.IntUnaryOperator;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.reachline.explore.shard.Sample;
+import org.reachline.explore.shard.ShardMap;
+import org.reachline.explore.shard.Shards;
+import org.reachline.explore.shard.SliceTree;
+import org.reachline.explore.tables.BatchReader;
+import org.reachline.explore.tables.BatchReaders;
+import org.reachline.explore.tables.MarkingStore;
+import org.reachline.explore.tables.Offers;
+import org.reachline.explore.tables.Outbox;
+import org.reachline.explore.tables.ShardFunction;
+import org.reachline.platform.memory.MemoryAccount;
+import org.reachline.states.clocks.ClockSets;
+import org.reachline.states.symbolic.KeyTable;
+import org.reachline.states.symbolic.LabelledSets;
+import org.reachline.states.symbolic.Moves;
+import org.reachline.states.symbolic.SetGraph;
+import org.reachline.states.symbolic.StateSets;
+import org.reachline.states.symbolic.marking.MarkingCodec;
+
+/**
+ * Takes states to their owner: into this one's {@link MarkingStore}, or into its {@link Outbox}. They may be successors,
+ * the contents of a batch, or those of a shard that this owner has lost. One thread uses it at a time.
+ */
+final class Router implements ClockSets.Roots {
+    /** Even a single marking outweighs the allowance that {@link WorkMeter#shares} makes for all shards. */
+    private static final long WEIGHT_PER_MARKING = ShardMap.SHARDS;
+
+    private final MarkingCodec codec;
+    private final int words;
+    private final LabelledSets sets;
+    private final MarkingStore store;
+    private final CountingPlan counting;
+    private final Outbox outbox;
+    private final Handover handover;
+    private final Offers offers = new Offers();
+
+    /** The images for other owners that wait to be interned together. Their markings lie among those of the offers. */
+    private final Offers departures = new Offers();
+
+    private final StateSets arrived;
+    private final int[] arrivedVisited = new int[StateSets.CAPACITY];
+    private final BatchReaders readers;
+
+    /** The pieces of other owners' tables that were read from a checkpoint here. */
+    private final Deque<TablePiece> foreignPieces = new ArrayDeque<>();
+
+    private Ownership owners = Ownership.NONE;
+    private @Nullable SliceTree slices;
+
+    Router(SetGraph graph, MarkingStore store, CountingPlan counting, int batchBytes, MemoryAccount memory) {
+        this.store = store;
+        this.counting = counting;
+        codec = graph.codec();
+        words = codec.words();
+        sets = graph.sets();
+        arrived = graph.newSources(StateSets.CAPACITY);
+        readers = new BatchReaders(sets, words);
+        outbox = new Outbox(sets, words, batchBytes, memory);
+        handover = new Handover(graph, store, counting, outbox, batchBytes, memory);
+    }
+
+    /** See {@link Shards#assign}. */
+    void assign(ShardMap map, int self) {
+        owners = new Ownership(map, self);
+        readers.clear();
+        outbox.assign(self);
+        handover.assign(owners);
+    }
+
+    /** See {@link Shards#snapshot}. */
+    Iterator<byte[]> snapshot() {
+        return handover.snapshot();
+    }
+
+    /** See {@link org.reachline.explore.shard.MemoryShards#confine}. */
+    void confine(SliceTree tree) {
+        slices = tree;
+    }
+
+    /** Takes the images of some moves. */
+    void route(StateSets from, Moves moves) {
+        offers.markings = moves.targets;
+        for (int move = 0; move < moves.size; move++) {
+            boolean otherGroup = moves.clockHashes[move] != from.clockHash(moves.sources[move]);
+            route(move * words, moves.clockHashes[move], EMPTY, moves.images[move], otherGroup);
+        }
+        passOnDepartures();
+        store.offer(offers);
+    }
+
+    void route(int[] marking, int set) {
+        offers.markings = marking;
+        route(0, codec.clockHash(marking, 0), EMPTY, set, false);
+        passOnDepartures();
+        store.offer(offers);
+    }
+
+    void absorb(byte[] batch) {
+        if (!TablePiece.areIn(batch)) {
+            routeAll(batch);
+        } else if (TablePiece.areOfRegions(batch) == codec.hasRegions()) {
+            TablePiece.readAll(batch).forEach(this::absorb);
+        } else {
+            TablePiece.readAll(batch).forEach(piece -> routeAll(piece.markings()));
+        }
+    }
+
+    /** A piece's sums hold only while all its shards stay together. */
+    private void absorb(TablePiece piece) {
+        int owner = owners.soleOwner(piece.group(), piece.shards());
+        if (owner == Ownership.SEVERAL || (owner == owners.self && slices != null)) {
+            routeAll(piece.markings());
+        } else if (owner != owners.self) {
+            foreignPieces.add(piece);
+        } else {
+            counting.add(piece.group(), piece.counted());
+            for (BatchReader reader = readers.open(piece.markings());
+                    reader.hasMore();
+                    sets.diagrams().tidy()) {
+                reader.readSome(arrived, arrivedVisited);
+                store.restoreAll(arrived, arrivedVisited, piece.group(), piece.tableSize());
+            }
+        }
+    }
+
+    private void routeAll(byte[] batch) {
+        BatchReader reader = readers.open(batch);
+        offers.markings = arrived.markings;
+        while (reader.hasMore()) {
+            reader.readSome(arrived, arrivedVisited);
+            for (int index = 0; index < arrived.size; index++) {
+                int at = index * words;
+                route(at, codec.clockHash(arrived.markings, at), arrivedVisited[index], arrived.sets[index], false);
+            }
+            store.offer(offers);
+            sets.diagrams().tidy();
+        }
+    }
+
+    /** Weighs each shard by its markings. Those of a group are spread evenly over this owner's shards of it. */
+    Sample weigh() {
+        WorkMeter meter = new WorkMeter();
+        for (int group = 0; group < ShardFunction.GROUPS; group++) {
+            KeyTable table = store.table(group);
+            if (table != null && table.size() > 0) {
+                int first = group * ShardFunction.SHARDS_PER_GROUP;
+                int[] own = IntStream.range(first, first + ShardFunction.SHARDS_PER_GROUP)
+                        .filter(shard -> !owners.isForeign(shard))
+                        .toArray();
+                meter.record(own, own.length, WEIGHT_PER_MARKING * table.size());
+            }
+        }
+        return meter.take();
+    }
+
+    boolean hasOutgoing() {
+        return !outbox.isEmpty() || holdsTables();
+    }
+
+    boolean outgoingIsLarge() {
+        return outbox.isLarge() || holdsTables();
+    }
+
+    private boolean holdsTables() {
+        return !handover.isEmpty() || !foreignPieces.isEmpty();
+    }
+
+    void drain(Shards.Outlet outlet) {
+        for (TablePiece piece; (piece = foreignPieces.poll()) != null; ) {
+            outlet.send(
+                    owners.soleOwner(piece.group(), piece.shards()),
+                    TablePiece.toBatch(List.of(piece), codec.hasRegions()));
+        }
+        handover.drain(outlet);
+        outbox.drain(outlet);
+    }
+
+    @Override
+    public void update(IntUnaryOperator keep) {
+        outbox.update(keep);
+        readers.update(keep);
+        handover.update(keep);
+    }
+
+    /** Takes the marking that begins at {@code at} among those of the offers. */
+    private void route(int at, int clockHash, int visited, int pending, boolean fromOtherGroup) {
+        long hash = codec.hash(offers.markings, at);
+        int shard = ShardFunction.shardOf(clockHash, hash);
+        int owner = ownerOf(at, shard);
+        if (owner != owners.self) {
+            if (ClockSets.isInterned(pending)) {
+                outbox.add(owner, offers.markings, at, visited, pending);
+            } else {
+                departures.add(at, hash, shard, pending, fromOtherGroup);
+            }
+            if (departures.isFull()) {
+                passOnDepartures();
+            }
+            return;
+        }
+        if (visited != EMPTY) {
+            store.restore(offers.markings, at, ShardFunction.groupOf(shard), visited);
+        }
+        if (pending != EMPTY) {
+            offers.add(at, hash, shard, pending, fromOtherGroup);
+            if (offers.isFull()) {
+                store.offer(offers);
+            }
+        }
+    }
+
+    private int ownerOf(int at, int shard) {
+        return slices == null || owners.isForeign(shard) ? owners.of(shard) : slices.ownerOf(offers.markings, at);
+    }
+
+    private void passOnDepartures() {
+        sets.diagrams().internAll(departures.sets, departures.size);
+        for (int index = 0; index < departures.size; index++) {
+            int at = departures.starts[index];
+            outbox.add(ownerOf(at, departures.shards[index]), offers.markings, at, EMPTY, departures.sets[index]);
+        }
+        departures.size = 0;
+    }
+}

@@ -1,0 +1,75 @@
+package org.reachline.explore.forward;
+
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.reachline.platform.store.NumberReader;
+import org.reachline.platform.store.NumberWriter;
+import org.reachline.states.graph.Tally;
+
+/**
+ * Some markings of one group's table, with their visited sets, as they move to another owner or lie in a checkpoint. An
+ * owner that has all its shards takes it in without routing each marking, and one that has none passes it on unread.
+ *
+ * @param shards the group's shards that the table held, as bits
+ * @param tableSize how many markings all pieces of the table have, at most
+ * @param counted by configuration, the sums of all visited states of those shards. Only a table's first piece has them,
+ *     and only if they were known.
+ * @param markings a batch of a {@link BatchWriter} that stands alone
+ */
+@SuppressWarnings("ArrayRecordComponent") // It is never changed or compared.
+record TablePiece(int group, int shards, int tableSize, Map<Integer, Tally> counted, byte[] markings) {
+    /** No other batch begins with two zeros, since one that stands alone is its writer's first. */
+    static boolean areIn(byte[] batch) {
+        return batch[0] == 0 && batch[1] == 0;
+    }
+
+    /** Whether the groups of a batch of pieces are regions. A checkpoint may be from before its search got those. */
+    static boolean areOfRegions(byte[] batch) {
+        return batch[2] != 0;
+    }
+
+    static byte[] toBatch(List<TablePiece> pieces, boolean ofRegions) {
+        NumberWriter out = new NumberWriter().write(0).write(0).write(ofRegions);
+        pieces.forEach(piece -> piece.write(out));
+        return out.toBytes();
+    }
+
+    static List<TablePiece> readAll(byte[] batch) {
+        NumberReader in = new NumberReader(batch);
+        in.readInt();
+        in.readInt();
+        in.readFlag();
+        List<TablePiece> pieces = new ArrayList<>();
+        while (!in.atEnd()) {
+            pieces.add(new TablePiece(in.readInt(), in.readWord(), in.readInt(), readCounted(in), in.readBytes()));
+        }
+        return pieces;
+    }
+
+    private void write(NumberWriter out) {
+        out.write(group).writeWord(shards).write(tableSize).write(counted.size());
+        counted.forEach((configuration, tally) -> out.write(configuration)
+                .write(tally.states())
+                .write(tally.edges())
+                .writeBytes(BitSet.valueOf(tally.fired()).toByteArray())
+                .write(tally.switchOnly()));
+        out.writeBytes(markings);
+    }
+
+    private static Map<Integer, Tally> readCounted(NumberReader in) {
+        Map<Integer, Tally> counted = new TreeMap<>();
+        for (int left = in.readInt(); left > 0; left--) {
+            counted.put(
+                    in.readInt(),
+                    new Tally(
+                            in.readLong(),
+                            in.readLong(),
+                            BitSet.valueOf(in.readBytes()).toLongArray(),
+                            in.readFlag()));
+        }
+        return counted;
+    }
+}

@@ -1,0 +1,19 @@
+package org.reachline.explore.shard;
+
+import java.util.List;
+import org.reachline.model.task.Witness;
+
+/** Finds the paths to some goals that are known to be reachable, a slice at a time. One thread uses it at a time. */
+public interface PathSearch extends AutoCloseable {
+    /** Does a bounded amount of work, and returns whether more is left. A lack of room ends it, and costs only paths. */
+    boolean advance();
+
+    /** Returns a witness for each goal, with the paths that are found by now. */
+    List<Witness> witnesses();
+
+    /** Returns a measure of its effort so far. */
+    long visits();
+
+    @Override
+    void close();
+}

@@ -1,0 +1,79 @@
+package org.reachline.explore.shard;
+
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import java.util.List;
+import org.reachline.model.State;
+import org.reachline.property.SetOperation;
+
+/**
+ * What every owner does to its part of some numbered sets of states, once they are counted. See {@link
+ * org.reachline.property.ReachableSets}.
+ */
+@JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME)
+public sealed interface SetOrder {
+    /** Whether owners exchange batches for it. It then ends only at a consistent cut, and no order follows before that. */
+    default boolean needsBatches() {
+        return switch (this) {
+            case Compute compute ->
+                compute.operation() instanceof SetOperation.Predecessors
+                        || compute.operation() instanceof SetOperation.ProgressPredecessors
+                        || compute.operation() instanceof SetOperation.TimeLocked
+                        || compute.operation() instanceof SetOperation.EndlessSteps
+                        || compute.operation() instanceof SetOperation.SomePath
+                        || compute.operation() instanceof SetOperation.EveryPath;
+            case Link _, Stays _, Progressing _, Seek _ -> true;
+            default -> false;
+        };
+    }
+
+    /** Finds the predecessors of each marking. It comes once, before any other order that needs batches. */
+    record Link() implements SetOrder {}
+
+    record Compute(int set, SetOperation operation) implements SetOrder {}
+
+    /** Stands for a {@link SetOperation.Marking}, with its formulas as {@link org.reachline.model.canonical.FormulaBytes}. */
+    record Select(int set, byte[] formulas) implements SetOrder {}
+
+    record Release(int set) implements SetOrder {}
+
+    /** Makes a set of all states, each with the time of its longest stay {@code within} another. */
+    record Stays(int set, int within) implements SetOrder {}
+
+    /** See {@link org.reachline.property.ProgressSets#computeProgressing}. */
+    record Progressing(int set, int within, int ends, int row) implements SetOrder {}
+
+    /** Makes the set of the states whose stay is at least this long. */
+    record Lasting(int set, int stays, long time) implements SetOrder {}
+
+    /**
+     * Searches back from a goal, for a {@link Walk} that follows at once. The start's owner answers with that state once it
+     * has a path.
+     */
+    record Seek(State start, int through, int goal) implements SetOrder {}
+
+    /** Asks the owner of a state for the next few on its path. It answers with none at the goal, and where it has forgotten the way. */
+    record Walk(State from) implements SetOrder {}
+
+    /** Asks for the number of a set's states. */
+    record Count(int set) implements SetOrder {}
+
+    /** Asks for the longest stay from any state of a subset. */
+    record Longest(int stays, int subset) implements SetOrder {}
+
+    /** Asks for 1 if a stay has been too long to hold, and was taken for the longest that can be held. */
+    record CutTimes() implements SetOrder {}
+
+    /** Asks for a number for each state: whether it is in a set, or its stay if the set has times. Those of other owners get 0. */
+    record LookUp(int set, List<State> states) implements SetOrder {}
+
+    /** One owner's answer to a question. */
+    record Answer(long[] numbers, List<State> states) {
+        public static Answer of(long... numbers) {
+            return new Answer(numbers, List.of());
+        }
+
+        public static Answer of(List<State> states) {
+            return new Answer(new long[0], states);
+        }
+    }
+}

@@ -1,0 +1,22 @@
+package org.reachline.explore.shard;
+
+/**
+ * Who owns which states. The arrays are never changed.
+ *
+ * @param function says how a marking's shard is worked out; only the {@link StateSpace} that chose it can read it, and
+ *     an empty one hashes the whole marking
+ * @param owners for each shard, the index of its owner in the group
+ */
+public record ShardMap(byte[] function, short[] owners) {
+    public static final int SHARD_BITS = 14;
+    public static final int SHARDS = 1 << SHARD_BITS;
+
+    /** Returns the map that deals the shards out evenly. */
+    public static ShardMap even(byte[] function, int ownerCount) {
+        short[] owners = new short[SHARDS];
+        for (int shard = 0; shard < SHARDS; shard++) {
+            owners[shard] = (short) (shard % ownerCount);
+        }
+        return new ShardMap(function, owners);
+    }
+}

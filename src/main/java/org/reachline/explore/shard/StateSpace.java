@@ -1,0 +1,86 @@
+package org.reachline.explore.shard;
+
+import java.util.List;
+import java.util.Optional;
+import org.reachline.model.State;
+import org.reachline.model.task.Goal;
+import org.reachline.model.task.Task;
+import org.reachline.platform.memory.MemoryPool;
+
+/** One way to hold the states of one task. All owners on a node share it. Thread-safe. */
+public interface StateSpace {
+    Task task();
+
+    /**
+     * Chooses how states are written, where that is a guess. One node chooses, and tells the others. Throws {@link
+     * org.reachline.platform.failure.NoVerdictException} if it finds the task to be unbounded.
+     */
+    default byte[] chooseEncoding() {
+        return new byte[0];
+    }
+
+    /**
+     * Spends a little effort on a proof that the task is unbounded, unless choosing an encoding does. Throws {@link
+     * org.reachline.platform.failure.NoVerdictException} if it finds one.
+     */
+    default void refuseIfUnbounded() {}
+
+    /**
+     * Returns the encoding with which the search starts again, after a successor of {@code source} has outgrown one.
+     * Throws {@link org.reachline.platform.failure.NoVerdictException} if a place overflows or the task is found to be unbounded.
+     */
+    default byte[] widen(byte[] encoding, State source) {
+        throw new IllegalStateException("every state fits this encoding");
+    }
+
+    /**
+     * Returns an owner's tables, with no states. They are used and closed by one thread.
+     *
+     * @param seed differs between all the owners that a run ever has
+     */
+    MemoryShards newShards(byte[] encoding, MemoryPool memory, long seed);
+
+    /**
+     * Chooses how to divide the markings among some owners, so that each has work and most successors stay with the
+     * owner that makes them. It keeps the current function unless another is clearly better, since a change moves
+     * every state.
+     */
+    Division divide(List<Sample> samples, int owners, byte[] currentFunction);
+
+    /**
+     * Divides the markings before any work is known, by the {@link Shards#weigh weights} of a checkpoint's owners, or by none
+     * if there are no states yet. Returns nothing if the shards may as well be dealt out in turn.
+     */
+    default Optional<Division> divideByWeight(List<Sample> weights) {
+        return Optional.empty();
+    }
+
+    /** Begins to look for a better encoding than that of a search which has stayed narrow, unless there can be none. */
+    default Optional<Scout> scout(byte[] encoding, MemoryPool memory) {
+        return Optional.empty();
+    }
+
+    /** Returns how to divide the markings, if the encoding settles that. */
+    default Optional<Stretches> stretches(byte[] encoding) {
+        return Optional.empty();
+    }
+
+    /** Whether the order of expansion matters so much that owners without {@link #stretches} should keep in step. */
+    default boolean needsRounds() {
+        return false;
+    }
+
+    /** Whether its shards can {@link Shards#turnBackward}. */
+    default boolean searchesBackward() {
+        return false;
+    }
+
+    /**
+     * Returns a search for paths that is slow, but keeps its states in files and needs little memory. The task has been
+     * counted under this encoding. Throws {@link org.reachline.platform.failure.NoVerdictException} if it cannot even begin.
+     */
+    PathSearch frugalPaths(byte[] encoding, List<Goal> goals, MemoryPool memory, SpillFiles files);
+
+    /** Returns how many owners this much {@link Shards#pendingWork pending work} can keep busy. */
+    int usefulOwners(long pendingWork);
+}

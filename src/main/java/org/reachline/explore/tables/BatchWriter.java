@@ -1,0 +1,70 @@
+package org.reachline.explore.tables;
+
+import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
+import java.util.function.IntConsumer;
+import org.reachline.platform.store.NumberWriter;
+import org.reachline.states.clocks.SetWriter;
+import org.reachline.states.symbolic.LabelledSets;
+import org.reachline.states.symbolic.Layouts;
+
+/**
+ * Writes batches for one {@link BatchReader}, which reads them in order. Each layout, set and node is spelled out once in
+ * all of them, and later named by a number. It is of no use after a collection.
+ *
+ * <p>A batch begins with its sender plus 1, or 0 if it stands alone, and whether it is its writer's first. Then come, for
+ * each marking, its words, its visited set and its pending set.
+ */
+public final class BatchWriter {
+    public static final int ALONE = -1;
+
+    private final Layouts layouts;
+    private final SetWriter sets;
+    private final int words;
+    private final int sender;
+    private final Int2IntOpenHashMap layoutNumbers = new Int2IntOpenHashMap();
+    private final IntConsumer writeLayout = this::writeLayout;
+    private NumberWriter out;
+
+    public BatchWriter(LabelledSets store, int words, int sender) {
+        this.words = words;
+        this.sender = sender;
+        layouts = store.layouts();
+        sets = store.diagrams().newWriter();
+        out = new NumberWriter().write(sender + 1).write(true);
+    }
+
+    /** The marking's words begin at {@code at}. */
+    public void add(int[] markings, int at, int visited, int pending) {
+        for (int word = 0; word < words; word++) {
+            out.writeWord(markings[at + word]);
+        }
+        sets.writeLabelled(visited, out, writeLayout);
+        sets.writeLabelled(pending, out, writeLayout);
+    }
+
+    /** Returns the bytes of the present batch so far. */
+    public int length() {
+        return out.length();
+    }
+
+    /** Returns how many nodes it and its reader remember. */
+    int remembered() {
+        return sets.size();
+    }
+
+    /** Ends a batch, and begins the next. */
+    public byte[] finish() {
+        byte[] batch = out.toBytes();
+        out = new NumberWriter().write(sender + 1).write(false);
+        return batch;
+    }
+
+    private void writeLayout(int layout) {
+        int number = layoutNumbers.get(layout);
+        out.write(number);
+        if (number == 0) {
+            layoutNumbers.put(layout, layoutNumbers.size() + 1);
+            Layouts.write(layouts.get(layout), out);
+        }
+    }
+}

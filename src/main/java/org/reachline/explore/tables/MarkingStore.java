@@ -1,0 +1,331 @@
+package org.reachline.explore.tables;
+
+import static com.google.common.base.Preconditions.checkState;
+import static org.reachline.states.clocks.Sets.EMPTY;
+
+import it.unimi.dsi.fastutil.HashCommon;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.function.IntPredicate;
+import java.util.function.IntUnaryOperator;
+import org.jspecify.annotations.Nullable;
+import org.reachline.platform.memory.MemoryAccount;
+import org.reachline.states.clocks.ClockSets;
+import org.reachline.states.clocks.Prefetch;
+import org.reachline.states.symbolic.KeySearches;
+import org.reachline.states.symbolic.KeyTable;
+import org.reachline.states.symbolic.LabelledSets;
+import org.reachline.states.symbolic.SetGraph;
+import org.reachline.states.symbolic.StateSets;
+import org.reachline.states.symbolic.UnionBatch;
+import org.reachline.states.symbolic.marking.MarkingCodec;
+
+/**
+ * One owner's markings, each with the clock values that were <i>visited</i> and those that are <i>pending</i>, which may
+ * overlap. One thread uses it at a time.
+ *
+ * <p>A marking costs its words and one int, in the table of its group. That int is its visited set. While it has a pending
+ * set, it is that set instead, marked as {@link #QUEUED}, and the visited set waits in the {@link Frontier}.
+ */
+public final class MarkingStore implements ClockSets.Roots {
+    public static final int QUEUED = Integer.MIN_VALUE;
+
+    /** The value of a marking that has been handed over, and is yet to be removed. */
+    private static final int GONE = QUEUED | EMPTY;
+
+    public final Frontier frontier;
+    private final MarkingCodec codec;
+    private final int words;
+    private final LabelledSets sets;
+    private final UnionBatch unions;
+    private final long seed;
+    private final MemoryAccount memory;
+    private final @Nullable KeyTable[] tables = new KeyTable[ShardFunction.GROUPS];
+    private final KeySearches searches;
+    private final long[] states;
+    private final long[] statesOfGroup = new long[ShardFunction.GROUPS];
+    private long size;
+
+    // These are by the position of a marking among those that are handled together.
+    private final int[] slots = new int[Prefetch.AT_ONCE];
+    private final int[] freshGroups = new int[Prefetch.AT_ONCE];
+    private final int[] known = new int[Prefetch.AT_ONCE];
+    private final int[] offered = new int[Prefetch.AT_ONCE];
+
+    /** Receives a marking whose words begin at {@code at}. Either set may be empty. */
+    @FunctionalInterface
+    public interface Visitor {
+        void accept(int[] markings, int at, int shard, int visited, int pending);
+    }
+
+    public MarkingStore(SetGraph graph, long seed, MemoryAccount memory) {
+        this.seed = HashCommon.mix(seed + 1);
+        this.memory = memory;
+        codec = graph.codec();
+        words = codec.words();
+        searches = new KeySearches(words);
+        sets = graph.sets();
+        unions = new UnionBatch(sets);
+        frontier = new Frontier(words, memory);
+        states = new long[codec.nets().size()];
+    }
+
+    public long size() {
+        return size;
+    }
+
+    /** Returns the visited states of each configuration, in a new array. */
+    public long[] states() {
+        return states.clone();
+    }
+
+    /** Returns the visited states of a group. */
+    public long statesOf(int group) {
+        return statesOfGroup[group];
+    }
+
+    /** Returns null if the group has no markings. */
+    @Nullable
+    public KeyTable table(int group) {
+        return tables[group];
+    }
+
+    /** Adds to the pending sets of some markings. */
+    public void offer(Offers offers) {
+        for (int index = 0; index < offers.size; index++) {
+            searches.set(
+                    index, tableOf(offers.shards[index]), offers.markings[offers.starts[index]], offers.hashes[index]);
+        }
+        searches.fetch(offers.size);
+        int waiting = 0;
+        for (int index = 0; index < offers.size; index++) {
+            int at = offers.starts[index];
+            int set = offers.sets[index];
+            KeyTable table = tableOf(offers.shards[index]);
+            int slot = searches.find(index, table, offers.markings, at);
+            int value = table.value(slot);
+            if ((value & ~QUEUED) == set) {
+                continue;
+            }
+            if (value < 0) {
+                known[waiting] = value & ~QUEUED;
+                offered[waiting] = set;
+                slots[waiting++] = index;
+                continue;
+            }
+            frontier.add(offers.markings, at, value, offers.shards[index], offers.fromOtherGroup[index]);
+            int pending = unions.intern(set, value, index) | QUEUED;
+            if (value == EMPTY) {
+                searches.add(index, table, slot, offers.markings, at, pending);
+                size++;
+            } else {
+                table.setValue(slot, pending);
+            }
+        }
+        unite(offers, waiting);
+        searches.end(offers.size);
+        offers.size = 0;
+    }
+
+    /** Adds the offers that found other pending sets. */
+    private void unite(Offers offers, int count) {
+        sets.prefetchUnions(known, offered, count);
+        for (int position = 0; position < count; position++) {
+            int index = slots[position];
+            KeyTable table = tableOf(offers.shards[index]);
+            int slot = searches.find(index, table, offers.markings, offers.starts[index]);
+            table.setValue(slot, unions.union(table.value(slot) & ~QUEUED, offered[position], index) | QUEUED);
+        }
+        unions.finish((index, pending) -> {
+            KeyTable table = tableOf(offers.shards[index]);
+            table.setValue(searches.find(index, table, offers.markings, offers.starts[index]), pending | QUEUED);
+        });
+    }
+
+    /** Adds a marking that this owner lacks, with its visited set. */
+    public void restore(int[] markings, int at, int group, int visited) {
+        KeyTable table = tableOfGroup(group);
+        restore(table, table.find(markings, at, codec.hash(markings, at)), markings, at, group, visited);
+    }
+
+    /** Does the same for some markings of one group, which is about to hold at least {@code expected}. */
+    public void restoreAll(StateSets arrived, int[] visited, int group, int expected) {
+        KeyTable table = tableOfGroup(group);
+        table.reserve(expected);
+        for (int index = 0; index < arrived.size; index++) {
+            searches.set(index, table, arrived.markings[index * words], codec.hash(arrived.markings, index * words));
+        }
+        searches.fetch(arrived.size);
+        for (int index = 0; index < arrived.size; index++) {
+            int slot = searches.find(index, table, arrived.markings, index * words);
+            restore(table, slot, arrived.markings, index * words, group, visited[index]);
+        }
+        searches.end(arrived.size);
+    }
+
+    private void restore(KeyTable table, int slot, int[] markings, int at, int group, int visited) {
+        checkState(table.value(slot) == EMPTY, "a marking was restored twice, or after its successors");
+        table.add(slot, markings, at, visited);
+        size++;
+        count(markings, at, group, sets.diagrams().size(visited));
+    }
+
+    /** Returns the visited set of a marking, or the empty set if this owner lacks it or it has pending states. */
+    public int visited(int[] marking) {
+        KeyTable table = tables[ShardFunction.groupOf(shardOf(marking))];
+        return table == null ? EMPTY : Math.max(EMPTY, table.value(table.find(marking, 0, codec.hash(marking, 0))));
+    }
+
+    /** Adds expanded states to the {@link #visited} set of a marking, which is not empty. */
+    public void addVisited(int[] marking, int expanded) {
+        KeyTable table = tableOf(shardOf(marking));
+        int slot = table.find(marking, 0, codec.hash(marking, 0));
+        long added = sets.addUnshared(table.value(slot), expanded);
+        table.setValue(slot, ClockSets.unionOf(added));
+        count(
+                marking,
+                0,
+                ShardFunction.groupOf(shardOf(marking)),
+                sets.diagrams().size(ClockSets.newOf(added)));
+    }
+
+    public int shardOf(int[] marking) {
+        return ShardFunction.shardOf(codec.clockHash(marking, 0), codec.hash(marking, 0));
+    }
+
+    /**
+     * Takes some markings from the frontier, and moves their pending sets into their visited sets. Replaces the contents of
+     * {@code fresh} by the parts that were new, and puts the shard of each marking taken into {@code shards}.
+     *
+     * @param firstVisits gets the indexes in {@code fresh} of the markings that were never visited before
+     */
+    public void visit(int count, StateSets fresh, int[] shards, IntArrayList firstVisits) {
+        RecordQueue queue = frontier.ready;
+        for (int index = 0; index < count; index++) {
+            int record = queue.get(index);
+            known[index] = queue.first(record);
+            shards[index] = queue.second(record);
+            searches.set(index, tableOf(shards[index]), queue.cells[record], codec.hash(queue.cells, record));
+        }
+        searches.fetch(count);
+        for (int index = 0; index < count; index++) {
+            KeyTable table = tableOf(shards[index]);
+            slots[index] = searches.find(index, table, queue.cells, queue.get(index));
+            offered[index] = table.value(slots[index]) & ~QUEUED;
+        }
+        searches.end(count);
+        sets.addAll(known, offered, count);
+        fresh.size = 0;
+        firstVisits.clear();
+        for (int index = 0; index < count; index++) {
+            int record = queue.remove();
+            tableOf(shards[index]).setValue(slots[index], known[index]);
+            if (queue.first(record) == EMPTY) {
+                firstVisits.add(fresh.size);
+            }
+            if (offered[index] != EMPTY) {
+                freshGroups[fresh.size] = ShardFunction.groupOf(shards[index]);
+                fresh.add(queue.cells, record, offered[index]);
+            }
+        }
+        sets.diagrams().prefetch(fresh.sets, fresh.size);
+        for (int index = 0; index < fresh.size; index++) {
+            count(
+                    fresh.markings,
+                    index * words,
+                    freshGroups[index],
+                    sets.diagrams().size(fresh.sets[index]));
+        }
+    }
+
+    /** Returns the pending set of a record of the frontier. */
+    int pending(RecordQueue queue, int record) {
+        KeyTable table = tableOf(queue.second(record));
+        return table.value(table.find(queue.cells, record, codec.hash(queue.cells, record))) & ~QUEUED;
+    }
+
+    /** Hands over the markings of some shards that have pending states. {@link #release} or {@link #detach} must follow for their groups. */
+    public void releasePending(IntPredicate leaves, Visitor leaving) {
+        for (RecordQueue queue : frontier.queues()) {
+            RecordQueue all = new RecordQueue(words, memory);
+            all.takeAll(queue);
+            while (!all.isEmpty()) {
+                int record = all.remove();
+                int shard = all.second(record);
+                if (leaves.test(shard)) {
+                    KeyTable table = tableOf(shard);
+                    int slot = table.find(all.cells, record, codec.hash(all.cells, record));
+                    leave(all.cells, record, shard, all.first(record), table.value(slot) & ~QUEUED, leaving);
+                    table.setValue(slot, GONE);
+                } else {
+                    queue.add(all.cells, record, all.first(record), shard);
+                }
+            }
+            memory.free(all.cells);
+        }
+    }
+
+    /** Hands over the other markings of some shards of a group, and frees their room. */
+    public void release(int group, IntPredicate leaves, Visitor leaving) {
+        KeyTable table = tableOfGroup(group);
+        size -= table.size();
+        table.removeIf(slot -> {
+            int shard = ShardFunction.shardIn(group, codec.hash(table.cells, slot));
+            if (leaves.test(shard) && table.value(slot) != GONE) {
+                leave(table.cells, slot, shard, table.value(slot), EMPTY, leaving);
+            }
+            return leaves.test(shard);
+        });
+        size += table.size();
+    }
+
+    /** Gives a group's table up. Its states count as this owner's until they are {@link #subtract}ed. */
+    public void detach(int group) {
+        size -= tableOfGroup(group).size();
+        tables[group] = null;
+    }
+
+    /** A marking's visited states have left. */
+    public void subtract(int[] markings, int at, int group, int visited) {
+        count(markings, at, group, -sets.diagrams().size(visited));
+    }
+
+    /** Keeps the sets of a table in a collection. */
+    public static void update(KeyTable table, IntUnaryOperator keep) {
+        table.replaceValues(value -> keep.applyAsInt(value & ~QUEUED) | (value & QUEUED));
+    }
+
+    @Override
+    public void update(IntUnaryOperator keep) {
+        for (KeyTable table : tables) {
+            if (table != null) {
+                update(table, keep);
+            }
+        }
+        frontier.queues().forEach(queue -> queue.replace(0, keep));
+    }
+
+    private void leave(int[] markings, int at, int shard, int visited, int pending, Visitor leaving) {
+        subtract(markings, at, ShardFunction.groupOf(shard), visited);
+        leaving.accept(markings, at, shard, visited, pending);
+    }
+
+    private void count(int[] markings, int at, int group, long gained) {
+        statesOfGroup[group] += gained;
+        int configuration = codec.configurationOf(markings, at);
+        states[configuration] = Math.addExact(states[configuration], gained);
+    }
+
+    private KeyTable tableOf(int shard) {
+        return tableOfGroup(ShardFunction.groupOf(shard));
+    }
+
+    private KeyTable tableOfGroup(int group) {
+        KeyTable table = tables[group];
+        return table != null ? table : newTable(group);
+    }
+
+    private KeyTable newTable(int group) {
+        tables[group] = new KeyTable(words, seed, memory);
+        return tables[group];
+    }
+}

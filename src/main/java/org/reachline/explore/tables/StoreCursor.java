@@ -1,0 +1,63 @@
+package org.reachline.explore.tables;
+
+import static org.reachline.states.clocks.Sets.EMPTY;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.IntPredicate;
+import org.reachline.states.symbolic.KeyTable;
+
+/** Goes through all the markings of a store, which gains and loses none meanwhile. One thread uses it at a time. */
+public final class StoreCursor {
+    private final MarkingStore store;
+    private final List<RecordQueue> queuesLeft;
+    private final IntPredicate wanted;
+    private int group;
+    private int slot;
+    private int index;
+
+    // The present marking. Its words begin at `at`.
+    public int[] markings = {};
+    public int at;
+    public int visited;
+    public int pending;
+
+    public StoreCursor(MarkingStore store) {
+        this(store, _ -> true);
+    }
+
+    /** Leaves a group as soon as it is not wanted, but for its markings that have pending states. */
+    public StoreCursor(MarkingStore store, IntPredicate wanted) {
+        this.wanted = wanted;
+        this.store = store;
+        queuesLeft = new ArrayList<>(store.frontier.queues());
+    }
+
+    /** Moves on, and returns false if there is no further marking. */
+    public boolean advance() {
+        for (; group < ShardFunction.GROUPS; group++, slot = 0) {
+            KeyTable table = store.table(group);
+            while (table != null && wanted.test(group) && (slot = table.nextFrom(slot)) < table.cells.length) {
+                markings = table.cells;
+                at = slot;
+                slot = table.after(slot);
+                if ((table.value(at) & MarkingStore.QUEUED) == 0) {
+                    visited = table.value(at);
+                    pending = EMPTY;
+                    return true;
+                }
+            }
+        }
+        for (; !queuesLeft.isEmpty(); queuesLeft.removeFirst(), index = 0) {
+            RecordQueue queue = queuesLeft.getFirst();
+            if (index < queue.size()) {
+                markings = queue.cells;
+                at = queue.get(index++);
+                visited = queue.first(at);
+                pending = store.pending(queue, at);
+                return true;
+            }
+        }
+        return false;
+    }
+}

@@ -1,0 +1,312 @@
+package org.reachline.explore.untimed;
+
+import com.google.common.collect.Iterators;
+import java.util.Arrays;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Optional;
+import org.reachline.explore.shard.BitCensus;
+import org.reachline.explore.shard.MemoryShards;
+import org.reachline.explore.shard.Portions;
+import org.reachline.explore.shard.Sample;
+import org.reachline.explore.shard.ShardMap;
+import org.reachline.explore.shard.Sighting;
+import org.reachline.explore.shard.SliceTree;
+import org.reachline.explore.untimed.table.Shape;
+import org.reachline.explore.untimed.table.VisitedSet;
+import org.reachline.model.State;
+import org.reachline.model.task.Task;
+import org.reachline.platform.memory.MemoryPool;
+import org.reachline.states.graph.StateBuffer;
+import org.reachline.states.graph.StateGraph;
+import org.reachline.states.graph.Tally;
+import org.reachline.states.markings.MarkingDiagram;
+
+/**
+ * One owner's packed states, and the path of each through it: passed on if it is another's, looked up in the visited set
+ * and, if it is new, logged, queued and expanded.
+ *
+ * <p>The log has every state that was ever in the visited set, so a snapshot adds only the queue and the counts. When
+ * shards are lost, the set and the queue are sifted for their states, a slice with each {@link #drain}.
+ */
+final class PackedShards implements MemoryShards {
+    private static final int CHUNK_STATES = 512;
+
+    /** Work is counted in words of states and successors. A chunk costs about this much besides. */
+    private static final int WORK_PER_CHUNK = 32;
+
+    private static final int WORDS_PER_SIFTING = 1 << 16;
+
+    private final Task task;
+    private final Portions portions;
+    private final StateGraph graph;
+    private final Shape shape;
+    private final BatchCodec codec;
+    private final Expansion expansion;
+    private final StateLog log;
+    private final StateQueue pending;
+    private final VisitedSet visited;
+    private final StateBuffer buffer = new StateBuffer();
+    private final long[] chunk;
+    private final long[] states;
+    private final MemoryPool memory;
+    private int mostListedBytes = -1;
+    private Routes routes;
+    private long unsiftedPending;
+    private boolean talliesLeave;
+    private long expandedSinceSample;
+
+    /** What is outgoing under one map. */
+    private record Routes(ShardMap map, int self, Outbox successors, Outbox known, Outbox pending) {
+        Routes(Shape shape, ShardMap map, int self) {
+            this(
+                    map,
+                    self,
+                    new Outbox(BatchKind.SUCCESSORS, shape, map, self),
+                    new Outbox(BatchKind.KNOWN, shape, map, self),
+                    new Outbox(BatchKind.PENDING, shape, map, self));
+        }
+    }
+
+    PackedShards(Task task, StateGraph graph, MemoryPool memory, long seed, Portions portions) {
+        this.portions = portions;
+        this.task = task;
+        this.memory = memory;
+        this.graph = graph;
+        shape = Shape.of(graph);
+        codec = new BatchCodec(shape);
+        expansion = new Expansion(graph);
+        log = new StateLog(shape, portions.batchBytes());
+        chunk = new long[CHUNK_STATES * shape.words()];
+        states = new long[task.model().configurations().size()];
+        routes = new Routes(shape, new ShardMap(new byte[0], new short[0]), -1);
+        pending = new StateQueue(shape, memory);
+        visited = new VisitedSet(shape, memory, seed);
+    }
+
+    @Override
+    public void assign(ShardMap map, int self) {
+        if (visited.size() > 0 && losesShards(map, self)) {
+            visited.startSifting();
+            unsiftedPending = pending.size();
+        }
+        talliesLeave = self < 0 && routes.self() >= 0;
+        routes = new Routes(shape, map, self);
+    }
+
+    private boolean losesShards(ShardMap map, int self) {
+        boolean sameShards = Arrays.equals(map.function(), routes.map().function());
+        for (int shard = 0; shard < ShardMap.SHARDS; shard++) {
+            if (map.owners()[shard] != self && (!sameShards || routes.map().owners()[shard] == routes.self())) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    @Override
+    public void confine(SliceTree slices) {
+        routes.successors().confine(slices);
+        routes.known().confine(slices);
+        routes.pending().confine(slices);
+    }
+
+    @Override
+    public BitCensus sampleBits(boolean withSteps) {
+        return BitSampler.sample(graph, visited, withSteps);
+    }
+
+    @Override
+    public State unpack(long[] bits) {
+        return graph.unpack(bits, 0);
+    }
+
+    @Override
+    public void addEntries() {
+        task.entries().forEach(entry -> addSuccessors(graph.entry(entry), 1));
+    }
+
+    @Override
+    public void absorb(byte[] batch) {
+        BatchKind kind = BatchKind.of(batch);
+        if (kind == BatchKind.TALLIES) {
+            expansion.inherit(BatchCodec.readTallies(batch));
+            talliesLeave = routes.self() < 0;
+            return;
+        }
+        int count = codec.countOf(batch);
+        long[] arrived = read(batch);
+        if (kind == BatchKind.SUCCESSORS) {
+            addSuccessors(arrived, count);
+        } else if (kind == BatchKind.KNOWN) {
+            keepNew(arrived, routes.known().takeForeign(arrived, count));
+        } else {
+            int own = routes.pending().takeForeign(arrived, count);
+            pending.add(arrived, own);
+            keepNew(arrived, own);
+        }
+    }
+
+    @Override
+    public void reload(byte[] batch) {
+        switch (BatchKind.of(batch)) {
+            case KNOWN -> visit(read(batch), codec.countOf(batch));
+            case PENDING -> pending.add(read(batch), codec.countOf(batch));
+            case SUCCESSORS, TALLIES -> absorb(batch);
+        }
+    }
+
+    private long[] read(byte[] batch) {
+        buffer.setLength(0);
+        long[] arrived = buffer.reserve(codec.countOf(batch) * shape.words());
+        codec.read(batch, arrived);
+        return arrived;
+    }
+
+    @Override
+    public boolean expand() {
+        boolean any = pending.size() > 0;
+        for (int work = 0; work < portions.work() && pending.size() > 0; ) {
+            int count = pending.take(chunk, Math.min(CHUNK_STATES, portions.work()));
+            for (int done = 0; done < count; ) {
+                buffer.setLength(0);
+                done = expansion.expand(chunk, done, count, buffer);
+                work += buffer.length();
+                addSuccessors(buffer.words(), buffer.length() / shape.words());
+            }
+            work += WORK_PER_CHUNK + count * shape.words();
+            expandedSinceSample += count;
+        }
+        return any;
+    }
+
+    private void addSuccessors(long[] successors, int count) {
+        pending.add(successors, keepNew(successors, routes.successors().takeForeign(successors, count)));
+    }
+
+    /** Adds own states to the visited set, moves those that are new to the front, and returns how many they are. */
+    private int keepNew(long[] own, int count) {
+        int fresh = visit(own, count);
+        log.add(own, fresh);
+        return fresh;
+    }
+
+    /** Does the same, but logs nothing. */
+    private int visit(long[] own, int count) {
+        int fresh = visited.keepNew(own, count);
+        if (states.length == 1) {
+            states[0] += fresh;
+        } else {
+            for (int index = 0; index < fresh; index++) {
+                states[graph.configurationOf(own[index * shape.words()])]++;
+            }
+        }
+        return fresh;
+    }
+
+    @Override
+    public boolean hasOutgoing() {
+        return handingOver()
+                || !routes.successors().isEmpty()
+                || !routes.known().isEmpty()
+                || !routes.pending().isEmpty();
+    }
+
+    @Override
+    public boolean outgoingIsLarge() {
+        return handingOver()
+                || routes.successors().isLarge()
+                || routes.known().isLarge()
+                || routes.pending().isLarge();
+    }
+
+    private boolean handingOver() {
+        return visited.sifting() || unsiftedPending > 0 || talliesLeave;
+    }
+
+    @Override
+    public void drain(Outlet outlet) {
+        if (visited.sifting()) {
+            visited.sift(Math.ceilDiv(WORDS_PER_SIFTING, shape.words()), this::releaseIfForeign);
+        }
+        for (int words = 0; unsiftedPending > 0 && words < WORDS_PER_SIFTING; words += chunk.length) {
+            int count = pending.take(chunk, (int) Math.min(CHUNK_STATES, unsiftedPending));
+            unsiftedPending -= count;
+            pending.add(chunk, routes.pending().takeForeign(chunk, count));
+        }
+        if (talliesLeave) {
+            talliesLeave = false;
+            outlet.send(routes.map().owners()[0], BatchCodec.write(expansion.takeTallies()));
+        }
+        routes.successors().drain(outlet);
+        routes.known().drain(outlet);
+        routes.pending().drain(outlet);
+    }
+
+    private boolean releaseIfForeign(long[] state) {
+        boolean foreign = routes.known().takeIfForeign(state);
+        states[graph.configurationOf(state[0])] -= foreign ? 1 : 0;
+        return foreign;
+    }
+
+    @Override
+    public Optional<byte[]> takeLogged(boolean evenIfSmall) {
+        return log.take(evenIfSmall);
+    }
+
+    @Override
+    public Iterator<byte[]> snapshot() {
+        return Iterators.concat(
+                Iterators.singletonIterator(BatchCodec.write(expansion.tallies())), pending.batches(codec));
+    }
+
+    @Override
+    public Optional<List<Tally>> countSome() {
+        return Optional.of(expansion.tallies());
+    }
+
+    @Override
+    public void listWhileCounting(long mostMarkings, int mostBytes) {
+        mostListedBytes = visited.size() > mostMarkings ? -1 : mostBytes;
+    }
+
+    @Override
+    public Optional<List<MarkingDiagram>> markingLists() {
+        return mostListedBytes < 0
+                ? Optional.empty()
+                : StateLister.list(graph, visited, states, mostListedBytes, memory);
+    }
+
+    @Override
+    public long[] states() {
+        return states.clone();
+    }
+
+    @Override
+    public long pendingMarkings() {
+        return pending.size();
+    }
+
+    @Override
+    public long memoryBytes() {
+        return visited.memoryBytes() + pending.memoryBytes();
+    }
+
+    @Override
+    public List<Sighting> takeSightings() {
+        return expansion.takeSightings();
+    }
+
+    @Override
+    public Sample takeSample(int size) {
+        Sample sample = BitSelection.sample(shape, expandedSinceSample, pending.sample(size));
+        expandedSinceSample = 0;
+        return sample;
+    }
+
+    @Override
+    public void close() {
+        visited.close();
+        pending.close();
+    }
+}

@@ -1,0 +1,36 @@
+package org.reachline.explore.untimed;
+
+import java.util.List;
+import java.util.Optional;
+import org.reachline.explore.untimed.table.VisitedSet;
+import org.reachline.platform.memory.MemoryAccount;
+import org.reachline.platform.memory.MemoryPool;
+import org.reachline.states.graph.StateGraph;
+import org.reachline.states.markings.MarkingCollector;
+import org.reachline.states.markings.MarkingDiagram;
+import org.reachline.states.markings.MarkingDiagram.Kind;
+
+/** Lists an owner's finished states as diagrams. They come in no order, so they share nodes only if sorted all at once. */
+final class StateLister {
+    private StateLister() {}
+
+    /** Returns nothing if the memory is short or the diagrams take over some bytes. {@code states} is by configuration. */
+    static Optional<List<MarkingDiagram>> list(
+            StateGraph graph, VisitedSet visited, long[] states, int mostBytes, MemoryPool memory) {
+        try (MarkingCollector collector = new MarkingCollector(
+                states.length, graph::fields, graph.words(), mostBytes, new MemoryAccount(memory))) {
+            for (int configuration = 0; configuration < states.length; configuration++) {
+                if (states[configuration] > 0) {
+                    collector.expect(configuration, Kind.ALL_UNSORTED, states[configuration]);
+                }
+            }
+            for (visited.startSifting(); visited.sifting(); ) {
+                visited.sift(Integer.MAX_VALUE, state -> {
+                    collector.add(graph.configurationOf(state[0]), Kind.ALL_UNSORTED, state, 1);
+                    return false;
+                });
+            }
+            return collector.finish();
+        }
+    }
+}

@@ -1,2 +1,0 @@
-/** Writes a model's whole state graph, with labelled edges, for other tools to read. */
-package org.reachline.export;

@@ -1,2 +1,0 @@
-/** A firm's model of many lines, and a night of its engineers' revisions. */
-package org.reachline.generate.night;

@@ -1,2 +1,0 @@
-/** How every reader refuses a model: the error, the limits and the hints. */
-package org.reachline.language.diagnostic;

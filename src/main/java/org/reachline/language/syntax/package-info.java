@@ -1,2 +1,0 @@
-/** Turns the bytes of one {@code .tnces} file into declarations. Names are not yet resolved. */
-package org.reachline.language.syntax;

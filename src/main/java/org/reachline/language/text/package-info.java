@@ -1,2 +1,0 @@
-/** Checks the declarations of a {@code .tnces} model against the rules of the language, and flattens its hierarchy. */
-package org.reachline.language.text;

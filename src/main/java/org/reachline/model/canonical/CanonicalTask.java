@@ -1,0 +1,175 @@
+package org.reachline.model.canonical;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.reachline.model.Claim;
+import org.reachline.model.Configuration;
+import org.reachline.model.Instance;
+import org.reachline.model.Model;
+import org.reachline.model.Move;
+import org.reachline.model.canonical.TaskOrder.NetOrder;
+import org.reachline.model.task.Goal;
+import org.reachline.model.task.Outcome;
+import org.reachline.model.task.Share;
+import org.reachline.model.task.Task;
+import org.reachline.model.task.Witness;
+import org.reachline.platform.store.NumberWriter;
+
+/**
+ * A task with no names and in canonical order, and the way back. Immutable.
+ *
+ * <p>The bytes are the whole task, and engines run what they {@link #decode} from them. So equal bytes always mean
+ * equal answers, however poor the labelling was.
+ */
+public final class CanonicalTask {
+    private final Model model;
+    private final int firstEntry;
+    private final TaskOrder order;
+    private final byte[] bytes;
+
+    private CanonicalTask(Task task) {
+        model = task.model();
+        firstEntry = task.entries().getFirst();
+        order = TaskGraph.order(task);
+        bytes = TaskWriter.write(task, order);
+    }
+
+    public static CanonicalTask of(Task task) {
+        return new CanonicalTask(task);
+    }
+
+    /** Returns the task that some canonical bytes are. Each instance's places, and its transitions, are adjacent. */
+    public static Task decode(byte[] bytes) {
+        return TaskReader.read(bytes);
+    }
+
+    /** Returns the bytes, which must not be changed. */
+    public byte[] bytes() {
+        return bytes;
+    }
+
+    /** Returns a claim about the original task in this order, so that equal bytes mean the same claim. */
+    public byte[] bytesOf(Claim claim) {
+        NumberWriter out = new NumberWriter();
+        ClaimFormat.write(claim, order, out);
+        return out.toBytes();
+    }
+
+    /** Turns an outcome of the decoded task into one of the original task. */
+    public Outcome restore(Outcome outcome) {
+        List<Share> shares = new ArrayList<>();
+        for (int original = 0; original < outcome.shares().size(); original++) {
+            Share share = outcome.shares().get(decodedIndex(original));
+            List<Integer> neverFired = restoreTransitions(original, share.neverFired());
+            shares.add(new Share(share.states(), share.edges(), neverFired, share.switchOnly()));
+        }
+        return new Outcome(
+                outcome.complete(),
+                shares,
+                outcome.witnesses().stream().map(this::restore).toList(),
+                outcome.work(),
+                IntStream.range(0, outcome.verdicts().size())
+                        .mapToObj(original ->
+                                outcome.verdicts().get(order.claims().canonical(original)))
+                        .map(verdict -> verdict.mapMoves(moves -> restore(firstEntry, moves)))
+                        .toList(),
+                outcome.knowsTimeLocks());
+    }
+
+    /** Returns the index that an original configuration has in the decoded task. */
+    public int decodedIndex(int configuration) {
+        return order.configurations().canonical(configuration);
+    }
+
+    /** Returns the original indexes of the decoded task's parts. Its arrays must not be changed. */
+    public Numbering numbering() {
+        List<NetOrder> nets = order.configurations().reorder(order.nets());
+        return new Numbering(
+                order.configurations().originals(),
+                nets.stream().map(net -> net.places().originals()).toArray(int[][]::new),
+                nets.stream().map(net -> net.transitions().originals()).toArray(int[][]::new),
+                order.switches().originals());
+    }
+
+    /** Turns transitions of the decoded task into those of an original configuration, ascending. */
+    public List<Integer> restoreTransitions(int configuration, List<Integer> transitions) {
+        return order.nets().get(configuration).transitions().originalsOf(transitions);
+    }
+
+    /** Replaces the decoded task's names in a text by the original ones. */
+    public String restoreNames(String text) {
+        return Placeholder.replaceAll(text, this::originalName);
+    }
+
+    /** Returns the original instances of an original configuration, by their paths in the decoded task. */
+    public Map<String, Instance> instancesByDecodedPath(int configuration) {
+        Map<String, Instance> byPath = new HashMap<>();
+        for (Instance instance : order.nets().get(configuration).instances()) {
+            byPath.put(
+                    Placeholder.INSTANCE.of(order.configurations().canonical(configuration), byPath.size()), instance);
+        }
+        return byPath;
+    }
+
+    /** Turns a witness of the decoded task into one of the original task. */
+    public Witness restore(Witness witness) {
+        if (witness.entry() == Witness.UNKNOWN_ENTRY) {
+            return Witness.untraced(restore(witness.goal()), witness.path());
+        }
+        int entry = order.configurations().original(witness.entry());
+        return new Witness(restore(witness.goal()), entry, restore(entry, witness.moves()), witness.path());
+    }
+
+    /** Takes moves of the decoded task that start in an original configuration. */
+    private List<Move> restore(int start, List<Move> decoded) {
+        int current = start;
+        List<Move> moves = new ArrayList<>();
+        for (Move move : decoded) {
+            switch (move) {
+                case Move.Fire fire ->
+                    moves.add(new Move.Fire(fire.delay(), restoreTransitions(current, fire.transitions())));
+                case Move.Reconfigure change -> {
+                    int index = order.switches().original(change.switchIndex());
+                    moves.add(new Move.Reconfigure(change.delay(), index));
+                    current = model.switches().get(index).target();
+                }
+            }
+        }
+        return moves;
+    }
+
+    /** Turns a goal of the decoded task into one of the original task. */
+    public Goal restore(Goal goal) {
+        int configuration = order.configurations().original(goal.configuration());
+        int index = switch (goal.kind()) {
+            case DEADLOCK, STANDSTILL, TIME_LOCK -> 0;
+            case INVARIANT -> order.nets().get(configuration).invariants().original(goal.index());
+            case EXIT -> order.switches().original(goal.index());
+        };
+        return new Goal(goal.kind(), configuration, index);
+    }
+
+    private String originalName(Placeholder kind, int canonicalConfiguration, int index) {
+        int original = order.configurations().original(canonicalConfiguration);
+        Configuration configuration = model.configurations().get(original);
+        NetOrder net = order.nets().get(original);
+        return switch (kind) {
+            case CONFIGURATION -> configuration.name();
+            case PLACE ->
+                configuration.places().get(net.places().original(index)).name();
+            case TRANSITION ->
+                configuration
+                        .transitions()
+                        .get(net.transitions().original(index))
+                        .name();
+            case INVARIANT ->
+                configuration.invariants().get(net.invariants().original(index)).name();
+            case INSTANCE -> net.instances().get(index).path();
+            case SWITCH ->
+                model.switches().get(order.switches().original(index)).name();
+        };
+    }
+}

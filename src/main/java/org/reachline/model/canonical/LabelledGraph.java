@@ -1,0 +1,41 @@
+package org.reachline.model.canonical;
+
+import java.util.Arrays;
+
+/** A directed multigraph with coloured vertices and labelled edges, to be put in canonical order. Not thread-safe. */
+public final class LabelledGraph {
+    private long[] colours = new long[64];
+    private int vertexCount;
+    private int[] ends = new int[128];
+    private long[] labels = new long[64];
+    private int edgeCount;
+
+    /** Returns the new vertex. Vertices are numbered from 0. */
+    public int addVertex(long colour) {
+        if (vertexCount == colours.length) {
+            colours = Arrays.copyOf(colours, 2 * vertexCount);
+        }
+        colours[vertexCount] = colour;
+        return vertexCount++;
+    }
+
+    public void addEdge(int from, int to, long label) {
+        if (edgeCount == labels.length) {
+            labels = Arrays.copyOf(labels, 2 * edgeCount);
+            ends = Arrays.copyOf(ends, 4 * edgeCount);
+        }
+        ends[2 * edgeCount] = from;
+        ends[2 * edgeCount + 1] = to;
+        labels[edgeCount++] = label;
+    }
+
+    /**
+     * Returns a distinct rank for each vertex, from 0 upward. Isomorphic graphs become equal when renumbered by their
+     * ranks. The search for the ranks is bounded, so large, highly regular graphs may miss that: callers must compare
+     * the renumbered structures and trust nothing else.
+     */
+    public int[] canonicalRanks() {
+        Adjacency adjacency = Adjacency.of(vertexCount, edgeCount, ends, labels);
+        return new LabellingSearch(adjacency).ranks(Arrays.copyOf(colours, vertexCount));
+    }
+}

@@ -1,0 +1,53 @@
+package org.reachline.model.canonical;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.reachline.model.Configuration;
+import org.reachline.model.Switch;
+import org.reachline.model.task.Task;
+
+/** Orders a task by turning all of it into one graph and labelling that. */
+final class TaskGraph {
+    private final LabelledGraph graph = new LabelledGraph();
+    private final List<NetGraph> nets = new ArrayList<>();
+
+    private TaskGraph() {}
+
+    static TaskOrder order(Task task) {
+        return new TaskGraph().label(task);
+    }
+
+    private TaskOrder label(Task task) {
+        for (Configuration configuration : task.model().configurations()) {
+            nets.add(new NetGraph(graph, configuration, task.entries().contains(nets.size())));
+        }
+        int[] switches =
+                task.model().switches().stream().mapToInt(this::addSwitch).toArray();
+        ClaimGraph claimGraph = new ClaimGraph(graph, nets);
+        int[] claims = task.claims().stream().mapToInt(claimGraph::add).toArray();
+        int[] ranks = graph.canonicalRanks();
+        return new TaskOrder(
+                Permutation.byRank(nets.stream().mapToInt(NetGraph::root).toArray(), ranks),
+                Permutation.byRank(switches, ranks),
+                Permutation.byRank(claims, ranks),
+                nets.stream().map(net -> net.order(ranks)).toList());
+    }
+
+    private int addSwitch(Switch change) {
+        int vertex = graph.addVertex(Role.SWITCH.hash((change.urgent() ? 1 : 0) + (change.deadEnd() ? 2 : 0)));
+        NetGraph source = nets.get(change.source());
+        graph.addEdge(vertex, source.root(), Role.SOURCE.hash());
+        source.addFormula(vertex, change.guard());
+        if (change.target() != Switch.OUTSIDE) {
+            NetGraph target = nets.get(change.target());
+            graph.addEdge(vertex, target.root(), Role.TARGET.hash());
+            for (Switch.KeptPlace kept : change.kept()) {
+                int pair = graph.addVertex(Role.KEPT_PLACE.hash(kept.keepsClock() ? 1 : 0));
+                graph.addEdge(vertex, pair, Role.PART.hash());
+                graph.addEdge(pair, source.place(kept.source()), Role.SOURCE.hash());
+                graph.addEdge(pair, target.place(kept.target()), Role.TARGET.hash());
+            }
+        }
+        return vertex;
+    }
+}

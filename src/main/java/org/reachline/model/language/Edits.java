@@ -1,0 +1,104 @@
+package org.reachline.model.language;
+
+import com.google.common.collect.MapDifference;
+import com.google.common.collect.Maps;
+import com.google.common.collect.Sets;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SortedSet;
+import java.util.TreeSet;
+import java.util.stream.Stream;
+import org.reachline.model.language.diagnostic.Excerpts;
+import org.reachline.model.language.diagnostic.ModelException;
+import org.reachline.model.language.text.Definition;
+import org.reachline.model.language.text.Definitions;
+
+/**
+ * How one valid model's text differs from another's. Comments, layout, order and the split into files do not count.
+ *
+ * @param modules the modules and configurations that were added, removed or changed in meaning, sorted. One whose
+ *     places, transitions or parameters were only renamed is not among them.
+ * @param descriptions a line for each statement that differs, up to a limit
+ */
+public record Edits(List<String> modules, List<String> descriptions, ModuleInvariants invariants) {
+    public static final Edits NONE = new Edits(List.of(), List.of(), ModuleInvariants.UNCHANGED);
+
+    private static final int MOST_DESCRIPTIONS = 40;
+    private static final int LONGEST_DESCRIPTION = 400;
+
+    /** Throws {@link ModelException} if one of the two cannot be read. */
+    public static Edits between(Sources old, Sources revised) {
+        Definitions before = ModelReader.definitions(old);
+        Definitions after = ModelReader.definitions(revised);
+        SortedSet<String> modules = new TreeSet<>();
+        List<String> lines = new ArrayList<>();
+        Map<Definitions.Title, Map<String, String>> allRenames = new HashMap<>();
+        for (Definitions.Title title :
+                Sets.union(after.blocks().keySet(), before.blocks().keySet())) {
+            Definition was = before.blocks().get(title);
+            Definition is = after.blocks().get(title);
+            if (was == null || is == null) {
+                modules.add(title.name());
+                lines.add((was == null ? "added " : "removed ") + title.keyword() + " " + title.name());
+                continue;
+            }
+            Map<String, String> renames = renames(was, is);
+            List<String> changes = changes(was, renames, is);
+            if (!changes.isEmpty()) {
+                modules.add(title.name());
+                // Names that were paired by their order are only a guess, which is kept if it explains more.
+                List<String> unrenamed = changes(was, Map.of(), is);
+                if (unrenamed.size() <= changes.size() + renames.size()) {
+                    renames = Map.of();
+                    changes = unrenamed;
+                }
+            }
+            allRenames.put(title, renames);
+            renames.forEach((from, to) -> lines.add(title.name() + ": renamed " + from + " to " + to));
+            changes.forEach(change -> lines.add(title.name() + ": " + change));
+        }
+        lines.addAll(changes(before.outside(), Map.of(), after.outside()));
+        return new Edits(List.copyOf(modules), shortened(lines), ModuleInvariants.between(before, after, allRenames));
+    }
+
+    /** Pairs the names that went with those that came, if they are as many. */
+    private static Map<String, String> renames(Definition was, Definition is) {
+        List<String> went = without(was.localNames(), is.localNames());
+        List<String> came = without(is.localNames(), was.localNames());
+        Map<String, String> renames = new LinkedHashMap<>();
+        for (int index = 0; went.size() == came.size() && index < went.size(); index++) {
+            renames.put(went.get(index), came.get(index));
+        }
+        return renames;
+    }
+
+    private static List<String> without(List<String> names, List<String> others) {
+        return List.copyOf(Sets.difference(new LinkedHashSet<>(names), Set.copyOf(others)));
+    }
+
+    private static List<String> changes(Definition was, Map<String, String> renames, Definition is) {
+        MapDifference<String, String> difference =
+                Maps.difference(was.statements().apply(renames), is.statements().apply(Map.of()));
+        List<String> changes = new ArrayList<>();
+        difference
+                .entriesDiffering()
+                .forEach((start, rest) ->
+                        changes.add("changed " + start + rest.leftValue() + " to " + start + rest.rightValue()));
+        difference.entriesOnlyOnLeft().forEach((start, rest) -> changes.add("removed " + start + rest));
+        difference.entriesOnlyOnRight().forEach((start, rest) -> changes.add("added " + start + rest));
+        return changes;
+    }
+
+    private static List<String> shortened(List<String> lines) {
+        Stream<String> first =
+                lines.stream().limit(MOST_DESCRIPTIONS).map(line -> Excerpts.of(line, LONGEST_DESCRIPTION));
+        int rest = lines.size() - MOST_DESCRIPTIONS;
+        return Stream.concat(first, rest > 0 ? Stream.of("and " + rest + " more") : Stream.empty())
+                .toList();
+    }
+}

@@ -1,0 +1,57 @@
+package org.reachline.model.language;
+
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.BiFunction;
+import java.util.function.Consumer;
+import org.reachline.model.Location;
+import org.reachline.model.language.diagnostic.Limit;
+import org.reachline.model.language.diagnostic.LimitedTotal;
+import org.reachline.model.language.syntax.Declaration;
+import org.reachline.model.language.syntax.Name;
+
+/** Visits the declarations of a file and its imports, each file once and where it is first imported. Use once. */
+final class ImportWalk {
+    private final Importer importer;
+    private final BiFunction<String, byte[], List<Declaration>> parser;
+    private final LimitedTotal textBytes = new LimitedTotal(Limit.TEXT_BYTES);
+
+    /** Finds the file that an import means, or throws {@link ModelException}. Equal names mean the same file. */
+    interface Importer {
+        SourceFile open(Name path);
+    }
+
+    ImportWalk(Importer importer, BiFunction<String, byte[], List<Declaration>> parser) {
+        this.importer = importer;
+        this.parser = parser;
+    }
+
+    void walk(SourceFile main, Consumer<Declaration> visitor) {
+        Set<String> visited = new HashSet<>(Set.of(main.name()));
+        Deque<Declaration> pending = new ArrayDeque<>(parse(main));
+        while (!pending.isEmpty()) {
+            Declaration declaration = pending.pop();
+            visitor.accept(declaration);
+            if (declaration instanceof Declaration.Import(Name path)) {
+                SourceFile file = importer.open(path);
+                if (visited.add(file.name())) {
+                    Limit.FILES.check(visited.size(), path.location());
+                    if (file.isXml()) {
+                        throw path.error(
+                                "cannot import " + path + ": it is XML, and only .tnces files can be imported");
+                    }
+                    parse(file).reversed().forEach(pending::push);
+                }
+            }
+        }
+    }
+
+    private List<Declaration> parse(SourceFile file) {
+        byte[] text = file.firstBytes(Limit.TEXT_BYTES.maximum() + 1);
+        textBytes.spend(text.length, new Location(file.name(), 0, 0));
+        return parser.apply(file.name(), text);
+    }
+}

@@ -1,0 +1,141 @@
+package org.reachline.model.language;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import org.reachline.model.Location;
+import org.reachline.model.Model;
+import org.reachline.model.Property;
+import org.reachline.model.language.diagnostic.Limit;
+import org.reachline.model.language.diagnostic.ModelException;
+import org.reachline.model.language.pnml.FormulaReader;
+import org.reachline.model.language.pnml.PnmlReader;
+import org.reachline.model.language.syntax.Declaration;
+import org.reachline.model.language.syntax.FileParser;
+import org.reachline.model.language.text.Definitions;
+import org.reachline.model.language.text.ModelBuilder;
+import org.reachline.model.language.text.PropertyResolver;
+
+/**
+ * Reads {@code .tnces} and PNML models, plain or gzipped. Whatever the bytes, the result is a model that obeys every
+ * rule of the language, or a {@link ModelException}. Thread-safe.
+ */
+public final class ModelReader {
+    private ModelReader() {}
+
+    public static Model read(Path main) {
+        return read(Sources.collect(main));
+    }
+
+    public static Model read(Sources sources) {
+        return parse(sources).model();
+    }
+
+    public static ParsedModel parse(Sources sources) {
+        Limit.FILES.check(sources.files().size(), sources.main());
+        Limit.STORED_BYTES.check(
+                sources.files().values().stream()
+                        .mapToLong(bytes -> bytes.length)
+                        .sum(),
+                sources.main());
+        FileIndex files = new FileIndex(sources);
+        SourceFile main = files.main();
+        if (main.length(1) == 0) {
+            throw new ModelException(new Location(main.name(), 1, 1), "the file is empty");
+        }
+        Questions questions = Objects.requireNonNullElse(sources.questions(), new Questions(null, null));
+        String query = questions.query();
+        String formulas = questions.formulas();
+        if (!main.isXml()) {
+            if (formulas != null) {
+                throw new ModelException(
+                        main.name(), "a formula file needs a PNML net; give this model its own properties");
+            }
+            return readText(files, main, query);
+        }
+        Model net = readPnml(main);
+        if (query != null) {
+            return new ParsedModel(net, List.of(new PropertyResolver(net).query(query)));
+        }
+        return new ParsedModel(
+                net,
+                formulas == null
+                        ? List.of()
+                        : readFormulas(
+                                files.find(formulas)
+                                        .orElseThrow(() -> new ModelException(
+                                                formulas, "the formula file is not among the model's files")),
+                                net));
+    }
+
+    /** Whether the files parse and declare something, but no configuration: they are there to be imported. */
+    public static boolean isLibrary(Sources sources) {
+        FileIndex files = new FileIndex(sources);
+        SourceFile main = files.main();
+        if (main.isXml() || surelyConfigures(main)) {
+            return false;
+        }
+        List<Declaration> declarations = declarations(files, main);
+        return !declarations.isEmpty() && declarations.stream().noneMatch(Declaration.Configuration.class::isInstance);
+    }
+
+    /** Whether a regular file starts like a PNML net, plain or gzipped. */
+    public static boolean looksLikeNet(Path file) throws IOException {
+        try (InputStream content = Files.newInputStream(file)) {
+            return new SourceFile(file.toString(), content.readNBytes(SourceFile.PROLOGUE_BYTES)).startsLikeNet();
+        }
+    }
+
+    static Definitions definitions(Sources sources) {
+        FileIndex files = new FileIndex(sources);
+        SourceFile main = files.main();
+        return main.isXml()
+                ? Definitions.ofNet(readPnml(main).configurations().getFirst())
+                : Definitions.of(declarations(files, main));
+    }
+
+    private static List<Declaration> declarations(FileIndex files, SourceFile main) {
+        List<Declaration> declarations = new ArrayList<>();
+        new ImportWalk(files::imported, FileParser::parse).walk(main, declarations::add);
+        return declarations;
+    }
+
+    private static Model readPnml(SourceFile file) {
+        return readXml(file, content -> PnmlReader.read(file.name(), content));
+    }
+
+    private static List<Property> readFormulas(SourceFile file, Model net) {
+        return readXml(file, content -> FormulaReader.read(file.name(), content, net));
+    }
+
+    private static <T> T readXml(SourceFile file, SourceFile.ContentReader<T> reader) {
+        // Unpacking twice costs little, and refuses a bomb before any of it is parsed.
+        Limit.XML_BYTES.check(file.length(Limit.XML_BYTES.maximum() + 1), file.name());
+        return file.read(reader);
+    }
+
+    private static ParsedModel readText(FileIndex files, SourceFile main, @Nullable String query) {
+        ModelBuilder builder = new ModelBuilder();
+        new ImportWalk(files::imported, FileParser::parse).walk(main, builder::add);
+        Model model = builder.build(main.name());
+        return new ParsedModel(
+                model,
+                builder.openInputs(),
+                builder.droppedInvariants(),
+                builder.bases(),
+                builder.findingRules(),
+                builder.properties(model, query));
+    }
+
+    /** Saves parsing nearly every model. The word is reserved, and neither a comment nor a string starts with it. */
+    private static boolean surelyConfigures(SourceFile file) {
+        return new String(file.firstBytes(Limit.TEXT_BYTES.maximum()), StandardCharsets.ISO_8859_1)
+                .contains("\nconfiguration ");
+    }
+}

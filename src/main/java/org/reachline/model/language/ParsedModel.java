@@ -1,0 +1,37 @@
+package org.reachline.model.language;
+
+import java.util.List;
+import java.util.Map;
+import org.reachline.model.Model;
+import org.reachline.model.Property;
+import org.reachline.model.language.text.DroppedInvariant;
+import org.reachline.model.language.text.FindingRules;
+import org.reachline.model.language.text.OpenInput;
+
+/**
+ * A model, with what only its text shows.
+ *
+ * @param bases the configuration that each extends, by name
+ */
+public record ParsedModel(
+        Model model,
+        List<OpenInput> openInputs,
+        List<DroppedInvariant> droppedInvariants,
+        Map<String, String> bases,
+        FindingRules findingRules,
+        List<Property> properties) {
+    public ParsedModel {
+        openInputs = List.copyOf(openInputs);
+        droppedInvariants = List.copyOf(droppedInvariants);
+        bases = Map.copyOf(bases);
+    }
+
+    /** For a model whose text shows nothing more. */
+    public ParsedModel(Model model) {
+        this(model, List.of());
+    }
+
+    public ParsedModel(Model model, List<Property> properties) {
+        this(model, List.of(), List.of(), Map.of(), FindingRules.DEFAULT, properties);
+    }
+}

@@ -1,0 +1,109 @@
+package org.reachline.model.language;
+
+import static com.google.common.base.Preconditions.checkArgument;
+import static java.util.Objects.requireNonNull;
+
+import com.fasterxml.jackson.annotation.JsonInclude;
+import com.google.common.collect.ImmutableSortedMap;
+import com.google.common.collect.Maps;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import org.reachline.model.language.diagnostic.ModelException;
+
+/**
+ * All the files of one model, as stored on disk: what a client sends to a cluster. Names are only labels, and reading
+ * a model from here never touches a disk. The arrays are never changed.
+ *
+ * @param files by name; an import means the name that {@link ImportPaths#resolve} gives
+ * @param links the imports that mean another name instead, as symbolic links cause, or that have failed (see {@link
+ *     ImportPaths#FAULT}); keyed by {@link ImportPaths#join}
+ * @param against the old model that this one is to be compared with
+ */
+public record Sources(
+        String main,
+        Map<String, byte[]> files,
+        Map<String, String> links,
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Sources against,
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Questions questions) {
+    public Sources(
+            String main,
+            Map<String, byte[]> files,
+            @Nullable Map<String, String> links,
+            @Nullable Sources against,
+            @Nullable Questions questions) {
+        checkArgument(against == null || against.against == null, "the old model cannot have an old model of its own");
+        this.main = requireNonNull(main, "main");
+        this.files = ImmutableSortedMap.copyOf(files);
+        this.links = ImmutableSortedMap.copyOf(links == null ? Map.<String, String>of() : links);
+        this.against = against;
+        this.questions = questions;
+    }
+
+    public Sources(String main, Map<String, byte[]> files, Map<String, String> links, @Nullable Sources against) {
+        this(main, files, links, against, null);
+    }
+
+    public Sources(String main, Map<String, byte[]> files, Map<String, String> links) {
+        this(main, files, links, null);
+    }
+
+    public Sources(String main, Map<String, byte[]> files) {
+        this(main, files, Map.of());
+    }
+
+    public Sources withAgainst(@Nullable Sources old) {
+        return new Sources(main, files, links, old, questions);
+    }
+
+    /** Returns the same model with a formula file, which is the main file of other sources. */
+    public Sources withFormulas(Sources formulas) {
+        Map<String, byte[]> all = new HashMap<>(files);
+        all.putAll(formulas.files);
+        return new Sources(main, all, links, against, new Questions(formulas.main, null));
+    }
+
+    /** Returns the same model with a query, and compared with no other. */
+    public Sources withQuery(String formula) {
+        return new Sources(main, files, links, null, new Questions(null, formula));
+    }
+
+    public boolean holdQuery() {
+        return questions != null && questions.query() != null;
+    }
+
+    /**
+     * Reads the files as far as the first fault, which reading the model from them then meets again. Throws {@link
+     * ModelException} only if the main file cannot be read.
+     */
+    public static Sources collectUpToFault(Path main) {
+        return new SourceCollector().collectUpToFault(main);
+    }
+
+    /** Reads a file and all that it imports. Throws {@link ModelException} if one cannot be found or read. */
+    public static Sources collect(Path main) {
+        return new SourceCollector().collect(main);
+    }
+
+    @Override
+    public boolean equals(Object other) {
+        return other instanceof Sources that
+                && main.equals(that.main)
+                && links.equals(that.links)
+                && Objects.equals(against, that.against)
+                && Objects.equals(questions, that.questions)
+                && contents().equals(that.contents());
+    }
+
+    @Override
+    public int hashCode() {
+        return Objects.hash(main, links, against, questions, contents());
+    }
+
+    private Map<String, ByteBuffer> contents() {
+        return Maps.transformValues(files, ByteBuffer::wrap);
+    }
+}

@@ -1,0 +1,40 @@
+package org.reachline.model.language.diagnostic;
+
+import java.util.Locale;
+import org.reachline.model.Location;
+
+/** The largest input that is read. Together these bound the time, memory and stack that any file can cost. */
+public enum Limit {
+    FILES(4_096, "files in one model"),
+    STORED_BYTES(64 << 20, "bytes in the files of one model"),
+    TEXT_BYTES(8 << 20, "bytes of .tnces text in one model"),
+    XML_BYTES(256 << 20, "bytes of unpacked PNML"),
+    XML_NODE(1 << 20, "characters of labels in one PNML place, transition or arc, or of one contest property"),
+    NAME_LENGTH(1_000, "characters in a name, number or string"),
+    NESTING(100, "levels of nesting"),
+    INSTANCES(100_000, "instances in one configuration"),
+    ELEMENTS(2_000_000, "elements (places, transitions, arcs, signals, terms) in the flattened model");
+
+    private final int maximum;
+    private final String unit;
+
+    Limit(int maximum, String unit) {
+        this.maximum = maximum;
+        this.unit = unit;
+    }
+
+    public int maximum() {
+        return maximum;
+    }
+
+    /** Throws {@link ModelException} if an amount is past this limit. */
+    public void check(long amount, Location location) {
+        if (amount > maximum) {
+            throw new ModelException(location, String.format(Locale.ROOT, "past the limit of %,d %s", maximum, unit));
+        }
+    }
+
+    public void check(long amount, String file) {
+        check(amount, new Location(file, 0, 0));
+    }
+}

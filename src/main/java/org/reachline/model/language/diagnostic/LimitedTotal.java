@@ -1,0 +1,19 @@
+package org.reachline.model.language.diagnostic;
+
+import org.reachline.model.Location;
+
+/** A running total that is held to a limit. Not thread-safe. */
+public final class LimitedTotal {
+    private final Limit limit;
+    private long spent;
+
+    public LimitedTotal(Limit limit) {
+        this.limit = limit;
+    }
+
+    /** Throws {@link ModelException} if the total passes the limit. */
+    public void spend(long amount, Location location) {
+        spent += amount;
+        limit.check(spent, location);
+    }
+}

@@ -1,0 +1,21 @@
+package org.reachline.model.language.diagnostic;
+
+import java.nio.charset.StandardCharsets;
+import org.reachline.model.Location;
+
+/** A model cannot be read. The message is for the user: {@code file:line:column: cause}. */
+public final class ModelException extends RuntimeException {
+    public ModelException(Location location, String cause) {
+        super(encodable((location.line() == 0 ? location.file() : location.toString()) + ": " + cause));
+    }
+
+    /** For a fault of a whole file. */
+    public ModelException(String file, String cause) {
+        this(new Location(file, 0, 0), cause);
+    }
+
+    /** A parser may quote half of a surrogate pair, which no file or message can hold. It becomes a question mark. */
+    private static String encodable(String message) {
+        return new String(message.getBytes(StandardCharsets.UTF_8), StandardCharsets.UTF_8);
+    }
+}

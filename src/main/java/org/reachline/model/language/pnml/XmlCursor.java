@@ -1,0 +1,269 @@
+package org.reachline.model.language.pnml;
+
+import com.ctc.wstx.api.WstxInputProperties;
+import com.ctc.wstx.stax.WstxInputFactory;
+import com.google.common.base.CharMatcher;
+import com.google.common.base.Splitter;
+import java.io.InputStream;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.BiConsumer;
+import java.util.stream.Stream;
+import javax.xml.stream.XMLInputFactory;
+import javax.xml.stream.XMLStreamConstants;
+import javax.xml.stream.XMLStreamException;
+import javax.xml.stream.XMLStreamReader;
+import org.codehaus.stax2.XMLInputFactory2;
+import org.jspecify.annotations.Nullable;
+import org.reachline.model.Location;
+import org.reachline.model.language.diagnostic.Limit;
+import org.reachline.model.language.diagnostic.LimitedTotal;
+import org.reachline.model.language.diagnostic.ModelException;
+
+/**
+ * Walks an XML document in bounded memory. It reads no DTD and no entity, so it opens no other file. Not thread-safe.
+ */
+final class XmlCursor {
+    private static final int MOST_CHARACTERS_IN_A_TEXT = 1 << 20;
+    private static final XMLInputFactory FACTORY = factory();
+
+    private final String file;
+    private final XMLStreamReader reader;
+
+    /** Makes something of a whole document. */
+    interface DocumentReader<T> {
+        T read(XmlCursor xml) throws XMLStreamException;
+    }
+
+    /** Reads the element just entered to its end. */
+    interface ElementReader {
+        void read() throws XMLStreamException;
+    }
+
+    private XmlCursor(String file, InputStream content) throws XMLStreamException {
+        this.file = file;
+        this.reader = FACTORY.createXMLStreamReader(content);
+    }
+
+    /** Throws {@link ModelException} if the content is no XML. */
+    static <T> T read(String file, InputStream content, DocumentReader<T> document) {
+        try {
+            return document.read(new XmlCursor(file, content));
+        } catch (XMLStreamException e) {
+            String cause = "cannot read the XML: "
+                    + String.valueOf(e.getMessage()).lines().findFirst().orElse("");
+            throw e.getLocation() == null
+                    ? new ModelException(file, cause)
+                    : new ModelException(
+                            new Location(
+                                    file,
+                                    e.getLocation().getLineNumber(),
+                                    e.getLocation().getColumnNumber()),
+                            cause);
+        }
+    }
+
+    private static XMLInputFactory factory() {
+        XMLInputFactory factory = new WstxInputFactory();
+        factory.setProperty(XMLInputFactory.SUPPORT_DTD, false);
+        factory.setProperty(XMLInputFactory.IS_SUPPORTING_EXTERNAL_ENTITIES, false);
+        factory.setProperty(XMLInputFactory.IS_NAMESPACE_AWARE, false);
+        factory.setProperty(XMLInputFactory2.P_LAZY_PARSING, false);
+        factory.setProperty(WstxInputProperties.P_MAX_ELEMENT_DEPTH, Limit.NESTING.maximum());
+        factory.setProperty(WstxInputProperties.P_MAX_TEXT_LENGTH, MOST_CHARACTERS_IN_A_TEXT);
+        return factory;
+    }
+
+    /** Moves into the next child of the open element. If there is none, closes that element and returns false. */
+    boolean nextChild() throws XMLStreamException {
+        return nextChild(null, new LimitedTotal(Limit.XML_NODE));
+    }
+
+    private boolean nextChild(@Nullable StringBuilder text, LimitedTotal size) throws XMLStreamException {
+        while (true) {
+            switch (reader.next()) {
+                case XMLStreamConstants.START_ELEMENT -> {
+                    return true;
+                }
+                case XMLStreamConstants.END_ELEMENT, XMLStreamConstants.END_DOCUMENT -> {
+                    return false;
+                }
+                case XMLStreamConstants.CHARACTERS, XMLStreamConstants.CDATA -> {
+                    if (text != null && !(text.isEmpty() && reader.isWhiteSpace())) {
+                        size.spend(reader.getTextLength(), location());
+                        text.append(reader.getText());
+                    }
+                }
+                case XMLStreamConstants.DTD -> refuseDefaults(reader.getText());
+                default -> {} // Comments and processing instructions mean nothing.
+            }
+        }
+    }
+
+    /** A default is quoted in an attribute list, or comes from a parameter entity. */
+    private void refuseDefaults(String declarations) {
+        for (String declaration : Splitter.on("<!").split(declarations)) {
+            if ((declaration.startsWith("ATTLIST") && CharMatcher.anyOf("\"'").matchesAnyOf(declaration))
+                    || (declaration.startsWith("ENTITY") && declaration.contains("%"))) {
+                throw new ModelException(
+                        location(),
+                        "an attribute's default in a DTD is not supported; write the attribute on each element");
+            }
+        }
+    }
+
+    /** Returns the name of the element just entered. */
+    String name() {
+        String name = reader.getLocalName();
+        return name.substring(name.indexOf(':') + 1);
+    }
+
+    /** Returns the element just entered, without its content. */
+    Element start() {
+        Map<String, String> attributes = new HashMap<>();
+        for (int index = 0; index < reader.getAttributeCount(); index++) {
+            attributes.put(reader.getAttributeLocalName(index), reader.getAttributeValue(index));
+        }
+        return new Element(name(), attributes, "", List.of(), location());
+    }
+
+    /** Reads the element just entered to its end. Of cosmetic labels it keeps only the tools' data. */
+    Element read() throws XMLStreamException {
+        return read(new LimitedTotal(Limit.XML_NODE), false);
+    }
+
+    /** Reads the element just entered to its end, and leaves nothing out. */
+    Element readWhole() throws XMLStreamException {
+        return readWhole(new LimitedTotal(Limit.XML_NODE));
+    }
+
+    private Element readWhole(LimitedTotal size) throws XMLStreamException {
+        Element start = start(size);
+        StringBuilder text = new StringBuilder();
+        List<Element> children = new ArrayList<>();
+        while (nextChild(text, size)) {
+            children.add(readWhole(size));
+        }
+        return new Element(start.name(), start.attributes(), text.toString(), children, start.location());
+    }
+
+    private Element start(LimitedTotal size) {
+        return charged(start(), size);
+    }
+
+    private static Element charged(Element kept, LimitedTotal size) {
+        size.spend(kept.words().mapToLong(word -> word.length() + 1L).sum(), kept.location());
+        return kept;
+    }
+
+    private Element read(LimitedTotal size, boolean inToolData) throws XMLStreamException {
+        Element start = start(size);
+        Element note = null;
+        boolean isToolData = inToolData || start.name().equals(Labels.TOOL_DATA);
+        StringBuilder text = new StringBuilder();
+        List<Element> children = new ArrayList<>();
+        while (nextChild(text, size)) {
+            if (isToolData && Labels.isIgnoredInToolData(start.name(), name())) {
+                skip();
+            } else if (!isToolData && Labels.isCosmetic(name())) {
+                Element cosmetic = start();
+                boolean holdsValue = readCosmetic(new CosmeticWords(start.name(), name()), size, children);
+                note = holdsValue || !cosmetic.name().equals("graphics") ? cosmetic : note;
+            } else {
+                children.add(read(size, isToolData));
+            }
+        }
+        Element element = new Element(start.name(), start.attributes(), text.toString(), children, start.location());
+        if (note != null) {
+            Labels.requireValueBeside(note, element);
+        }
+        for (Element child : children) {
+            if (child.name().equals(Labels.TOOL_DATA) && !Setting.valueOf(child).isEmpty()) {
+                Labels.requireValueBeside(child, element);
+            }
+        }
+        return element;
+    }
+
+    /** Reads a part of a cosmetic label, and keeps what counts as a tool's data. Returns whether it holds a value. */
+    private boolean readCosmetic(CosmeticWords words, LimitedTotal size, List<Element> toolData)
+            throws XMLStreamException {
+        String name = name();
+        if (Labels.mayHaveStrayed(name)) {
+            toolData.add(Labels.asToolData(read(size, true)));
+            return false;
+        }
+        if (name.equals(Labels.TOOL_DATA) || Labels.isAnalysis(name) || Labels.isStyle(name)) {
+            seekToolData(() -> toolData.add(read(size, true)));
+            return false;
+        }
+        Element start = start();
+        Labels.refuseIfMisplaced(start);
+        if (words.isSetting(start)) {
+            toolData.add(Labels.asToolData(read(size, true)));
+            return false;
+        }
+        words.settingsIn(start).ifPresent(settings -> toolData.add(Labels.asToolData(charged(settings, size))));
+        boolean isGraphics = name.equals("graphics");
+        boolean holdsValue = Setting.holdsValue(start) || (isGraphics && start.hasAny(Element.VALUE_HOLDERS));
+        StringBuilder text = new StringBuilder();
+        while (nextChild(isGraphics ? text : null, size)) {
+            holdsValue |= readCosmetic(words, size, toolData);
+        }
+        return holdsValue || !Element.SPACE.matchesAllOf(text);
+    }
+
+    /** Moves to the end of the element just entered. At each tool's data in it, the reader takes over for that. */
+    void seekToolData(ElementReader toolData) throws XMLStreamException {
+        if (name().equals(Labels.TOOL_DATA)) {
+            toolData.read();
+        } else if (Labels.isAnalysis(name())) {
+            skip();
+        } else {
+            Labels.refuseIfMisplaced(start());
+            while (nextChild()) {
+                seekToolData(toolData);
+            }
+        }
+    }
+
+    /**
+     * Reads the tool's data just entered, which may be too large to keep. Passes on each element of it, with its text and
+     * those children that hold its name or value, and with the elements around it.
+     */
+    Element scan(List<Element> around, BiConsumer<Element, List<Element>> visitor) throws XMLStreamException {
+        Element start = start();
+        List<Element> path = Stream.concat(around.stream(), Stream.of(start)).toList();
+        LimitedTotal size = new LimitedTotal(Limit.XML_NODE);
+        StringBuilder text = new StringBuilder();
+        List<Element> values = new ArrayList<>();
+        while (nextChild(text, size)) {
+            if (Labels.isIgnoredInToolData(start.name(), name())) {
+                skip();
+            } else {
+                Element child = scan(path, visitor);
+                if (Setting.holdsNameOrValue(child)
+                        && values.stream().map(Element::name).noneMatch(child.name()::equals)) {
+                    values.add(child);
+                }
+            }
+        }
+        Element element = new Element(start.name(), start.attributes(), text.toString(), values, start.location());
+        visitor.accept(element, around);
+        return element;
+    }
+
+    /** Moves to the end of the element just entered. */
+    private void skip() throws XMLStreamException {
+        while (nextChild()) {
+            skip();
+        }
+    }
+
+    Location location() {
+        return new Location(
+                file, reader.getLocation().getLineNumber(), reader.getLocation().getColumnNumber());
+    }
+}

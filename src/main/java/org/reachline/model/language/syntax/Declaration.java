@@ -1,0 +1,40 @@
+package org.reachline.model.language.syntax;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** A declaration at the top level of a file. */
+public sealed interface Declaration {
+    /** Reads another file, given relative to this one. */
+    record Import(Name path) implements Declaration {}
+
+    /** {@code initial}, {@code firing} or {@code timing}, with its value. */
+    record Setting(Name keyword, Name value) implements Declaration {}
+
+    /** A name for a number. */
+    record Constant(Name name, Operand value) implements Declaration {}
+
+    /** Waives a built-in property or a kind of warning, in one configuration or else in all. */
+    record Allow(Name name, @Nullable Name configuration) implements Declaration {}
+
+    /** Makes a kind of warning a finding. */
+    record Deny(Name name) implements Declaration {}
+
+    /** A property of the whole graph. With a response it is a {@code leads to}, whose trigger is the formula. */
+    record Property(
+            Name name,
+            PropertyExpression formula,
+            @Nullable PropertyExpression response,
+            @Nullable Operand limit) implements Declaration {}
+
+    /** A module; its parameters are its first members. */
+    record ModuleType(Name name, List<Member> members) implements Declaration {}
+
+    /** A configuration, with the one that it extends. */
+    record Configuration(Name name, @Nullable Name base, List<Member> members) implements Declaration {}
+
+    /** A switch; without {@code when}, its guard is an empty conjunction. */
+    record Switch(
+            Name name, Name source, Name target, Expression guard, boolean keepsAll, List<Name> kept, boolean urgent)
+            implements Declaration {}
+}

@@ -1,0 +1,84 @@
+package org.reachline.model.language.syntax;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** A declaration inside a module or configuration. */
+public sealed interface Member {
+    /** A member that declares a name. */
+    sealed interface Named extends Member {
+        Name name();
+    }
+
+    /** The two kinds of port. */
+    enum Signal {
+        EVENT,
+        CONDITION
+    }
+
+    /** A number that each instance supplies. */
+    record Parameter(Name name) implements Named {}
+
+    /** An input port. */
+    record Input(Name name, Signal signal) implements Named {}
+
+    /** An output port. */
+    sealed interface Output extends Named {
+        default Signal signal() {
+            return this instanceof EventOutput ? Signal.EVENT : Signal.CONDITION;
+        }
+    }
+
+    /** Occurs when any of its sources does. */
+    record EventOutput(Name name, List<Reference> sources) implements Output {}
+
+    /** Has the value of its test. */
+    record ConditionOutput(Name name, Test test) implements Output {}
+
+    /** A place with its initial tokens. */
+    record Place(Name name, Operand tokens) implements Named {}
+
+    /** A transition; {@code triggers} are the names after {@code on}. */
+    record Transition(
+            Name name,
+            List<Arc> takes,
+            List<Arc> puts,
+            List<Test> tests,
+            List<Name> triggers,
+            boolean needsAllTriggers,
+            boolean anytime)
+            implements Named {}
+
+    /** An instance of a module. */
+    record Instance(Name name, Name module, List<Operand> arguments) implements Named {}
+
+    /** A formula that must always hold. */
+    record Invariant(Name name, Expression formula) implements Named {}
+
+    /** One source joined to one target. */
+    record Connection(Reference source, Reference target) implements Member {
+        /** Returns a text that is equal for equal connections, wherever they are written. */
+        public String text() {
+            return source.text() + " -> " + target.text();
+        }
+    }
+
+    /** Drops an inherited instance. */
+    record Removal(Name instance) implements Member {}
+
+    /** Drops an inherited invariant. */
+    record InvariantRemoval(Name invariant) implements Member {}
+
+    /** Drops an inherited connection. */
+    record Disconnection(Connection connection) implements Member {}
+
+    /** An arc; {@code latest} is null for {@code inf}. */
+    record Arc(
+            Name place,
+            Operand weight,
+            Operand earliest,
+            @Nullable Operand latest) {}
+
+    /** {@code subject >= threshold}, or its opposite. The threshold is null where none is written. */
+    record Test(Reference subject, @Nullable Operand threshold, boolean positive) {}
+}

@@ -1,0 +1,53 @@
+package org.reachline.model.language.syntax;
+
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/** A formula of a property or a query, as written. */
+public sealed interface PropertyExpression {
+    /** The operators, each with the words around and between its operands. */
+    enum Operator {
+        DEADLOCK("deadlock", "", ""),
+        NOT("not ", "", ""),
+        AND("(", " and ", ")"),
+        OR("(", " or ", ")"),
+        IMPLIES("(", " implies ", ")"),
+        EX("EX ", "", ""),
+        AX("AX ", "", ""),
+        EF("EF ", "", ""),
+        AF("AF ", "", ""),
+        EG("EG ", "", ""),
+        AG("AG ", "", ""),
+        EU("E[", " U ", "]"),
+        AU("A[", " U ", "]");
+
+        private final String before;
+        private final String between;
+        private final String after;
+
+        Operator(String before, String between, String after) {
+            this.before = before;
+            this.between = between;
+            this.after = after;
+        }
+
+        /** Writes it with its operands. Their order does not show where it means nothing. */
+        public String spell(Stream<String> operands) {
+            return (this == AND || this == OR ? operands.sorted() : operands)
+                    .collect(Collectors.joining(between, before, after));
+        }
+    }
+
+    /** A path alone, or a comparison. */
+    record Atom(Expression test) implements PropertyExpression {}
+
+    /** {@code in configuration} */
+    record In(Name configuration) implements PropertyExpression {}
+
+    /** {@code live path}, which is only ever a whole property. */
+    record Live(Reference path) implements PropertyExpression {}
+
+    /** An operator with its operands. */
+    record Applied(Operator operator, List<PropertyExpression> operands) implements PropertyExpression {}
+}

@@ -1,0 +1,36 @@
+package org.reachline.model.language.text;
+
+import com.google.common.collect.Sets;
+import java.util.EnumSet;
+import java.util.Locale;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Stream;
+
+/** What {@code allow} can name: a built-in property, a kind of warning, or a deadlock that is a planned end. */
+public enum Allowance {
+    NO_STANDSTILL,
+    KEEP_ALL_LOSES_NOTHING,
+    NO_INVARIANT_DROPPED,
+    EVERY_TARGET_ENTERED,
+    NO_TIME_LOCK,
+    DEADLOCK,
+    UNCONNECTED_INPUT,
+    NEVER_ENTERED,
+    NEVER_FIRES,
+    SWITCH_ONLY,
+    ZERO_TIME_CYCLE,
+    TIME_LOCK_UNDECIDED;
+
+    /** What {@code deny} can name. */
+    static final Set<Allowance> WARNINGS = Sets.immutableEnumSet(EnumSet.range(UNCONNECTED_INPUT, TIME_LOCK_UNDECIDED));
+
+    /** Returns the name that users write and see. */
+    public String word() {
+        return name().toLowerCase(Locale.ROOT);
+    }
+
+    public static Optional<Allowance> named(String word) {
+        return Stream.of(values()).filter(one -> one.word().equals(word)).findFirst();
+    }
+}

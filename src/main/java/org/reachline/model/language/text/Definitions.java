@@ -1,0 +1,114 @@
+package org.reachline.model.language.text;
+
+import static java.util.stream.Collectors.joining;
+
+import com.google.common.collect.Iterables;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.IntFunction;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.reachline.model.Configuration;
+import org.reachline.model.Transition;
+import org.reachline.model.language.syntax.Declaration;
+import org.reachline.model.language.syntax.Member;
+import org.reachline.model.language.syntax.Name;
+
+/**
+ * What a valid model's text says, without its comments, layout and order.
+ *
+ * @param blocks the modules and configurations, by their keyword and name
+ * @param outside the switches, settings, constants and properties
+ */
+public record Definitions(Map<Title, Definition> blocks, Definition outside) {
+    /** Modules and configurations have a namespace each. */
+    public record Title(String keyword, String name) {}
+
+    public static Definitions of(List<Declaration> declarations) {
+        Constants constants = new Constants();
+        Iterables.filter(declarations, Declaration.Constant.class).forEach(constants::declare);
+        constants.resolve();
+        MemberText text = new MemberText(List.of(), constants, Map.of());
+        Map<Title, Definition> blocks = new LinkedHashMap<>();
+        Map<String, String> outside = new LinkedHashMap<>();
+        for (Declaration declaration : declarations) {
+            switch (declaration) {
+                case Declaration.ModuleType(Name name, List<Member> members) ->
+                    blocks.put(new Title("module", name.text()), block(members, null, constants));
+                case Declaration.Configuration(Name name, Name base, List<Member> members) ->
+                    blocks.put(new Title("configuration", name.text()), block(members, base, constants));
+                case Declaration.Switch change ->
+                    outside.put("switch " + change.name().text(), describe(change, text));
+                case Declaration.Setting(Name keyword, Name value) -> outside.put(keyword.text(), " " + value.text());
+                case Declaration.Constant constant ->
+                    outside.put("constant " + constant.name().text(), " = " + constants.value(constant.name()));
+                case Declaration.Allow(Name name, Name where) ->
+                    outside.put("allow " + name.text() + (where == null ? "" : " in " + where.text()), "");
+                case Declaration.Deny(Name name) -> outside.put("deny " + name.text(), "");
+                case Declaration.Property property ->
+                    outside.put("property " + property.name().text(), " : " + text.property(property));
+                case Declaration.Import _ -> {}
+            }
+        }
+        return new Definitions(blocks, new Definition(List.of(), _ -> outside));
+    }
+
+    /** Takes a PNML net as one module. */
+    public static Definitions ofNet(Configuration net) {
+        Map<String, String> statements = new LinkedHashMap<>();
+        net.places().forEach(place -> statements.put("place " + place.name(), " = " + place.tokens()));
+        IntFunction<String> place = index -> net.places().get(index).name();
+        for (Transition transition : net.transitions()) {
+            Stream<String> takes =
+                    transition.takes().stream().map(take -> take.weight() + " * " + place.apply(take.place()));
+            Stream<String> puts =
+                    transition.puts().stream().map(put -> put.weight() + " * " + place.apply(put.place()));
+            Stream<String> tests = transition.tests().stream()
+                    .map(test -> " when " + place.apply(test.place()) + (test.atLeast() ? " >= " : " < ")
+                            + test.threshold());
+            statements.put(
+                    "transition " + transition.name(),
+                    " : " + takes.sorted().collect(joining(" + ")) + " -> "
+                            + puts.sorted().collect(joining(" + "))
+                            + tests.sorted().collect(joining()));
+        }
+        Title title = new Title("module", net.instances().getFirst().module());
+        return new Definitions(Map.of(title, new Definition(List.of(), _ -> statements)), Definition.ABSENT);
+    }
+
+    private static Definition block(List<Member> members, @Nullable Name base, Constants constants) {
+        List<String> localNames = members.stream()
+                .filter(member -> member instanceof Member.Parameter
+                        || member instanceof Member.Place
+                        || member instanceof Member.Transition)
+                .map(member -> ((Member.Named) member).name().text())
+                .toList();
+        return new Definition(localNames, renames -> {
+            MemberText text = new MemberText(members, constants, renames);
+            Map<String, String> statements = new LinkedHashMap<>();
+            if (base != null) {
+                statements.put("extends", " " + base.text());
+            }
+            int parameters = 0;
+            for (Member member : members) {
+                Map.Entry<String, String> statement = text.of(member);
+                statements.put(
+                        statement.getKey(),
+                        member instanceof Member.Parameter ? " at position " + ++parameters : statement.getValue());
+            }
+            return statements;
+        });
+    }
+
+    private static String describe(Declaration.Switch change, MemberText text) {
+        String guard = text.formula(change.guard());
+        String kept = change.keepsAll()
+                ? "all"
+                : change.kept().stream().map(Name::text).sorted().collect(joining(", "));
+        return (change.urgent() ? " (urgent)" : "") + " : " + change.source().text() + " -> "
+                + change.target().text()
+                + (guard.isEmpty() ? "" : " when " + guard)
+                + (kept.isEmpty() ? "" : " keep " + kept);
+    }
+}

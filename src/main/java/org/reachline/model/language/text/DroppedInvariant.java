@@ -1,0 +1,10 @@
+package org.reachline.model.language.text;
+
+import org.reachline.model.Location;
+
+/**
+ * An inherited invariant that a configuration loses by removing an instance, although it also names one that stays.
+ *
+ * @param location where that instance is removed
+ */
+public record DroppedInvariant(String configuration, String invariant, String instance, Location location) {}

@@ -1,0 +1,65 @@
+package org.reachline.model.language.text;
+
+import com.google.common.collect.ImmutableSetMultimap;
+import com.google.common.collect.Sets;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Set;
+import org.reachline.model.language.syntax.Declaration;
+import org.reachline.model.language.syntax.Name;
+
+/**
+ * What a model's {@code allow} and {@code deny} lines say.
+ *
+ * @param waivedIn the names of the configurations in which each is waived alone
+ * @param denied the kinds of warning that are findings
+ */
+public record FindingRules(
+        Set<Allowance> waived, ImmutableSetMultimap<Allowance, String> waivedIn, Set<Allowance> denied) {
+    public static final FindingRules DEFAULT = new FindingRules(Set.of(), ImmutableSetMultimap.of(), Set.of());
+
+    static FindingRules of(
+            List<Declaration.Allow> allows,
+            List<Declaration.Deny> denials,
+            Namespace<Declaration.Configuration> configurations) {
+        Set<Allowance> waived = EnumSet.noneOf(Allowance.class);
+        ImmutableSetMultimap.Builder<Allowance, String> waivedIn = ImmutableSetMultimap.builder();
+        for (Declaration.Allow allow : allows) {
+            Allowance what =
+                    oneOf(EnumSet.allOf(Allowance.class), allow.name(), "built-in property or kind of warning");
+            if (allow.configuration() != null) {
+                waivedIn.put(
+                        what, configurations.get(allow.configuration()).name().text());
+            } else if (what == Allowance.DEADLOCK) {
+                throw allow.name().error("say where the line is meant to end: 'allow deadlock in CONFIGURATION'");
+            } else {
+                waived.add(what);
+            }
+        }
+        Set<Allowance> denied = EnumSet.noneOf(Allowance.class);
+        for (Declaration.Deny deny : denials) {
+            Allowance kind = oneOf(Allowance.WARNINGS, deny.name(), "kind of warning");
+            if (waived.contains(kind)) {
+                throw deny.name().error(deny.name() + " is both denied and allowed everywhere");
+            }
+            denied.add(kind);
+        }
+        return new FindingRules(Sets.immutableEnumSet(waived), waivedIn.build(), Sets.immutableEnumSet(denied));
+    }
+
+    /** Whether it is waived in the whole model. */
+    public boolean allows(Allowance what) {
+        return waived.contains(what);
+    }
+
+    public boolean allows(Allowance what, String configuration) {
+        return allows(what) || waivedIn.containsEntry(what, configuration);
+    }
+
+    private static Allowance oneOf(Set<Allowance> choices, Name name, String kind) {
+        return Allowance.named(name.text())
+                .filter(choices::contains)
+                .orElseThrow(() ->
+                        name.unknown(kind, choices.stream().map(Allowance::word).toList()));
+    }
+}

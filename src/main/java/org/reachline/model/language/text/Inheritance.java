@@ -1,0 +1,153 @@
+package org.reachline.model.language.text;
+
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.reachline.model.language.diagnostic.Limit;
+import org.reachline.model.language.diagnostic.LimitedTotal;
+import org.reachline.model.language.syntax.Declaration;
+import org.reachline.model.language.syntax.Member;
+import org.reachline.model.language.syntax.Name;
+import org.reachline.model.language.syntax.Reference;
+
+/** Resolves {@code extends}, so that each configuration's block holds all its members. Use once. */
+final class Inheritance {
+    private final Constants constants;
+    private final List<DroppedInvariant> droppedInvariants = new ArrayList<>();
+
+    Inheritance(Constants constants) {
+        this.constants = constants;
+    }
+
+    List<DroppedInvariant> droppedInvariants() {
+        return droppedInvariants;
+    }
+
+    /**
+     * Returns a block for each configuration, in the order declared. Each is also passed to {@code check}, bases first.
+     */
+    Namespace<Block> resolve(Namespace<Declaration.Configuration> declared, Consumer<Block> check) {
+        Set<Integer> basesFirst = DependencyOrder.of(
+                IntStream.range(0, declared.size()).boxed().toList(),
+                index -> Stream.ofNullable(declared.values().get(index).base())
+                        .map(declared::indexOf)
+                        .toList(),
+                cycle -> declared.values()
+                        .get(cycle.getFirst())
+                        .name()
+                        .error("a configuration extends itself: "
+                                + DependencyOrder.describe(
+                                        cycle,
+                                        index -> declared.values()
+                                                .get(index)
+                                                .name()
+                                                .text())));
+        LimitedTotal inherited = new LimitedTotal(Limit.ELEMENTS);
+        Namespace<Block> resolved = new Namespace<>("configuration");
+        for (int index : basesFirst) {
+            Declaration.Configuration configuration = declared.values().get(index);
+            Name base = configuration.base();
+            Block own = new Block(configuration.name(), configuration.members(), constants);
+            Block block = base == null ? withoutBase(own) : extend(resolved.get(base), own, inherited);
+            check.accept(block);
+            resolved.declare(block.name, block);
+        }
+        Namespace<Block> ordered = new Namespace<>("configuration");
+        declared.values()
+                .forEach(configuration -> ordered.declare(configuration.name(), resolved.get(configuration.name())));
+        return ordered;
+    }
+
+    private static Block withoutBase(Block own) {
+        Optional<Name> removed = Stream.concat(
+                        own.removals.values().stream().map(Member.Removal::instance),
+                        own.removedInvariants.values().stream())
+                .findFirst();
+        if (removed.isPresent()) {
+            throw removed.get().error("'remove' needs a configuration that 'extends' another");
+        }
+        if (!own.disconnections.isEmpty()) {
+            throw own.disconnections
+                    .getFirst()
+                    .source()
+                    .first()
+                    .error("'disconnect' needs a configuration that 'extends' another");
+        }
+        return own;
+    }
+
+    private Block extend(Block base, Block own, LimitedTotal inherited) {
+        inherited.spend(base.ownElements(), own.name.location());
+        for (Member.Removal removal : own.removals.values()) {
+            if (!base.instances.has(removal.instance())) {
+                throw removal.instance().unknown("inherited instance", base.instances.names());
+            }
+        }
+        for (Name invariant : own.removedInvariants.values()) {
+            if (!base.invariants.has(invariant)) {
+                throw invariant.unknown("inherited invariant", base.invariants.names());
+            }
+        }
+        Predicate<Reference> removed = port -> own.removals.has(port.first());
+        List<Member> members = new ArrayList<>();
+        members.addAll(replacing(base.instances, own.instances, instance -> own.removals.has(instance.name())));
+        members.addAll(replacing(base.invariants, own.invariants, invariant -> drops(own, invariant)));
+        for (Member.Connection connection : stillConnected(base, own)) {
+            if (!removed.test(connection.source()) && !removed.test(connection.target())) {
+                members.add(connection);
+            }
+        }
+        members.addAll(own.connections.values());
+        return new Block(own.name, members, constants);
+    }
+
+    /** Tells whether an inherited invariant is removed, and notes it if that may be an oversight. */
+    private boolean drops(Block own, Member.Invariant invariant) {
+        if (own.removedInvariants.has(invariant.name())) {
+            return true;
+        }
+        List<Name> instances = invariant
+                .formula()
+                .operands()
+                .filter(operand -> operand instanceof Reference path && !path.isLocal())
+                .map(path -> ((Reference) path).first())
+                .toList();
+        List<Name> removed = instances.stream().filter(own.removals::has).toList();
+        if (!removed.isEmpty() && removed.size() < instances.size() && !own.invariants.has(invariant.name())) {
+            Name instance = own.removals.get(removed.getFirst()).instance();
+            droppedInvariants.add(new DroppedInvariant(
+                    own.name.text(), invariant.name().text(), instance.text(), instance.location()));
+        }
+        return !removed.isEmpty();
+    }
+
+    private static Collection<Member.Connection> stillConnected(Block base, Block own) {
+        Map<String, Member.Connection> connections = new LinkedHashMap<>(base.connections);
+        for (Member.Connection dropped : own.disconnections) {
+            if (!base.connections.containsKey(dropped.text())) {
+                throw new Name(dropped.text(), dropped.source().location())
+                        .unknown("inherited connection", base.connections.keySet());
+            }
+            connections.remove(dropped.text());
+        }
+        return connections.values();
+    }
+
+    private static <T extends Member.Named> Collection<T> replacing(
+            Namespace<T> inherited, Namespace<T> own, Predicate<T> dropped) {
+        Map<String, T> members = new LinkedHashMap<>();
+        inherited.values().stream()
+                .filter(dropped.negate())
+                .forEach(member -> members.put(member.name().text(), member));
+        own.values().forEach(member -> members.put(member.name().text(), member));
+        return members.values();
+    }
+}

@@ -1,0 +1,205 @@
+package org.reachline.model.language.text;
+
+import static java.util.stream.Collectors.joining;
+
+import java.util.HashSet;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Function;
+import org.reachline.model.Formula;
+import org.reachline.model.language.syntax.Arithmetic;
+import org.reachline.model.language.syntax.Declaration;
+import org.reachline.model.language.syntax.Expression;
+import org.reachline.model.language.syntax.Member;
+import org.reachline.model.language.syntax.Name;
+import org.reachline.model.language.syntax.Operand;
+import org.reachline.model.language.syntax.PropertyExpression;
+import org.reachline.model.language.syntax.Reference;
+
+/**
+ * Writes the members of one block in a normal form: without defaults, with constants worked out, and with every list
+ * whose order means nothing sorted. Members with equal text mean the same.
+ */
+final class MemberText {
+    private final Constants constants;
+    private final Map<String, String> renames;
+    private final Set<String> parameters = new HashSet<>();
+    private final Set<String> places = new HashSet<>();
+
+    /** Writes each of the block's own names that is a key of {@code renames} as its value. */
+    MemberText(List<Member> block, Constants constants, Map<String, String> renames) {
+        this.constants = constants;
+        this.renames = renames;
+        for (Member member : block) {
+            if (member instanceof Member.Parameter(Name name)) {
+                parameters.add(name.text());
+            } else if (member instanceof Member.Place place) {
+                places.add(place.name().text());
+            }
+        }
+    }
+
+    /** Returns the start of a member's text that identifies it in its block, and the rest. */
+    Map.Entry<String, String> of(Member member) {
+        return switch (member) {
+            case Member.Parameter(Name name) -> Map.entry("parameter " + local(name), "");
+            case Member.Input input ->
+                Map.entry("input " + word(input.signal()) + " " + input.name().text(), "");
+            case Member.EventOutput output ->
+                Map.entry("output event " + output.name().text(), " = " + sorted(output.sources(), this::path, " or "));
+            case Member.ConditionOutput output ->
+                Map.entry("output condition " + output.name().text(), " = " + test(output.test()));
+            case Member.Place place ->
+                Map.entry("place " + local(place.name()), unless(" = 0", " = " + number(place.tokens())));
+            case Member.Transition transition ->
+                Map.entry("transition " + local(transition.name()), transition(transition));
+            case Member.Instance instance ->
+                Map.entry(
+                        "instance " + instance.name().text(),
+                        " : " + instance.module().text()
+                                + unless(
+                                        "()",
+                                        instance.arguments().stream()
+                                                .map(this::number)
+                                                .collect(joining(", ", "(", ")"))));
+            case Member.Invariant invariant ->
+                Map.entry("invariant " + invariant.name().text(), " : " + formula(invariant.formula()));
+            case Member.Connection connection -> Map.entry("connect " + connection.text(), "");
+            case Member.Disconnection(Member.Connection connection) -> Map.entry("disconnect " + connection.text(), "");
+            case Member.Removal(Name instance) -> Map.entry("remove " + instance.text(), "");
+            case Member.InvariantRemoval(Name invariant) -> Map.entry("remove invariant " + invariant.text(), "");
+        };
+    }
+
+    String formula(Expression formula) {
+        return switch (formula) {
+            case Expression.Not(Expression operand) -> "not " + nested(operand);
+            case Expression.And(List<Expression> parts) -> sorted(parts, this::nested, " and ");
+            case Expression.Or(List<Expression> parts) -> sorted(parts, this::nested, " or ");
+            case Expression.Marked(Reference place) -> path(place);
+            case Expression.Comparison comparison ->
+                sorted(comparison.left(), this::term, " + ")
+                        + sign(comparison.relation())
+                        + sorted(comparison.right(), this::term, " + ");
+        };
+    }
+
+    String property(Declaration.Property property) {
+        PropertyExpression response = property.response();
+        Operand limit = property.limit();
+        return formula(property.formula())
+                + (response == null ? "" : " leads to " + formula(response))
+                + (limit == null ? "" : " within " + number(limit));
+    }
+
+    private String formula(PropertyExpression formula) {
+        return switch (formula) {
+            case PropertyExpression.Atom(Expression test) -> formula(test);
+            case PropertyExpression.In(Name configuration) -> "in " + configuration.text();
+            case PropertyExpression.Live(Reference path) -> "live " + path.text();
+            case PropertyExpression.Applied applied ->
+                applied.operator().spell(applied.operands().stream().map(this::formula));
+        };
+    }
+
+    private String transition(Member.Transition transition) {
+        return (transition.anytime() ? " (anytime)" : "")
+                + (" : " + sorted(transition.takes(), this::arc, " + ")).stripTrailing()
+                + (" -> " + sorted(transition.puts(), this::arc, " + ")).stripTrailing()
+                + unless(" when ", " when " + sorted(transition.tests(), this::test, " and "))
+                + unless(
+                        " on ",
+                        " on "
+                                + sorted(
+                                        transition.triggers(),
+                                        this::local,
+                                        transition.needsAllTriggers() ? " and " : " or "));
+    }
+
+    private String arc(Member.Arc arc) {
+        String latest = arc.latest() == null ? "inf" : number(arc.latest());
+        return unless("1 * ", number(arc.weight()) + " * ")
+                + local(arc.place())
+                + unless("[0, inf]", "[" + number(arc.earliest()) + ", " + latest + "]");
+    }
+
+    private String test(Member.Test test) {
+        String threshold = test.threshold() == null ? "1" : number(test.threshold());
+        if (threshold.equals("1")) {
+            return (test.positive() ? "" : "not ") + path(test.subject());
+        }
+        return path(test.subject()) + (test.positive() ? " >= " : " < ") + threshold;
+    }
+
+    private String nested(Expression part) {
+        return part instanceof Expression.And || part instanceof Expression.Or
+                ? "(" + formula(part) + ")"
+                : formula(part);
+    }
+
+    private String term(Operand term) {
+        return term instanceof Reference place && places.contains(place.text()) ? path(place) : number(term);
+    }
+
+    private String number(Operand number) {
+        return number.terms().allMatch(this::isKnown)
+                ? Integer.toString(Constants.evaluate(number, constants::value))
+                : unevaluated(number);
+    }
+
+    /** A part of a sum may be out of range on its own, so it is not worked out. */
+    private String unevaluated(Operand number) {
+        if (number instanceof Arithmetic(Operand first, List<Arithmetic.Operation> rest)) {
+            return rest.stream()
+                    .map(operation -> sign(operation.operator()) + unevaluated(operation.operand()))
+                    .collect(joining("", "(" + unevaluated(first), ")"));
+        }
+        return isKnown(number) ? number(number) : path((Reference) number);
+    }
+
+    private boolean isKnown(Operand term) {
+        return !(term instanceof Reference name)
+                || (name.isLocal() && !parameters.contains(name.text()) && constants.has(name.first()));
+    }
+
+    private String path(Reference path) {
+        return path.isLocal() ? local(path.first()) : path.text();
+    }
+
+    private String local(Name name) {
+        return renames.getOrDefault(name.text(), name.text());
+    }
+
+    private static <T> String sorted(List<T> items, Function<T, String> text, String separator) {
+        return items.stream().map(text).sorted().collect(joining(separator));
+    }
+
+    private static String unless(String usual, String text) {
+        return text.equals(usual) ? "" : text;
+    }
+
+    private static String word(Member.Signal signal) {
+        return signal.name().toLowerCase(Locale.ROOT);
+    }
+
+    private static String sign(Arithmetic.Operator operator) {
+        return switch (operator) {
+            case PLUS -> " + ";
+            case MINUS -> " - ";
+            case TIMES -> " * ";
+        };
+    }
+
+    private static String sign(Formula.Relation relation) {
+        return switch (relation) {
+            case LESS -> " < ";
+            case AT_MOST -> " <= ";
+            case EQUAL -> " == ";
+            case UNEQUAL -> " != ";
+            case AT_LEAST -> " >= ";
+            case GREATER -> " > ";
+        };
+    }
+}

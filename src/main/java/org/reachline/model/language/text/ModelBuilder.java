@@ -1,0 +1,116 @@
+package org.reachline.model.language.text;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.reachline.model.Configuration;
+import org.reachline.model.Location;
+import org.reachline.model.Model;
+import org.reachline.model.Property;
+import org.reachline.model.Rules;
+import org.reachline.model.Switch;
+import org.reachline.model.language.diagnostic.Limit;
+import org.reachline.model.language.diagnostic.LimitedTotal;
+import org.reachline.model.language.diagnostic.ModelException;
+import org.reachline.model.language.syntax.Declaration;
+import org.reachline.model.language.syntax.Name;
+
+/** Gathers the declarations of all files, then checks and flattens them. Use once. */
+public final class ModelBuilder {
+    private final Namespace<Block> modules = new Namespace<>("module");
+    private final Namespace<Declaration.Configuration> configurations = new Namespace<>("configuration");
+    private final Namespace<Declaration.Switch> switches = new Namespace<>("switch");
+    private final Namespace<Declaration.Property> properties = new Namespace<>("property");
+    private final Settings settings = new Settings();
+    private final Constants constants = new Constants();
+    private final Inheritance inheritance = new Inheritance(constants);
+    private final List<Declaration.Allow> allows = new ArrayList<>();
+    private final List<Declaration.Deny> denials = new ArrayList<>();
+    private final List<OpenInput> openInputs = new ArrayList<>();
+    private final LimitedTotal budget = new LimitedTotal(Limit.ELEMENTS);
+
+    public void add(Declaration declaration) {
+        switch (declaration) {
+            case Declaration.ModuleType module ->
+                modules.declare(module.name(), new Block(module.name(), module.members(), constants));
+            case Declaration.Configuration configuration -> configurations.declare(configuration.name(), configuration);
+            case Declaration.Switch change -> switches.declare(change.name(), change);
+            case Declaration.Setting setting -> settings.declare(setting);
+            case Declaration.Constant constant -> constants.declare(constant);
+            case Declaration.Allow allow -> allows.add(allow);
+            case Declaration.Deny deny -> denials.add(deny);
+            case Declaration.Property property -> properties.declare(property.name(), property);
+            case Declaration.Import _ -> {} // The caller adds the imported file's declarations.
+        }
+    }
+
+    /** Returns the model. What else its text shows can be asked afterwards. */
+    public Model build(String mainFile) {
+        constants.resolve();
+        Rules rules = settings.rules();
+        Namespace<Block> blocks = checkedConfigurations();
+        if (blocks.size() == 0) {
+            throw new ModelException(new Location(mainFile, 1, 1), "the model has no configuration");
+        }
+        Namespace<Scope> roots = new Namespace<>("configuration");
+        List<Configuration> nets = new ArrayList<>();
+        for (Block block : blocks.values()) {
+            Scope root = new Scope(modules, block, budget);
+            Signals signals = new Signals(root, budget);
+            openInputs.addAll(signals.openInputs(nets.size()));
+            roots.declare(block.name, root);
+            nets.add(new Flattener(root, signals).flatten());
+        }
+        List<Switch> changes = switches.values().stream()
+                .map(new Switches(modules, roots, budget)::flatten)
+                .toList();
+        return new Model(nets, changes, rules, settings.initial(blocks));
+    }
+
+    /** Returns the model's own properties, or if there is a query, only that. */
+    public List<Property> properties(Model model, @Nullable String query) {
+        PropertyResolver resolver = new PropertyResolver(model, constants);
+        List<Property> own = properties.values().stream().map(resolver::resolve).toList();
+        return query == null ? own : List.of(resolver.query(query));
+    }
+
+    public List<OpenInput> openInputs() {
+        return openInputs;
+    }
+
+    public List<DroppedInvariant> droppedInvariants() {
+        return inheritance.droppedInvariants();
+    }
+
+    public Map<String, String> bases() {
+        Map<String, String> bases = new HashMap<>();
+        for (Declaration.Configuration configuration : configurations.values()) {
+            Name base = configuration.base();
+            if (base != null) {
+                bases.put(configuration.name().text(), base.text());
+            }
+        }
+        return bases;
+    }
+
+    public FindingRules findingRules() {
+        return FindingRules.of(allows, denials, configurations);
+    }
+
+    private Namespace<Block> checkedConfigurations() {
+        Hierarchy hierarchy = new Hierarchy(modules);
+        NumberChecker numbers = new NumberChecker(modules);
+        Consumer<Block> check = block -> {
+            new BlockChecker(modules, block).check();
+            numbers.check(block);
+        };
+        hierarchy.partsFirst().forEach(check);
+        return inheritance.resolve(configurations, configuration -> {
+            hierarchy.admit(configuration, budget);
+            check.accept(configuration);
+        });
+    }
+}

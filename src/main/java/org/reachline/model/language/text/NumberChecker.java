@@ -1,0 +1,83 @@
+package org.reachline.model.language.text;
+
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import org.reachline.model.language.diagnostic.Limit;
+import org.reachline.model.language.diagnostic.LimitedTotal;
+import org.reachline.model.language.diagnostic.ModelException;
+import org.reachline.model.language.syntax.Member;
+import org.reachline.model.language.syntax.Name;
+import org.reachline.model.language.syntax.Operand;
+
+/** Checks each number with every argument that reaches it, also in modules that no configuration uses. */
+final class NumberChecker {
+
+    private final Namespace<Block> modules;
+    private final Set<Use> checked = new HashSet<>();
+    private final LimitedTotal budget = new LimitedTotal(Limit.ELEMENTS);
+
+    private record Use(Block block, List<Integer> arguments) {}
+
+    NumberChecker(Namespace<Block> modules) {
+        this.modules = modules;
+    }
+
+    /** The block's nesting must be known to be finite and within the limit. */
+    void check(Block block) {
+        check(new Use(block, Collections.nCopies(block.parameters.size(), Constants.UNKNOWN)), block.name);
+    }
+
+    private void check(Use use, Name user) {
+        if (!checked.add(use)) {
+            return;
+        }
+        Block block = use.block();
+        budget.spend(block.ownElements(), user.location());
+        for (Member.Transition transition : block.transitions.values()) {
+            transition.takes().forEach(arc -> check(arc, use, user));
+            transition.puts().forEach(arc -> check(arc, use, user));
+            transition.tests().forEach(test -> checkRange(test.threshold(), use));
+        }
+        block.places.values().forEach(place -> checkRange(place.tokens(), use));
+        for (Member.Output output : block.outputs.values()) {
+            if (output instanceof Member.ConditionOutput condition) {
+                checkRange(condition.test().threshold(), use);
+            }
+        }
+        for (Member.Instance instance : block.instances.values()) {
+            check(
+                    new Use(modules.get(instance.module()), block.values(instance.arguments(), use.arguments())),
+                    instance.name());
+        }
+    }
+
+    private static void check(Member.Arc arc, Use use, Name user) {
+        Block block = use.block();
+        if (block.value(arc.weight(), use.arguments()) == 0) {
+            throw error(arc.weight(), "a weight must be at least 1, not 0", block, user);
+        }
+        int earliest = block.value(arc.earliest(), use.arguments());
+        int latest = arc.latest() == null ? Constants.UNKNOWN : block.value(arc.latest(), use.arguments());
+        if (latest != Constants.UNKNOWN && earliest > latest) {
+            throw error(
+                    arc.earliest(),
+                    "the interval [" + earliest + ", " + latest + "] ends before it starts",
+                    block,
+                    user);
+        }
+    }
+
+    private static void checkRange(@Nullable Operand number, Use use) {
+        if (number != null) {
+            var _ = use.block().value(number, use.arguments());
+        }
+    }
+
+    private static ModelException error(Operand number, String cause, Block block, Name user) {
+        String context = user.equals(block.name) ? "" : ", in instance " + user + " (" + user.location() + ")";
+        return new ModelException(number.location(), cause + context);
+    }
+}

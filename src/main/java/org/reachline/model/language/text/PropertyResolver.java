@@ -1,0 +1,224 @@
+package org.reachline.model.language.text;
+
+import com.google.common.base.Suppliers;
+import com.google.common.collect.Lists;
+import com.google.common.collect.Streams;
+import com.google.common.graph.Traverser;
+import java.text.Normalizer;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.reachline.model.Claim;
+import org.reachline.model.Configuration;
+import org.reachline.model.Formula;
+import org.reachline.model.Instance;
+import org.reachline.model.Location;
+import org.reachline.model.Model;
+import org.reachline.model.Property;
+import org.reachline.model.StateFormula;
+import org.reachline.model.Transition;
+import org.reachline.model.language.diagnostic.Limit;
+import org.reachline.model.language.diagnostic.LimitedTotal;
+import org.reachline.model.language.diagnostic.ModelException;
+import org.reachline.model.language.diagnostic.Spelling;
+import org.reachline.model.language.syntax.Declaration;
+import org.reachline.model.language.syntax.Expression;
+import org.reachline.model.language.syntax.Name;
+import org.reachline.model.language.syntax.Operand;
+import org.reachline.model.language.syntax.PropertyExpression;
+import org.reachline.model.language.syntax.PropertyExpression.Operator;
+import org.reachline.model.language.syntax.PropertyParser;
+import org.reachline.model.language.syntax.Reference;
+
+/** Resolves the names in properties and queries, in every configuration of a flat model. Not thread-safe. */
+public final class PropertyResolver {
+    private static final int AMBIGUOUS = -1;
+
+    private final List<Configuration> configurations;
+    private final Constants constants;
+    private final LimitedTotal budget = new LimitedTotal(Limit.ELEMENTS);
+
+    /** For each configuration, the indexes of its places by their paths. */
+    private final Supplier<List<Map<String, Integer>>> places = Suppliers.memoize(this::indexPlaces);
+
+    /** For a model without constants. */
+    public PropertyResolver(Model model) {
+        this(model, new Constants());
+    }
+
+    PropertyResolver(Model model, Constants constants) {
+        configurations = model.configurations();
+        this.constants = constants;
+    }
+
+    /** Returns the property that counts the states of a formula. */
+    public Property query(String text) {
+        Limit.TEXT_BYTES.check(text.length(), Property.QUERY);
+        return new Property(
+                Property.QUERY,
+                new Claim.Count(resolve(PropertyParser.query(Property.QUERY, text))),
+                new Location(Property.QUERY, 1, 1));
+    }
+
+    Property resolve(Declaration.Property declared) {
+        StateFormula formula = resolve(declared.formula());
+        PropertyExpression response = declared.response();
+        Operand limit = declared.limit();
+        Claim claim = response == null
+                ? new Claim.Holds(formula)
+                : new Claim.LeadsTo(
+                        formula,
+                        resolve(response),
+                        limit == null ? Claim.LeadsTo.NO_LIMIT : Constants.evaluate(limit, this::constant));
+        return ownProperty(declared.name(), claim, new MemberText(List.of(), constants, Map.of()).property(declared));
+    }
+
+    /** Throws {@link ModelException} if the name is that of a built-in property or a kind of warning. */
+    public static Property ownProperty(Name name, Claim claim, String spelling) {
+        if (Allowance.named(name.text()).isPresent()) {
+            throw name.error(name + " is the name of a built-in finding; give the property another");
+        }
+        return new Property(name.text(), claim, name.location(), spelling);
+    }
+
+    private int constant(Name name) {
+        if (!constants.has(name)) {
+            throw name.unknown("constant", constants.names());
+        }
+        return constants.value(name);
+    }
+
+    private StateFormula resolve(PropertyExpression expression) {
+        return switch (expression) {
+            case PropertyExpression.Atom(Expression test) -> atom(test);
+            case PropertyExpression.In(Name name) -> in(name);
+            case PropertyExpression.Live(Reference path) ->
+                StateFormula.allGlobally(StateFormula.existsFinally(fires(path)));
+            case PropertyExpression.Applied(Operator operator, List<PropertyExpression> operands) ->
+                apply(operator, operands.stream().map(this::resolve).toList());
+        };
+    }
+
+    private static StateFormula apply(Operator operator, List<StateFormula> operands) {
+        return switch (operator) {
+            case DEADLOCK -> new StateFormula.Deadlock();
+            case NOT -> StateFormula.not(operands.getFirst());
+            case AND -> StateFormula.and(operands);
+            case OR -> StateFormula.or(operands);
+            case IMPLIES -> StateFormula.or(List.of(StateFormula.not(operands.getFirst()), operands.getLast()));
+            case EX -> new StateFormula.ExistsNext(operands.getFirst());
+            case AX -> StateFormula.allNext(operands.getFirst());
+            case EF -> StateFormula.existsFinally(operands.getFirst());
+            case AF -> StateFormula.allFinally(operands.getFirst());
+            case EG -> StateFormula.existsGlobally(operands.getFirst());
+            case AG -> StateFormula.allGlobally(operands.getFirst());
+            case EU -> new StateFormula.ExistsUntil(operands.getFirst(), operands.getLast());
+            case AU -> new StateFormula.AllUntil(operands.getFirst(), operands.getLast());
+        };
+    }
+
+    private StateFormula in(Name name) {
+        budget.spend(configurations.size(), name.location());
+        List<String> names = Lists.transform(configurations, Configuration::name);
+        if (!names.contains(name.text())) {
+            throw name.unknown("configuration", names);
+        }
+        return new StateFormula.Marking(names.stream()
+                .map(own -> own.equals(name.text()) ? Formula.always() : new Formula.Not(Formula.always()))
+                .toList());
+    }
+
+    private StateFormula atom(Expression test) {
+        test.operands().forEach(operand -> {
+            budget.spend(configurations.size(), operand.location());
+            if (operand instanceof Reference path
+                    && (test instanceof Expression.Marked || !isConstant(path))
+                    && places.get().stream().noneMatch(own -> own.containsKey(path.text()))) {
+                throw unknown(path, "place", places.get().stream().flatMap(own -> own.keySet().stream()));
+            }
+        });
+        return new StateFormula.Marking(places.get().stream()
+                .map(own -> Formulas.flatten(test, operands -> sum(operands, own)))
+                .toList());
+    }
+
+    /** A place that the configuration lacks holds no tokens. */
+    private Formula.Sum sum(List<Operand> operands, Map<String, Integer> own) {
+        List<Integer> summed = new ArrayList<>();
+        long constant = 0;
+        for (Operand operand : operands) {
+            if (!(operand instanceof Reference path) || isConstant(path)) {
+                constant += Constants.evaluate(operand, constants::value);
+            } else if (own.containsKey(path.text())) {
+                if (own.get(path.text()) == AMBIGUOUS) {
+                    throw path.first()
+                            .error("several places are called '%s', and differ only in how its accents are encoded"
+                                    .formatted(path.text()));
+                }
+                summed.add(own.get(path.text()));
+            }
+        }
+        return new Formula.Sum(List.copyOf(summed), constant);
+    }
+
+    private boolean isConstant(Reference path) {
+        return path.isLocal() && constants.has(path.first());
+    }
+
+    private StateFormula fires(Reference path) {
+        String prefix = path.text() + ".";
+        List<List<Integer>> fired = new ArrayList<>();
+        for (Configuration net : configurations) {
+            fired.add(IntStream.range(0, net.transitions().size())
+                    .filter(index -> (composed(net.transitions().get(index).name()) + ".").startsWith(prefix))
+                    .boxed()
+                    .toList());
+            budget.spend(1 + fired.getLast().size() + net.transitions().size() / 64, path.location());
+        }
+        if (fired.stream().allMatch(List::isEmpty) && instances().noneMatch(path.text()::equals)) {
+            Stream<String> transitions = configurations.stream()
+                    .flatMap(net -> net.transitions().stream())
+                    .map(Transition::name);
+            throw unknown(path, "transition or instance", Stream.concat(instances(), transitions));
+        }
+        return new StateFormula.Fires(fired);
+    }
+
+    private Stream<String> instances() {
+        return configurations.stream()
+                .flatMap(net ->
+                        Streams.stream(Traverser.forTree(Instance::children).breadthFirst(net.instances())))
+                .map(Instance::path);
+    }
+
+    private static ModelException unknown(Reference path, String kind, Stream<String> candidates) {
+        return path.first()
+                .error("no configuration has the %s '%s'%s"
+                        .formatted(
+                                kind,
+                                path.text(),
+                                Spelling.suggestion(
+                                        path.text(), candidates.distinct().toList())));
+    }
+
+    private List<Map<String, Integer>> indexPlaces() {
+        List<Map<String, Integer>> all = new ArrayList<>();
+        for (Configuration net : configurations) {
+            Map<String, Integer> indexes = new LinkedHashMap<>();
+            for (int index = 0; index < net.places().size(); index++) {
+                indexes.merge(composed(net.places().get(index).name()), index, (_, _) -> AMBIGUOUS);
+            }
+            all.add(indexes);
+        }
+        return all;
+    }
+
+    /** The names in a formula are in NFC, while the ids of a PNML net are as its file has them. */
+    private static String composed(String name) {
+        return Normalizer.normalize(name, Normalizer.Form.NFC);
+    }
+}

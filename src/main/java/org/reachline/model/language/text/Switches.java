@@ -1,0 +1,92 @@
+package org.reachline.model.language.text;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.reachline.model.Switch;
+import org.reachline.model.language.diagnostic.LimitedTotal;
+import org.reachline.model.language.diagnostic.Spelling;
+import org.reachline.model.language.syntax.Declaration;
+import org.reachline.model.language.syntax.Name;
+
+/** Checks and flattens switches, given the tree of every configuration. */
+record Switches(Namespace<Block> modules, Namespace<Scope> configurations, LimitedTotal budget) {
+    Switch flatten(Declaration.Switch declared) {
+        Scope source = configurations.get(declared.source());
+        Scope target = configurations.get(declared.target());
+        new Resolver(modules, source.block).formula(declared.guard());
+        budget.spend(source.children.size(), declared.name().location());
+        List<Switch.KeptPlace> places = new ArrayList<>();
+        for (Name instance : keptInstances(declared, source, target)) {
+            Scope from = source.child(instance);
+            boolean keepsClocks = alike(from, target.child(instance));
+            int shift = target.child(instance).firstPlace - from.firstPlace;
+            budget.spend(from.endPlace - from.firstPlace, declared.name().location());
+            for (int place = from.firstPlace; place < from.endPlace; place++) {
+                places.add(new Switch.KeptPlace(place, place + shift, keepsClocks));
+            }
+        }
+        if (declared.keepsAll()) {
+            budget.spend(restartedPlaces(source, target), declared.name().location());
+        }
+        return new Switch(
+                declared.name().text(),
+                configurations.indexOf(declared.source()),
+                configurations.indexOf(declared.target()),
+                new Formulas(source).flatten(declared.guard()),
+                places,
+                declared.keepsAll(),
+                declared.urgent(),
+                false,
+                declared.name().location());
+    }
+
+    private static List<Name> keptInstances(Declaration.Switch declared, Scope source, Scope target) {
+        if (declared.keepsAll()) {
+            return source.children.stream()
+                    .map(child -> child.name)
+                    .filter(name -> target.block.instances.has(name) && alike(source.child(name), target.child(name)))
+                    .toList();
+        }
+        Namespace<Name> kept = new Namespace<>("instance");
+        for (Name name : declared.kept()) {
+            kept.declare(name, name);
+            Scope from = instanceToKeep(source, name);
+            Scope to = instanceToKeep(target, name);
+            if (!from.block.equals(to.block)) {
+                throw name.error("cannot keep %s: its module differs between %s and %s"
+                        .formatted(name, source.name, target.name));
+            }
+            if (!alike(from, to) && !UntimedNumbers.of(from).equals(UntimedNumbers.of(to))) {
+                throw name.error(
+                        "cannot keep %s: its arguments differ between %s and %s, and change more than its intervals"
+                                .formatted(name, source.name, target.name));
+            }
+        }
+        return kept.values();
+    }
+
+    /** Counts the places that {@code keep all} passes over for their instance's arguments, which a check watches. */
+    private static long restartedPlaces(Scope source, Scope target) {
+        return source.children.stream()
+                .filter(from -> target.block.instances.has(from.name)
+                        && target.child(from.name).block.equals(from.block)
+                        && !alike(from, target.child(from.name)))
+                .mapToLong(from -> from.endPlace - from.firstPlace)
+                .sum();
+    }
+
+    private static Scope instanceToKeep(Scope configuration, Name name) {
+        if (!configuration.block.instances.has(name)) {
+            throw name.error("cannot keep %s: configuration %s has no such instance%s"
+                    .formatted(
+                            name,
+                            configuration.name,
+                            Spelling.suggestion(name.text(), configuration.block.instances.names())));
+        }
+        return configuration.child(name);
+    }
+
+    private static boolean alike(Scope first, Scope second) {
+        return first.block.equals(second.block) && first.arguments.equals(second.arguments);
+    }
+}

@@ -1,0 +1,45 @@
+package org.reachline.model.language.text;
+
+import com.google.common.collect.Iterables;
+import java.util.ArrayList;
+import java.util.List;
+import org.reachline.model.language.syntax.Member;
+
+/**
+ * Lists every number of an instance and of those inside it, except the bounds of intervals. Two instances of one module
+ * have equal lists if their arguments change only intervals.
+ */
+final class UntimedNumbers {
+    private final List<Long> numbers = new ArrayList<>();
+
+    private UntimedNumbers() {}
+
+    static List<Long> of(Scope instance) {
+        UntimedNumbers list = new UntimedNumbers();
+        instance.forEach(list::add);
+        return list.numbers;
+    }
+
+    private void add(Scope scope) {
+        scope.block.places.values().forEach(place -> numbers.add((long) scope.value(place.tokens())));
+        for (Member.Transition transition : scope.block.transitions.values()) {
+            Iterables.concat(transition.takes(), transition.puts())
+                    .forEach(arc -> numbers.add((long) scope.value(arc.weight())));
+            transition.tests().forEach(test -> add(scope, test));
+        }
+        Iterables.filter(scope.block.outputs.values(), Member.ConditionOutput.class)
+                .forEach(output -> add(scope, output.test()));
+        for (Member.Invariant invariant : scope.block.invariants.values()) {
+            new Formulas(scope).flatten(invariant.formula()).comparisons().forEach(comparison -> {
+                numbers.add(comparison.left().constant());
+                numbers.add(comparison.right().constant());
+            });
+        }
+    }
+
+    private void add(Scope scope, Member.Test test) {
+        if (test.threshold() != null) {
+            numbers.add((long) scope.value(test.threshold()));
+        }
+    }
+}

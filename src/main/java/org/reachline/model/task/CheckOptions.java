@@ -1,0 +1,87 @@
+package org.reachline.model.task;
+
+import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
+import java.math.BigDecimal;
+import java.util.List;
+
+/**
+ * What a user may choose for one check.
+ *
+ * @param reuse false for {@code --no-reuse}
+ * @param spread the exact number of nodes to explore on, or 0 to let the scheduler choose
+ * @param timeLimitMillis how long the check may take once it has begun, or 0 for no limit
+ * @param keepGraph whether each task's graph is stored before its answer is given, whatever that costs
+ * @param passedOver the goals of one task that may be no findings, so that {@code failFast} does not stop at them
+ */
+public record CheckOptions(
+        boolean reuse,
+        Method method,
+        int spread,
+        long maxStates,
+        boolean failFast,
+        long checkpointMillis,
+        @JsonInclude(JsonInclude.Include.NON_DEFAULT) long timeLimitMillis,
+        @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean keepGraph,
+
+        @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
+        List<Goal> passedOver) {
+    public static final CheckOptions DEFAULT = new CheckOptions(true, Method.AUTO, 0, 100_000_000_000L, false, 5_000);
+
+    public CheckOptions(
+            boolean reuse,
+            Method method,
+            int spread,
+            long maxStates,
+            boolean failFast,
+            long checkpointMillis,
+            long timeLimitMillis,
+            boolean keepGraph) {
+        this(reuse, method, spread, maxStates, failFast, checkpointMillis, timeLimitMillis, keepGraph, List.of());
+    }
+
+    public CheckOptions(
+            boolean reuse, Method method, int spread, long maxStates, boolean failFast, long checkpointMillis) {
+        this(reuse, method, spread, maxStates, failFast, checkpointMillis, 0, false);
+    }
+
+    /** The limit is the job's, so jobs that differ in it still share their tasks. */
+    public CheckOptions forTasks() {
+        return new CheckOptions(reuse, method, spread, maxStates, failFast, checkpointMillis, 0, keepGraph);
+    }
+
+    public CheckOptions passingOver(List<Goal> goals) {
+        return new CheckOptions(
+                reuse, method, spread, maxStates, failFast, checkpointMillis, timeLimitMillis, keepGraph, goals);
+    }
+
+    /** Returns only what can change a task's answer or make it end early. Runs that agree in this can stand for each other. */
+    public CheckOptions decisive() {
+        return new CheckOptions(
+                reuse, method, spread, maxStates, failFast, DEFAULT.checkpointMillis, 0, false, passedOver);
+    }
+
+    /** For the tasks that follow a job's count, whose graphs no query reads. */
+    public CheckOptions forFollowUps() {
+        return new CheckOptions(reuse, method, spread, maxStates, false, checkpointMillis);
+    }
+
+    /** For a check that must give all its findings, such as that of an old model that serves for comparison. */
+    public CheckOptions withoutFailFast() {
+        return new CheckOptions(reuse, method, spread, maxStates, false, checkpointMillis, timeLimitMillis, keepGraph);
+    }
+
+    /** Returns the error of a job that has reached its time limit. */
+    public String timeLimitError() {
+        return "the time limit of "
+                + BigDecimal.valueOf(timeLimitMillis, 3).stripTrailingZeros().toPlainString() + " s has passed";
+    }
+
+    /** How a task that has no stored result is answered. */
+    public enum Method {
+        AUTO,
+        COMPOSE,
+        EXPLORE
+    }
+}

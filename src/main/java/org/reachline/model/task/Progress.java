@@ -1,0 +1,72 @@
+package org.reachline.model.task;
+
+import com.fasterxml.jackson.annotation.JsonValue;
+import com.google.common.math.LongMath;
+import java.util.Locale;
+import java.util.Objects;
+
+/**
+ * How far a run has come, and what it could use.
+ *
+ * @param frontier how many of the stored states are not yet expanded
+ * @param cpuMillis the processor time of useful work so far, over all attempts and members
+ * @param usefulCores how many cores it could use now; 1 while it composes or traces, or on a narrow graph
+ * @param memoryBytes what all members hold together
+ * @param time how the owners of its states have spent the present attempt
+ */
+public record Progress(
+        long states, long frontier, Phase phase, long cpuMillis, int usefulCores, long memoryBytes, OwnerTime time) {
+    /** A group grows once its fullest member is this full, which leaves time for the move. */
+    public static final double MEMORY_FILL = 0.7;
+
+    public static final Progress NONE = new Progress(0, 0, Phase.PREPARING, 0, 1, 0);
+
+    public Progress {
+        // A cluster of an earlier release does not report it.
+        time = Objects.requireNonNullElse(time, OwnerTime.NONE);
+    }
+
+    public Progress(long states, long frontier, Phase phase, long cpuMillis, int usefulCores, long memoryBytes) {
+        this(states, frontier, phase, cpuMillis, usefulCores, memoryBytes, OwnerTime.NONE);
+    }
+
+    /** What a run is doing. */
+    public enum Phase {
+        PREPARING,
+        COMPOSING,
+        RESTORING,
+        SEARCHING,
+        COUNTING,
+        TRACING;
+
+        @JsonValue
+        public String word() {
+            return name().toLowerCase(Locale.ROOT);
+        }
+    }
+
+    /** Returns the progress of a search of which only the states are known. */
+    public static Progress ofStates(long states, long frontier) {
+        return new Progress(states, frontier, states > 0 ? Phase.SEARCHING : Phase.PREPARING, 0, 1, 0);
+    }
+
+    public Progress withMemoryBytes(long bytes) {
+        return new Progress(states, frontier, phase, cpuMillis, usefulCores, bytes, time);
+    }
+
+    public Progress plusCpuMillis(long millis) {
+        return new Progress(states, frontier, phase, cpuMillis + millis, usefulCores, memoryBytes, time);
+    }
+
+    /** Returns the progress of two runs together, in the phase of the one that has taken more processor time, or else of the first. */
+    public Progress plus(Progress other) {
+        return new Progress(
+                LongMath.saturatedAdd(states, other.states),
+                LongMath.saturatedAdd(frontier, other.frontier),
+                other.cpuMillis > cpuMillis ? other.phase : phase,
+                cpuMillis + other.cpuMillis,
+                Math.max(usefulCores, other.usefulCores),
+                memoryBytes + other.memoryBytes,
+                time.plus(other.time));
+    }
+}

@@ -1,0 +1,39 @@
+package org.reachline.model.task;
+
+import java.util.List;
+import org.reachline.model.Claim;
+import org.reachline.model.Model;
+
+/**
+ * Everything reachable from the declared markings of the {@code entries} configurations. Switches to the rest of the
+ * model lead {@link Switch#OUTSIDE}. Engines ignore names, locations and the model's initial configuration.
+ *
+ * @param seeksStandstill whether the answer must tell of a {@link Goal.Kind#STANDSTILL}
+ * @param seeksTimeLock the same for a {@link Goal.Kind#TIME_LOCK}
+ * @param claims each needs a {@link Verdict}; a task that has any has one entry. It has no switch that leads outside,
+ *     unless it only counts the states with some markings, or asks for time locks and cycles.
+ */
+public record Task(
+        Model model, List<Integer> entries, boolean seeksStandstill, boolean seeksTimeLock, List<Claim> claims) {
+    public Task {
+        entries = List.copyOf(entries);
+        claims = List.copyOf(claims);
+    }
+
+    public Task(Model model, List<Integer> entries, boolean seeksStandstill, List<Claim> claims) {
+        this(model, entries, seeksStandstill, true, claims);
+    }
+
+    public Task(Model model, List<Integer> entries, boolean seeksStandstill) {
+        this(model, entries, seeksStandstill, List.of());
+    }
+
+    public Task(Model model, List<Integer> entries) {
+        this(model, entries, false);
+    }
+
+    /** Returns the task that covers a whole model. */
+    public static Task of(Model model) {
+        return new Task(model, List.of(model.initial()));
+    }
+}

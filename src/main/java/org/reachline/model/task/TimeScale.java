@@ -1,0 +1,119 @@
+package org.reachline.model.task;
+
+import com.google.common.collect.Streams;
+import com.google.common.math.LongMath;
+import java.math.BigInteger;
+import java.util.List;
+import org.reachline.model.Claim;
+import org.reachline.model.Configuration;
+import org.reachline.model.Model;
+import org.reachline.model.Move;
+import org.reachline.model.Rules;
+import org.reachline.model.Switch;
+import org.reachline.model.Transition;
+
+/**
+ * The longest unit in which a task can be timed. If every bound is a multiple of it and nothing can happen between its
+ * multiples, as with timers given in milliseconds, then dividing all bounds by it changes only the delays.
+ */
+public record TimeScale(long unit) {
+    public static TimeScale of(Model model) {
+        long unit = 0;
+        for (Configuration configuration : model.configurations()) {
+            for (Transition transition : configuration.transitions()) {
+                if (transition.anytime() || (model.rules().timing() == Rules.Timing.WINDOWS && mayDally(transition))) {
+                    return new TimeScale(1);
+                }
+                for (Transition.Take take : transition.takes()) {
+                    unit = LongMath.gcd(LongMath.gcd(unit, take.earliest()), take.hasDeadline() ? take.latest() : 0);
+                }
+            }
+        }
+        return new TimeScale(
+                unit <= 1 || model.switches().stream().anyMatch(change -> keepsClock(model, change)) ? 1 : unit);
+    }
+
+    /** Returns the task with its bounds in this unit. */
+    public Task shrink(Task task) {
+        if (unit == 1) {
+            return task;
+        }
+        Model model = task.model();
+        List<Configuration> configurations = model.configurations().stream()
+                .map(net -> new Configuration(
+                        net.name(),
+                        net.places(),
+                        net.transitions().stream().map(this::shrink).toList(),
+                        net.invariants(),
+                        net.instances(),
+                        net.location()))
+                .toList();
+        return new Task(
+                new Model(configurations, model.switches(), model.rules(), model.initial()),
+                task.entries(),
+                task.seeksStandstill(),
+                task.seeksTimeLock(),
+                task.claims().stream().map(this::shrink).toList());
+    }
+
+    /** Turns a witness of the shrunk task into one of the task. */
+    public Witness stretch(Witness witness) {
+        return new Witness(witness.goal(), witness.entry(), stretch(witness.moves()), witness.path());
+    }
+
+    /** Turns the verdicts of the shrunk task into those of the task, which has these claims. */
+    public List<Verdict> stretch(List<Claim> claims, List<Verdict> verdicts) {
+        return Streams.zip(claims.stream(), verdicts.stream(), (claim, verdict) -> {
+                    BigInteger value = verdict.value();
+                    return new Verdict(
+                                    verdict.holds(),
+                                    value != null && claim instanceof Claim.LeadsTo
+                                            ? value.multiply(BigInteger.valueOf(unit))
+                                            : value,
+                                    verdict.trace())
+                            .mapMoves(this::stretch);
+                })
+                .toList();
+    }
+
+    private List<Move> stretch(List<Move> moves) {
+        return moves.stream().map(move -> move.withDelay(move.delay() * unit)).toList();
+    }
+
+    private Claim shrink(Claim claim) {
+        return claim instanceof Claim.LeadsTo leads
+                ? new Claim.LeadsTo(leads.trigger(), leads.response(), leads.limit() / unit)
+                : claim;
+    }
+
+    private Transition shrink(Transition transition) {
+        List<Transition.Take> takes = transition.takes().stream()
+                .map(take -> new Transition.Take(
+                        take.place(),
+                        take.weight(),
+                        take.earliest() / unit,
+                        take.hasDeadline() ? take.latest() / unit : take.latest()))
+                .toList();
+        return new Transition(
+                transition.name(),
+                takes,
+                transition.puts(),
+                transition.tests(),
+                transition.triggers(),
+                transition.needsAllTriggers(),
+                transition.anytime(),
+                transition.location());
+    }
+
+    private static boolean mayDally(Transition transition) {
+        return transition.spontaneous()
+                && transition.takes().stream().anyMatch(Transition.Take::hasDeadline)
+                && transition.takes().stream().allMatch(take -> take.earliest() < take.latest());
+    }
+
+    /** Such a switch leads to another state at each moment of a wait. */
+    private static boolean keepsClock(Model model, Switch change) {
+        long[] stops = model.configurations().get(change.source()).clockStops();
+        return change.kept().stream().anyMatch(kept -> stops[kept.source()] > 0);
+    }
+}

@@ -1,4 +1,0 @@
-package org.reachline.ordering;
-
-/** The entries of a matrix's row that are not zero. */
-public record SparseRow(int[] columns, long[] values) {}

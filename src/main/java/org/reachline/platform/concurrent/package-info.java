@@ -1,0 +1,2 @@
+/** What all layers share in their use of futures and threads. */
+package org.reachline.platform.concurrent;

@@ -1,0 +1,96 @@
+package org.reachline.platform.memory;
+
+import java.util.Arrays;
+import org.reachline.platform.failure.NoVerdictException;
+
+/**
+ * What one owner of large arrays has taken from a {@link MemoryPool}. Closing it gives everything back. One thread uses
+ * it at a time.
+ *
+ * <p>Every method that takes memory throws {@link NoVerdictException} if the pool has too little.
+ */
+public final class MemoryAccount implements AutoCloseable {
+    private static final int LONGEST_ARRAY = Integer.MAX_VALUE - 8;
+
+    private final MemoryPool pool;
+    private long heldBytes;
+
+    public MemoryAccount(MemoryPool pool) {
+        this.pool = pool;
+    }
+
+    /** Returns another account with the same pool. */
+    public MemoryAccount newAccount() {
+        return new MemoryAccount(pool);
+    }
+
+    public long heldBytes() {
+        return heldBytes;
+    }
+
+    /** Returns about how much more the pool would grant. */
+    public long roomBytes() {
+        return pool.surelyGrantedBytes() - pool.usedBytes();
+    }
+
+    public void take(long bytes) {
+        pool.reserve(bytes);
+        heldBytes += bytes;
+    }
+
+    public void giveBack(long bytes) {
+        pool.release(bytes);
+        heldBytes -= bytes;
+    }
+
+    public int[] newInts(long length) {
+        take(length * Integer.BYTES);
+        return new int[checked(length)];
+    }
+
+    public long[] newLongs(long length) {
+        take(length * Long.BYTES);
+        return new long[checked(length)];
+    }
+
+    /** Returns a copy of another length, and gives back the original. Both count while they are copied. */
+    public long[] resize(long[] array, long length) {
+        take(length * Long.BYTES);
+        long[] copy = Arrays.copyOf(array, checked(length));
+        free(array);
+        return copy;
+    }
+
+    public int[] resize(int[] array, long length) {
+        take(length * Integer.BYTES);
+        int[] copy = Arrays.copyOf(array, checked(length));
+        free(array);
+        return copy;
+    }
+
+    public void free(int[] array) {
+        giveBack((long) array.length * Integer.BYTES);
+    }
+
+    public void free(long[] array) {
+        giveBack((long) array.length * Long.BYTES);
+    }
+
+    @Override
+    public void close() {
+        giveBack(heldBytes);
+    }
+
+    private static int checked(long length) {
+        if (length > LONGEST_ARRAY) {
+            throw full();
+        }
+        return (int) length;
+    }
+
+    /** Returns the failure for a table that one thread cannot address, whatever the memory. */
+    public static NoVerdictException full() {
+        return new NoVerdictException(
+                NoVerdictException.Reason.OUT_OF_MEMORY, "out of memory: one thread's tables are at their largest");
+    }
+}

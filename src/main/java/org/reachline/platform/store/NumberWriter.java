@@ -1,0 +1,92 @@
+package org.reachline.platform.store;
+
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.List;
+import java.util.function.BiConsumer;
+
+/** Writes non-negative numbers in seven bits a byte, so that equal sequences give equal bytes. Not thread-safe. */
+public final class NumberWriter {
+    static final VarHandle WORDS = MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.LITTLE_ENDIAN);
+    private static final int MAX_NUMBER_BYTES = 10;
+
+    private byte[] bytes = new byte[64];
+    private int length;
+
+    public NumberWriter write(long number) {
+        reserve(MAX_NUMBER_BYTES);
+        long rest = number;
+        for (; (rest & ~0x7FL) != 0; rest >>>= 7) {
+            bytes[length++] = (byte) (rest | 0x80);
+        }
+        bytes[length++] = (byte) rest;
+        return this;
+    }
+
+    /** Writes all 32 bits in four bytes. */
+    public NumberWriter writeWord(int word) {
+        reserve(Integer.BYTES);
+        WORDS.set(bytes, length, word);
+        length += Integer.BYTES;
+        return this;
+    }
+
+    public NumberWriter write(boolean flag) {
+        return write(flag ? 1 : 0);
+    }
+
+    /** Writes how many numbers there are, and then each. */
+    public NumberWriter writeList(int[] numbers) {
+        write(numbers.length);
+        for (int number : numbers) {
+            write(number);
+        }
+        return this;
+    }
+
+    /** Writes how many parts there are, and then each, in an order that depends only on their contents. */
+    public <T> NumberWriter writeUnordered(Collection<T> parts, BiConsumer<T, NumberWriter> writePart) {
+        List<byte[]> written = new ArrayList<>(parts.size());
+        for (T part : parts) {
+            NumberWriter writer = new NumberWriter();
+            writePart.accept(part, writer);
+            written.add(writer.toBytes());
+        }
+        written.sort(Arrays::compareUnsigned);
+        write(written.size());
+        for (byte[] part : written) {
+            append(part);
+        }
+        return this;
+    }
+
+    /** Writes how many bytes there are, and then them. */
+    public NumberWriter writeBytes(byte[] part) {
+        write(part.length).append(part);
+        return this;
+    }
+
+    private void append(byte[] part) {
+        reserve(part.length);
+        System.arraycopy(part, 0, bytes, length, part.length);
+        length += part.length;
+    }
+
+    public int length() {
+        return length;
+    }
+
+    public byte[] toBytes() {
+        return Arrays.copyOf(bytes, length);
+    }
+
+    private void reserve(int moreBytes) {
+        if (moreBytes > bytes.length - length) {
+            bytes = Arrays.copyOf(bytes, 2 * (length + moreBytes));
+        }
+    }
+}

@@ -1,0 +1,198 @@
+package org.reachline.platform.store;
+
+import com.google.common.base.Stopwatch;
+import com.google.common.cache.Cache;
+import com.google.common.cache.CacheBuilder;
+import com.google.common.collect.Maps;
+import com.google.common.util.concurrent.RateLimiter;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import org.reachline.platform.concurrent.ThreadPools;
+import org.reachline.platform.store.StoreRequest.Reply;
+import org.reachline.platform.transport.Peer;
+import org.reachline.platform.transport.Topic;
+import org.reachline.platform.transport.Transport;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One node's view of the cluster's store, and its share in holding it.
+ *
+ * <p>A value is first synced, unseen, on two machines (on two nodes where there is one machine), and only then shown. A
+ * node remembers what it has lately read or written. A slow or dead holder costs a short wait, and is then passed over
+ * for a while. The next nodes in line take the place of one that cannot write, and readers follow them there.
+ */
+public final class ReplicatedStore implements Store, AutoCloseable {
+    /** When neither holder answers, this node is more likely the slow one, and a false miss may cost a large search. */
+    private static final Duration READ_TIMEOUT = Duration.ofSeconds(4);
+
+    /** How long one holder is waited for once the other has answered that it lacks the value. */
+    private static final Duration SECOND_READ_TIMEOUT = Duration.ofSeconds(1);
+
+    private static final Duration WRITE_TIMEOUT = Duration.ofSeconds(3);
+
+    /** After this long, a write tries no further holders. */
+    private static final Duration WRITE_PATIENCE = Duration.ofSeconds(10);
+
+    private static final int MAX_ENTRY_BYTES = Transport.MAX_PAYLOAD_BYTES / 2;
+    private static final long RECENT_BYTES = 16 << 20;
+    private static final int BYTES_PER_RECENT_ENTRY = 200;
+    private static final int DISK_THREADS = 4;
+    private static final int MAX_QUEUED_REQUESTS = 1024;
+
+    private final Transport transport;
+    private final FolderStore local;
+    private final Homes homes;
+    private final RateLimiter warnings = RateLimiter.create(1.0 / 60);
+    private final Cache<ByteBuffer, byte[]> recent = CacheBuilder.newBuilder()
+            .maximumWeight(RECENT_BYTES)
+            .<ByteBuffer, byte[]>weigher((key, value) -> key.capacity() + value.length + BYTES_PER_RECENT_ENTRY)
+            .build();
+
+    // Apart, so that reads do not queue behind syncs.
+    private final ExecutorService readers = ThreadPools.refusing("store-read-", DISK_THREADS, MAX_QUEUED_REQUESTS);
+    private final ExecutorService writers = ThreadPools.refusing("store-write-", DISK_THREADS, MAX_QUEUED_REQUESTS);
+
+    private ReplicatedStore(Transport transport, FolderStore local, Supplier<List<Peer>> peers) {
+        this.transport = transport;
+        this.local = local;
+        this.homes = new Homes(peers);
+    }
+
+    /** Starts to serve other nodes. {@code peers} gives the nodes that hold values, alike on every node. */
+    public static ReplicatedStore start(Transport transport, FolderStore local, Supplier<List<Peer>> peers) {
+        ReplicatedStore store = new ReplicatedStore(transport, local, peers);
+        transport.serve(Topic.STORE, store::serve);
+        return store;
+    }
+
+    @Override
+    public Optional<byte[]> get(byte[] key) {
+        return Optional.ofNullable(recent.getIfPresent(ByteBuffer.wrap(key))).or(() -> {
+            Optional<byte[]> value = local.get(key).or(() -> fetch(key));
+            value.ifPresent(found -> recent.put(ByteBuffer.wrap(key), found));
+            return value;
+        });
+    }
+
+    @Override
+    public Optional<byte[]> getLatest(byte[] key) {
+        return fetch(key).or(() -> local.get(key));
+    }
+
+    @Override
+    public void put(byte[] key, byte[] value) {
+        if (key.length + value.length > MAX_ENTRY_BYTES) {
+            return;
+        }
+        long ticket = ThreadLocalRandom.current().nextLong();
+        Set<Peer> failed = new HashSet<>();
+        Stopwatch time = Stopwatch.createStarted();
+        do {
+            Homes.Choice choice = homes.choose(key, failed);
+            if (!choice.durable() || choice.holders().isEmpty()) {
+                break;
+            }
+            if (writeToAll(choice.holders(), new StoreRequest.Stage(key, value, ticket), failed)
+                    && writeToAll(choice.holders(), new StoreRequest.Publish(key, ticket), failed)) {
+                recent.put(ByteBuffer.wrap(key), value);
+                return;
+            }
+        } while (time.elapsed().compareTo(WRITE_PATIENCE) < 0);
+        if (!failed.isEmpty() && warnings.tryAcquire()) {
+            LoggerFactory.getLogger(ReplicatedStore.class)
+                    .warn(
+                            "Too few nodes can write to the store, so some work will not be reused. These cannot: {}",
+                            failed.stream().map(Peer::name).sorted().toList());
+        }
+    }
+
+    @Override
+    public void close() {
+        readers.close();
+        writers.close();
+    }
+
+    /** Goes on to the next nodes in line only if no holder that was asked could have taken the value. */
+    private Optional<byte[]> fetch(byte[] key) {
+        Set<Peer> failing = ConcurrentHashMap.newKeySet();
+        while (true) {
+            List<Peer> holders = homes.choose(key, failing).holders();
+            Optional<byte[]> value = fetch(key, holders, failing);
+            if (value.isPresent() || holders.isEmpty() || !failing.containsAll(holders)) {
+                return value;
+            }
+        }
+    }
+
+    private Optional<byte[]> fetch(byte[] key, List<Peer> holders, Set<Peer> failing) {
+        CompletableFuture<Optional<byte[]>> value = new CompletableFuture<>();
+        CompletableFuture<?>[] replies = holders.stream()
+                .map(holder -> ask(holder, new StoreRequest.Get(key), READ_TIMEOUT)
+                        .thenAccept(reply -> reply.ifPresent(answered -> {
+                            if (answered.failing()) {
+                                failing.add(holder);
+                            }
+                            if (answered.value() != null) {
+                                value.complete(Optional.of(answered.value()));
+                            } else {
+                                var _ = value.completeOnTimeout(
+                                        Optional.empty(), SECOND_READ_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
+                            }
+                        })))
+                .toArray(CompletableFuture<?>[]::new);
+        var _ = CompletableFuture.allOf(replies).whenComplete((_, _) -> value.complete(Optional.empty()));
+        return value.join();
+    }
+
+    /** Adds the holders that did not write to the failed ones. */
+    private boolean writeToAll(List<Peer> holders, StoreRequest request, Set<Peer> failed) {
+        List<Peer> refusing = Maps.toMap(holders, holder -> ask(holder, request, WRITE_TIMEOUT)).entrySet().stream()
+                .filter(reply -> reply.getValue().join().map(Reply::value).isEmpty())
+                .map(Map.Entry::getKey)
+                .toList();
+        failed.addAll(refusing);
+        return refusing.isEmpty();
+    }
+
+    /** Completes with nothing if the holder does not answer. */
+    private CompletableFuture<Optional<Reply>> ask(Peer holder, StoreRequest request, Duration timeout) {
+        return transport
+                .call(holder, Topic.STORE, Cbor.write(request), timeout)
+                .thenApply(reply -> Optional.of(Cbor.read(reply, Reply.class)))
+                .exceptionally(_ -> {
+                    homes.suspect(holder);
+                    return Optional.empty();
+                });
+    }
+
+    private CompletableFuture<byte[]> serve(byte[] payload) {
+        try {
+            StoreRequest request = Cbor.read(payload, StoreRequest.class);
+            return CompletableFuture.supplyAsync(
+                    () -> Cbor.write(answer(request)), request instanceof StoreRequest.Get ? readers : writers);
+        } catch (RejectedExecutionException | UncheckedIOException e) {
+            return CompletableFuture.failedFuture(e);
+        }
+    }
+
+    private Reply answer(StoreRequest request) {
+        return switch (request) {
+            case StoreRequest.Get get -> new Reply(local.get(get.key()).orElse(null), local.isFailing());
+            case StoreRequest.Stage stage -> Reply.written(local.stage(stage.key(), stage.value(), stage.ticket()));
+            case StoreRequest.Publish publish -> Reply.written(local.publish(publish.key(), publish.ticket()));
+        };
+    }
+}

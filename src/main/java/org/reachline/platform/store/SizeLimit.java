@@ -1,0 +1,94 @@
+package org.reachline.platform.store;
+
+import java.io.IOException;
+import java.nio.file.DirectoryStream;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.BasicFileAttributes;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * Keeps a store's folder under a size, by deleting the files used longest ago. Thread-safe.
+ *
+ * <p>Every process that writes to the folder first appends a byte for each block to one ledger. Whichever finds that
+ * the ledger has grown by a share of the limit sweeps, so that short-lived processes need not scan the folder.
+ */
+final class SizeLimit {
+    private static final int BLOCK_BYTES = 4096;
+    private static final int SWEEPS_PER_TURNOVER = 8;
+
+    /** No living writer holds an unpublished file for this long. */
+    private static final Duration LEFTOVER_AGE = Duration.ofMinutes(10);
+
+    private final Path folder;
+    private final Path ledger;
+    private final long limitBlocks;
+
+    private record StoredFile(Path path, long blocks, Instant used) {}
+
+    SizeLimit(Path folder, long limitBytes) {
+        this.folder = folder;
+        ledger = folder.resolve("ledger");
+        limitBlocks = limitBytes / BLOCK_BYTES;
+    }
+
+    /** Makes room for a file. Returns false if it is too large to be kept. */
+    synchronized boolean admit(int bytes) throws IOException {
+        int blocks = Math.ceilDiv(bytes, BLOCK_BYTES);
+        if (blocks > limitBlocks / 2) {
+            return false;
+        }
+        Folders.createPrivate(folder);
+        Files.write(ledger, new byte[blocks], StandardOpenOption.CREATE, StandardOpenOption.APPEND);
+        long headroom = limitBlocks / SWEEPS_PER_TURNOVER;
+        if (Files.size(ledger) > headroom) {
+            Files.write(ledger, new byte[0]);
+            sweep(limitBlocks - headroom - blocks);
+        }
+        return true;
+    }
+
+    private void sweep(long keptBlocks) throws IOException {
+        List<StoredFile> files = list();
+        files.sort(Comparator.comparing(StoredFile::used).reversed());
+        Instant leftoverBefore = Instant.now().minus(LEFTOVER_AGE);
+        long blocks = 0;
+        for (StoredFile file : files) {
+            boolean leftover = file.path().toString().endsWith(DurableFiles.PARTIAL_SUFFIX)
+                    && file.used().isBefore(leftoverBefore);
+            blocks += leftover ? 0 : file.blocks();
+            if (leftover || blocks > keptBlocks) {
+                Files.deleteIfExists(file.path());
+            }
+        }
+    }
+
+    private List<StoredFile> list() throws IOException {
+        List<StoredFile> files = new ArrayList<>();
+        String ownFiles = "*{" + FolderStore.ENTRY_SUFFIX + "," + DurableFiles.PARTIAL_SUFFIX + "}";
+        try (DirectoryStream<Path> paths = Files.newDirectoryStream(folder, ownFiles)) {
+            for (Path path : paths) {
+                describe(path).ifPresent(files::add);
+            }
+        }
+        return files;
+    }
+
+    private static Optional<StoredFile> describe(Path path) throws IOException {
+        try {
+            BasicFileAttributes attributes = Files.readAttributes(path, BasicFileAttributes.class);
+            long blocks = Math.ceilDiv(attributes.size(), BLOCK_BYTES);
+            return Optional.of(
+                    new StoredFile(path, blocks, attributes.lastModifiedTime().toInstant()));
+        } catch (NoSuchFileException renamedOrSweptMeanwhile) {
+            return Optional.empty();
+        }
+    }
+}

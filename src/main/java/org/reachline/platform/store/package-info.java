@@ -1,0 +1,2 @@
+/** Checksummed storage of what can be recomputed. */
+package org.reachline.platform.store;

@@ -1,0 +1,2 @@
+/** Authenticated links between nodes. */
+package org.reachline.platform.transport;

@@ -1,8 +1,0 @@
-package org.reachline.semantics;
-
-/** Hears of all that the step rules read of a marking. */
-@FunctionalInterface
-public interface TokenReads {
-    /** They have asked whether a place holds at least so many tokens. */
-    void compared(int place, long tokens);
-}

@@ -1,0 +1,94 @@
+package org.reachline.semantics.interpreter;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalInt;
+import org.reachline.model.Transition.Take;
+import org.reachline.platform.concurrent.Interruption;
+
+/**
+ * Tells which tokens a transition may lose while a feasible set grows within a larger one. It may see a threat where
+ * there is none, but misses none. One thread uses it.
+ *
+ * @param bounds by place, the most that can be taken from it, where that has been asked
+ */
+record Threats(Net net, int[] marking, TransitionSet chosen, TransitionSet possible, Map<Integer, Long> bounds) {
+    Threats(Net net, int[] marking, TransitionSet chosen, TransitionSet possible) {
+        this(net, marking, chosen, possible, new HashMap<>());
+    }
+
+    /** What one transition takes from the place in question, and what it needs of another place. */
+    private record Claim(long taken, long needed) {}
+
+    /** Returns a place that may come to lack the tokens for a transition outside both sets. */
+    OptionalInt placeOf(int transition) {
+        for (Take take : net.takes(transition)) {
+            int place = take.place();
+            long spare = left(place) - take.weight();
+            if (spare < 0 || (demand(place) > spare && bounds.computeIfAbsent(place, this::bound) > spare)) {
+                return OptionalInt.of(place);
+            }
+        }
+        return OptionalInt.empty();
+    }
+
+    private long bound(int place) {
+        return Math.min(
+                mostTaken(place, Comparator.comparingLong(this::demand)),
+                mostTaken(place, Comparator.comparingDouble(this::coverage)));
+    }
+
+    /**
+     * Bounds what those that join can take from a place. Each is counted under one other place that it needs, whose
+     * tokens limit how many of them fire. The bound holds whichever place is preferred.
+     */
+    private long mostTaken(int place, Comparator<Integer> preference) {
+        Interruption.poll();
+        Map<Integer, List<Claim>> claims = new HashMap<>();
+        long most = 0;
+        for (int rival : possible.toList()) {
+            long taken = chosen.contains(rival) ? 0 : weight(rival, place);
+            if (taken > 0) {
+                int limit = possible.lackingPlaces(rival, marking)
+                        .filter(other -> other != place && weight(rival, other) > 0)
+                        .boxed()
+                        .min(preference)
+                        .orElse(place);
+                claims.computeIfAbsent(limit, _ -> new ArrayList<>()).add(new Claim(taken, weight(rival, limit)));
+            }
+        }
+        for (Map.Entry<Integer, List<Claim>> group : claims.entrySet()) {
+            List<Claim> rivals = group.getValue();
+            long leastNeeded = rivals.stream().mapToLong(Claim::needed).min().orElseThrow();
+            most += rivals.stream()
+                    .map(Claim::taken)
+                    .sorted(Comparator.reverseOrder())
+                    .limit(left(group.getKey()) / leastNeeded)
+                    .reduce(0L, Long::sum);
+        }
+        return most;
+    }
+
+    private long weight(int transition, int place) {
+        long weight = 0;
+        for (Take take : net.takes(transition)) {
+            weight += take.place() == place ? take.weight() : 0;
+        }
+        return weight;
+    }
+
+    private long left(int place) {
+        return marking[place] - chosen.takenFrom(place);
+    }
+
+    private long demand(int place) {
+        return possible.takenFrom(place) - chosen.takenFrom(place);
+    }
+
+    private double coverage(int place) {
+        return (double) left(place) / demand(place);
+    }
+}

@@ -1,0 +1,113 @@
+package org.reachline.semantics.step;
+
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.reachline.model.Transition.Take;
+
+/**
+ * Bounds from above what some transitions can take from a place in one step, where they exclude each other by other
+ * places. It is valid for one branch of a {@link CrowdingSearch}. One thread uses it at a time.
+ *
+ * <p>Each taker is put into one group, by another place that it needs. No more of a group can fire than that place has
+ * tokens for. Any grouping gives a true bound, so the choice of groups matters only for speed.
+ */
+final class DemandBound {
+    private final Take[][] takes;
+    private final CrowdingSearch.Tokens tokens;
+    private final BitSet possible;
+    private final long[] taken;
+    private final long[] demand;
+    private final Map<Integer, Long> bounds = new HashMap<>();
+    private final Map<Integer, Long> supplies = new HashMap<>();
+
+    /** Takers that all need one other place: what they take in all, the most that one takes, and the least that one needs. */
+    private record Group(long total, long mostTaken, long leastNeeded) {
+        Group with(Group other) {
+            return new Group(
+                    total + other.total,
+                    Math.max(mostTaken, other.mostTaken),
+                    Math.min(leastNeeded, other.leastNeeded));
+        }
+    }
+
+    /** Each possible transition has its tokens beside those that are {@code taken}. Together they take {@code demand}. */
+    DemandBound(Take[][] takes, CrowdingSearch.Tokens tokens, BitSet possible, long[] taken, long[] demand) {
+        this.takes = takes;
+        this.tokens = tokens;
+        this.possible = possible;
+        this.taken = taken;
+        this.demand = demand;
+    }
+
+    /** Groups by the place with the least demand, such as a part, and by the most overdrawn, such as a shared tool. */
+    long of(int place) {
+        return bounds.computeIfAbsent(
+                place,
+                _ -> Math.min(
+                        grouped(place, Comparator.comparingLong(need -> demand[need.place()])),
+                        grouped(
+                                place,
+                                Comparator.comparingDouble(
+                                        need -> (double) supplyOf(need.place()) / demand[need.place()]))));
+    }
+
+    private long grouped(int place, Comparator<Take> preference) {
+        Map<Integer, Group> groups = new HashMap<>();
+        long bound = 0;
+        for (int taker = possible.nextSetBit(0); taker >= 0; taker = possible.nextSetBit(taker + 1)) {
+            long weight = weightOf(taker, place);
+            List<Take> needs = weight == 0 ? List.of() : overdrawnNeeds(taker, place);
+            if (needs.isEmpty()) {
+                bound += weight;
+            } else {
+                Take need = needs.stream().min(preference).orElseThrow();
+                groups.merge(need.place(), new Group(weight, weight, need.weight()), Group::with);
+            }
+        }
+        for (Map.Entry<Integer, Group> entry : groups.entrySet()) {
+            Group group = entry.getValue();
+            bound += Math.min(group.total(), supplyOf(entry.getKey()) / group.leastNeeded() * group.mostTaken());
+        }
+        return bound;
+    }
+
+    private long weightOf(int transition, int place) {
+        long weight = 0;
+        for (Take take : takes[transition]) {
+            weight += take.place() == place ? take.weight() : 0;
+        }
+        return weight;
+    }
+
+    private List<Take> overdrawnNeeds(int transition, int ignoredPlace) {
+        List<Take> needs = new ArrayList<>();
+        for (Take take : takes[transition]) {
+            int place = take.place();
+            if (place != ignoredPlace && take.weight() > 0 && !tokens.holds(place, taken[place] + demand[place])) {
+                needs.add(take);
+            }
+        }
+        return needs;
+    }
+
+    /** Returns the tokens that are not yet taken from an overdrawn place. The marking can only be compared, so it bisects. */
+    private long supplyOf(int place) {
+        return supplies.computeIfAbsent(place, _ -> {
+            long held = 0;
+            long lacking = demand[place];
+            while (lacking - held > 1) {
+                long middle = (held + lacking) / 2;
+                if (tokens.holds(place, taken[place] + middle)) {
+                    held = middle;
+                } else {
+                    lacking = middle;
+                }
+            }
+            return held;
+        });
+    }
+}

@@ -1,0 +1,75 @@
+package org.reachline.semantics.warning;
+
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.function.Predicate;
+import org.reachline.model.Configuration;
+import org.reachline.model.Instance;
+import org.reachline.model.Move;
+import org.reachline.model.State;
+import org.reachline.platform.failure.NoVerdictException;
+import org.reachline.semantics.interpreter.Edge;
+import org.reachline.semantics.interpreter.Interpreter;
+
+/**
+ * Guesses why a part of a line has stopped while the rest may go on. The line runs by itself for a while, so that all
+ * that was under way can end. The instances that have then stopped firing are jammed, and their waits are followed
+ * from that part to where they end.
+ */
+final class Jam {
+    private static final int STEPS = 1_000;
+    private static final int MOST_EDGES_OF_A_STATE = 64;
+
+    private final Configuration configuration;
+    private final Interpreter interpreter;
+
+    /** The transitions that fired in the second half of the run. None, if the run came to an end. */
+    private final BitSet firing = new BitSet();
+
+    private State state;
+
+    /** Runs the line. Throws {@link NoVerdictException} if that is too much for the interpreter's budget. */
+    Jam(Interpreter interpreter, State start) {
+        this.interpreter = interpreter;
+        configuration = interpreter.model().configurations().get(start.configuration());
+        state = start;
+        run();
+    }
+
+    /** Returns the waits at which those of some instances end. There are none if they go on. */
+    List<Standstill> causes(Predicate<Instance> concerned) {
+        Obstacles obstacles = new Obstacles(configuration, state);
+        List<Instance> jammed = Standstill.basicInstances(configuration).stream()
+                .filter(instance -> firing.isEmpty()
+                        || (instance.transitions().stream().noneMatch(firing::get)
+                                && !obstacles.hasTimerRunning(instance)))
+                .toList();
+        return Standstill.of(WaitGraph.awaitedBy(concerned, jammed, obstacles), obstacles).stream()
+                .filter(Standstill::cause)
+                .toList();
+    }
+
+    private void run() {
+        SplittableRandom random = new SplittableRandom(0);
+        for (int step = 0; step < STEPS; step++) {
+            List<Edge> edges = new ArrayList<>(interpreter.firstEdges(state, state.mostAtOnce(MOST_EDGES_OF_A_STATE)));
+            edges.removeIf(edge -> fired(edge).stream()
+                    .noneMatch(index -> configuration.transitions().get(index).fallsDue()));
+            if (edges.isEmpty()) {
+                firing.clear();
+                return;
+            }
+            Edge edge = edges.get(random.nextInt(edges.size()));
+            state = edge.target();
+            if (step >= STEPS / 2) {
+                fired(edge).forEach(firing::set);
+            }
+        }
+    }
+
+    private static List<Integer> fired(Edge edge) {
+        return edge.move() instanceof Move.Fire fire ? fire.transitions() : List.of();
+    }
+}

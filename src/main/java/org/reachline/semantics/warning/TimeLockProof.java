@@ -1,0 +1,201 @@
+package org.reachline.semantics.warning;
+
+import com.google.common.collect.LinkedHashMultimap;
+import com.google.common.collect.Multimaps;
+import com.google.common.collect.SetMultimap;
+import com.google.common.collect.Sets;
+import com.google.common.graph.Graph;
+import com.google.common.graph.GraphBuilder;
+import com.google.common.graph.Graphs;
+import com.google.common.graph.MutableGraph;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.SequencedSet;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.reachline.model.Configuration;
+import org.reachline.model.Model;
+import org.reachline.model.Rules;
+import org.reachline.model.Transition;
+import org.reachline.model.task.Share;
+import org.reachline.model.task.Task;
+import org.reachline.platform.concurrent.Interruption;
+
+/**
+ * Proves from its structure that a configuration with finitely many states has no time lock. Use once.
+ *
+ * <p>In a time lock some transition is always due, so steps that start with a due transition can go round a loop in no
+ * time. The proof starts with all transitions that could be in such a loop, and drops them until none is left. It
+ * goes through cases: a place that the loop does not change has one number of tokens, and the one token of a state
+ * machine stays within one strongly connected part of it. A transition that is in no loop in any case is dropped.
+ */
+public final class TimeLockProof {
+    /** Counted in transitions looked at. */
+    private static final long MOST_WORK = 5_000_000;
+
+    private final Configuration net;
+    private final List<Transition> transitions;
+    private BitSet loop;
+    private long work;
+
+    private TimeLockProof(Configuration net, BitSet loop) {
+        this.net = net;
+        this.loop = loop;
+        transitions = net.transitions();
+    }
+
+    /** Whether a configuration with this share is entered, and a time lock in it cannot be ruled out. */
+    public static boolean fails(Model model, int configuration, Share share) {
+        return share.states().signum() > 0
+                && !succeeds(model.configurations().get(configuration), model.rules(), share.neverFired());
+    }
+
+    /** Returns the configurations in which a task must seek a time lock since it {@link #fails}, given the share of each. */
+    public static List<Integer> suspects(Task task, List<Share> shares) {
+        return IntStream.range(0, shares.size())
+                .filter(index -> task.seeksTimeLock() && fails(task.model(), index, shares.get(index)))
+                .boxed()
+                .toList();
+    }
+
+    /** False if it cannot tell. */
+    public static boolean succeeds(Configuration net, Rules rules, List<Integer> neverFired) {
+        if (Arrays.stream(net.clockStops()).allMatch(stop -> stop == 0)) {
+            return true;
+        }
+        Set<Integer> idle = Set.copyOf(neverFired);
+        BitSet loop = Repetition.among(
+                net.transitions(),
+                index -> !idle.contains(index)
+                        && mayRepeatAtOnce(net.transitions().get(index), rules));
+        return loop.isEmpty() || new TimeLockProof(net, loop).dropsAll();
+    }
+
+    /** Firing resets the clocks of its arcs, after which a delay closes it and a window lets it wait. */
+    private static boolean mayRepeatAtOnce(Transition transition, Rules rules) {
+        List<Transition.Take> takes = transition.takes();
+        boolean mayWait = transition.spontaneous()
+                && rules.timing() == Rules.Timing.WINDOWS
+                && takes.stream().anyMatch(Transition.Take::hasDeadline)
+                && takes.stream().allMatch(take -> take.latest() > 0);
+        return !transition.anytime() && !mayWait && takes.stream().allMatch(take -> take.earliest() == 0);
+    }
+
+    private boolean dropsAll() {
+        List<List<Integer>> machines = StateMachines.in(net);
+        for (int before = -1; before != loop.cardinality() && !loop.isEmpty() && work < MOST_WORK; ) {
+            before = loop.cardinality();
+            splitByConstantPlaces();
+            splitByMachines(machines);
+        }
+        return loop.isEmpty();
+    }
+
+    private void splitByConstantPlaces() {
+        SetMultimap<Integer, Integer> thresholds = LinkedHashMultimap.create();
+        members()
+                .flatMap(member -> member.tests().stream())
+                .forEach(test -> thresholds.putAll(
+                        test.place(), List.of(0, test.place() == Transition.Test.NO_PLACE ? 0 : test.threshold())));
+        members()
+                .filter(member -> !keepsTokens(member))
+                .flatMapToInt(Transition::touchedPlaces)
+                .forEach(thresholds::removeAll);
+        Multimaps.asMap(thresholds)
+                .forEach((place, numbers) -> split(numbers.stream()
+                        .<Predicate<Transition>>map(tokens -> transition -> transition.tests().stream()
+                                .allMatch(test ->
+                                        test.place() != place || (tokens >= test.threshold()) == test.atLeast()))
+                        .toList()));
+    }
+
+    private void splitByMachines(List<List<Integer>> machines) {
+        Set<Integer> touched = new HashSet<>();
+        MutableGraph<Integer> moves =
+                GraphBuilder.directed().allowsSelfLoops(true).build();
+        members().forEach(member -> {
+            member.tests().forEach(test -> touched.add(test.place()));
+            member.touchedPlaces().forEach(touched::add);
+            if (member.takes().size() == 1 && member.puts().size() == 1) {
+                moves.putEdge(
+                        member.takes().getFirst().place(),
+                        member.puts().getFirst().place());
+            }
+        });
+        for (List<Integer> places : machines) {
+            if (places.stream().anyMatch(touched::contains)) {
+                Set<Integer> machine = Set.copyOf(places);
+                places.forEach(moves::addNode);
+                split(parts(places, moves).stream()
+                        .<Predicate<Transition>>map(part -> transition -> fits(transition, machine, part))
+                        .toList());
+            }
+        }
+    }
+
+    /** Once the work is spent, the remaining places are taken as one part, which is safe. */
+    private List<Set<Integer>> parts(List<Integer> places, Graph<Integer> moves) {
+        List<Set<Integer>> parts = new ArrayList<>();
+        SequencedSet<Integer> rest = new LinkedHashSet<>(places);
+        while (!rest.isEmpty()) {
+            Set<Integer> after = Graphs.reachableNodes(moves, rest.getFirst());
+            Set<Integer> before = Graphs.reachableNodes(Graphs.transpose(moves), rest.getFirst());
+            work += after.size() + before.size();
+            parts.add(Set.copyOf(work < MOST_WORK ? Sets.intersection(after, before) : rest));
+            parts.getLast().forEach(rest::remove);
+        }
+        return parts;
+    }
+
+    /** Whether a transition may fire while a machine's token stays in some of its places. */
+    private static boolean fits(Transition transition, Set<Integer> machine, Set<Integer> part) {
+        for (Transition.Test test : transition.tests()) {
+            boolean holdsIfEmpty = (0 >= test.threshold()) == test.atLeast();
+            boolean holdsIfMarked = (1 >= test.threshold()) == test.atLeast();
+            boolean mayHold =
+                    part.contains(test.place()) ? holdsIfMarked || (holdsIfEmpty && part.size() > 1) : holdsIfEmpty;
+            if (!mayHold && machine.contains(test.place())) {
+                return false;
+            }
+        }
+        return transition.touchedPlaces().allMatch(place -> part.contains(place) || !machine.contains(place));
+    }
+
+    /** Keeps what can repeat in one of some cases, which between them cover every loop. */
+    private void split(List<Predicate<Transition>> cases) {
+        Interruption.poll();
+        work += (long) cases.size() * loop.cardinality();
+        if (work < MOST_WORK) {
+            BitSet kept = new BitSet();
+            for (Predicate<Transition> fits : cases) {
+                kept.or(
+                        work >= MOST_WORK
+                                ? loop
+                                : Repetition.among(
+                                        transitions,
+                                        loop,
+                                        index -> fits.test(transitions.get(index)),
+                                        () -> work += loop.cardinality()));
+            }
+            loop = kept;
+        }
+    }
+
+    private static boolean keepsTokens(Transition transition) {
+        return transition.takes().stream()
+                .map(take -> new Transition.Put(take.place(), take.weight()))
+                .collect(Collectors.toSet())
+                .equals(Set.copyOf(transition.puts()));
+    }
+
+    private Stream<Transition> members() {
+        return loop.stream().mapToObj(transitions::get);
+    }
+}

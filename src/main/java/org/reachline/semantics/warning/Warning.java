@@ -1,0 +1,52 @@
+package org.reachline.semantics.warning;
+
+import com.fasterxml.jackson.annotation.JsonInclude;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import org.reachline.model.Location;
+import org.reachline.model.language.text.Allowance;
+
+/**
+ * A sign that a model may not mean what its author thinks. It changes no verdict, unless the model denies its kind.
+ *
+ * @param subjects all that the message is about; empty in a stored result that is older than they are
+ */
+public record Warning(Kind kind, Location location, String message, List<Subject> subjects) {
+    public Warning {
+        subjects = Objects.requireNonNullElse(subjects, List.of());
+    }
+
+    /**
+     * What tells one warning from another of its kind in every revision, wherever its declaration has moved.
+     *
+     * @param name the path of an input or a transition; null for the configuration as a whole
+     * @param configuration null if it concerns them all
+     */
+    @JsonInclude(JsonInclude.Include.NON_NULL)
+    public record Subject(@Nullable String name, @Nullable String configuration) {
+        static Subject of(String configuration) {
+            return new Subject(null, configuration);
+        }
+    }
+
+    /** What was noticed. */
+    public enum Kind {
+        UNCONNECTED_INPUT,
+        NEVER_ENTERED,
+        NEVER_FIRES,
+        SWITCH_ONLY,
+        ZERO_TIME_CYCLE,
+        TIME_LOCK_UNDECIDED;
+
+        /** Returns what waives warnings of this kind. */
+        public Allowance allowance() {
+            return Allowance.valueOf(name());
+        }
+    }
+
+    @Override
+    public String toString() {
+        return location + ": warning: " + message;
+    }
+}

@@ -1,0 +1,240 @@
+package org.reachline.semantics.warning;
+
+import com.google.common.collect.Lists;
+import com.google.common.hash.Hashing;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.reachline.model.Configuration;
+import org.reachline.model.Location;
+import org.reachline.model.Model;
+import org.reachline.model.Transition;
+import org.reachline.model.language.ParsedModel;
+import org.reachline.model.language.text.FindingRules;
+import org.reachline.model.language.text.OpenInput;
+import org.reachline.model.task.Share;
+import org.reachline.semantics.warning.Warning.Kind;
+import org.reachline.semantics.warning.Warning.Subject;
+
+/**
+ * Finds the signs that a fully checked model passes for the wrong reason. Its cost does not grow with the state count.
+ */
+public final class Warnings {
+    private static final int MOST_OF_A_KIND = 50;
+
+    /** Limits the size of a result. Past it, revisions are told apart by a digest of the other subjects. */
+    private static final int MOST_FURTHER_SUBJECTS = 5_000;
+
+    private static final String CAPPED = " more warnings like this)";
+
+    private final Model model;
+    private final FindingRules rules;
+    private final List<Share> shares;
+    private final List<Integer> entered;
+
+    /** One instance's copy of a declaration, which is the same in all configurations that inherit the instance. */
+    private record Declared(String path, Location location) {}
+
+    private Warnings(ParsedModel parsed, List<Share> shares) {
+        this.model = parsed.model();
+        this.rules = parsed.findingRules();
+        this.shares = shares;
+        this.entered = IntStream.range(0, shares.size())
+                .filter(this::isEntered)
+                .boxed()
+                .toList();
+    }
+
+    /**
+     * Returns the warnings, causes before their likely effects, given a share for each of the model's configurations.
+     *
+     * @param undecided the configurations in which a time lock was neither found nor ruled out
+     */
+    public static List<Warning> of(
+            ParsedModel parsed, List<Share> shares, CycleSample sample, List<Integer> undecided) {
+        Warnings warnings = new Warnings(parsed, shares);
+        return Stream.of(
+                        warnings.timeLockUndecided(undecided),
+                        warnings.unconnected(parsed.openInputs()),
+                        ZeroTimeCycles.find(
+                                parsed.model(), shares, warnings.enteredAndJudged(Kind.ZERO_TIME_CYCLE), sample),
+                        warnings.neverEntered(),
+                        warnings.neverFired(),
+                        warnings.switchOnly())
+                .flatMap(Warnings::capped)
+                .toList();
+    }
+
+    /** Whether it also stands for those of its kind that are too many to list. */
+    static boolean isCapped(Warning warning) {
+        return warning.message().endsWith(CAPPED);
+    }
+
+    static Stream<Warning> capped(List<Warning> ofOneKind) {
+        if (ofOneKind.size() <= MOST_OF_A_KIND) {
+            return ofOneKind.stream();
+        }
+        Warning last = ofOneKind.get(MOST_OF_A_KIND - 1);
+        String rest = " (and " + (ofOneKind.size() - MOST_OF_A_KIND) + CAPPED;
+        List<Subject> subjects = ofOneKind.stream()
+                .skip(MOST_OF_A_KIND - 1)
+                .flatMap(warning -> warning.subjects().stream())
+                .collect(Collectors.toCollection(ArrayList::new));
+        int unnamed = subjects.size() - MOST_FURTHER_SUBJECTS;
+        if (unnamed > 0) {
+            String digest = digest(subjects.subList(MOST_FURTHER_SUBJECTS, subjects.size()));
+            subjects = new ArrayList<>(subjects.subList(0, MOST_FURTHER_SUBJECTS));
+            subjects.add(new Subject("and " + unnamed + " more (" + digest + ")", null));
+        }
+        return Stream.concat(
+                ofOneKind.stream().limit(MOST_OF_A_KIND - 1),
+                Stream.of(new Warning(last.kind(), last.location(), last.message() + rest, subjects)));
+    }
+
+    private static String digest(List<Subject> subjects) {
+        return Hashing.combineUnordered(Lists.transform(
+                        subjects,
+                        subject -> Hashing.farmHashFingerprint64()
+                                .hashUnencodedChars(subject.name() + " in " + subject.configuration())))
+                .toString();
+    }
+
+    private List<Warning> unconnected(List<OpenInput> inputs) {
+        Map<Declared, List<OpenInput>> byDeclaration = inputs.stream()
+                .filter(input -> judges(Kind.UNCONNECTED_INPUT, input.configuration()))
+                .collect(Collectors.groupingBy(
+                        input -> new Declared(input.path(), input.location()),
+                        LinkedHashMap::new,
+                        Collectors.toList()));
+        return byDeclaration.values().stream().map(this::unconnectedWarning).toList();
+    }
+
+    private Warning unconnectedWarning(List<OpenInput> occurrences) {
+        return unconnectedWarning(
+                occurrences.getFirst(),
+                occurrences.stream()
+                        .map(each -> configuration(each.configuration()).name())
+                        .toList());
+    }
+
+    static Warning unconnectedWarning(OpenInput input, List<String> names) {
+        return new Warning(
+                Kind.UNCONNECTED_INPUT,
+                input.location(),
+                "input %s is unconnected in %s, so it %s"
+                        .formatted(
+                                input.path(),
+                                Phrases.list(names, "and"),
+                                input.event() ? "never occurs" : "is always false"),
+                names.stream().map(name -> new Subject(input.path(), name)).toList());
+    }
+
+    private List<Warning> neverEntered() {
+        return IntStream.range(0, shares.size())
+                .filter(index -> !isEntered(index) && judges(Kind.NEVER_ENTERED, index))
+                .mapToObj(this::configuration)
+                .map(Warnings::neverEnteredWarning)
+                .toList();
+    }
+
+    static Warning neverEnteredWarning(Configuration net) {
+        return new Warning(
+                Kind.NEVER_ENTERED,
+                net.location(),
+                "configuration " + net.name() + " is never entered",
+                List.of(Subject.of(net.name())));
+    }
+
+    /** It is normal for a transition to rest in some configurations, so only one that rests in all is reported. */
+    private List<Warning> neverFired() {
+        Set<Declared> idle = new LinkedHashSet<>();
+        Set<Declared> fired = new HashSet<>();
+        for (int index : entered) {
+            List<Transition> transitions = configuration(index).transitions();
+            boolean judged = judges(Kind.NEVER_FIRES, index);
+            Set<Integer> neverFired = Set.copyOf(shares.get(index).neverFired());
+            for (int transition = 0; transition < transitions.size(); transition++) {
+                Transition declared = transitions.get(transition);
+                if (!neverFired.contains(transition)) {
+                    fired.add(new Declared(declared.name(), declared.location()));
+                } else if (judged) {
+                    idle.add(new Declared(declared.name(), declared.location()));
+                }
+            }
+        }
+        idle.removeAll(fired);
+        Map<Location, List<String>> byLocation = idle.stream()
+                .collect(Collectors.groupingBy(
+                        Declared::location,
+                        LinkedHashMap::new,
+                        Collectors.mapping(Declared::path, Collectors.toList())));
+        return byLocation.entrySet().stream()
+                .map(entry -> neverFiredWarning(entry.getKey(), entry.getValue()))
+                .toList();
+    }
+
+    static Warning neverFiredWarning(Location declaration, List<String> paths) {
+        String others = paths.size() == 1 ? "" : ", nor does " + Phrases.list(paths.subList(1, paths.size()), "or");
+        return new Warning(
+                Kind.NEVER_FIRES,
+                declaration,
+                "transition " + paths.getFirst() + " never fires" + others,
+                paths.stream().map(path -> new Subject(path, null)).toList());
+    }
+
+    private List<Warning> switchOnly() {
+        return enteredAndJudged(Kind.SWITCH_ONLY).stream()
+                .filter(index -> shares.get(index).switchOnly())
+                .map(this::configuration)
+                .map(Warnings::switchOnlyWarning)
+                .toList();
+    }
+
+    static Warning switchOnlyWarning(Configuration net) {
+        return new Warning(
+                Kind.SWITCH_ONLY,
+                net.location(),
+                "configuration " + net.name()
+                        + " has a state that only a switch can leave; switches are optional, so the line may stand there",
+                List.of(Subject.of(net.name())));
+    }
+
+    private List<Warning> timeLockUndecided(List<Integer> undecided) {
+        List<Configuration> nets = undecided.stream()
+                .filter(index -> judges(Kind.TIME_LOCK_UNDECIDED, index))
+                .map(this::configuration)
+                .toList();
+        List<String> names = nets.stream().map(Configuration::name).toList();
+        return nets.isEmpty()
+                ? List.of()
+                : List.of(new Warning(
+                        Kind.TIME_LOCK_UNDECIDED,
+                        nets.getFirst().location(),
+                        "no_time_lock is not judged in %s: a loop of steps without a delay cannot be ruled out, and a sample of the states has none"
+                                .formatted(Phrases.list(names, "and")),
+                        names.stream().map(Subject::of).toList()));
+    }
+
+    private List<Integer> enteredAndJudged(Kind kind) {
+        return entered.stream().filter(index -> judges(kind, index)).toList();
+    }
+
+    private boolean judges(Kind kind, int configuration) {
+        return !rules.allows(kind.allowance(), configuration(configuration).name());
+    }
+
+    private boolean isEntered(int configuration) {
+        return shares.get(configuration).states().signum() > 0;
+    }
+
+    private Configuration configuration(int index) {
+        return model.configurations().get(index);
+    }
+}

@@ -1,2 +1,0 @@
-/** Holds the states of a task without clocks one by one, each packed into a few bytes. */
-package org.reachline.shard.packed;

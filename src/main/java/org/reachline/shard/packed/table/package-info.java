@@ -1,2 +1,0 @@
-/** The visited set: an exact, packed, off-heap hash set of states. */
-package org.reachline.shard.packed.table;

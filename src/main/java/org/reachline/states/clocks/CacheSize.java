@@ -1,0 +1,29 @@
+package org.reachline.states.clocks;
+
+/**
+ * Chooses the size of a store's caches, as a power of 2. Most hits come within one operation, so a cache must hold what
+ * one operation finds. Any more is slower, since a miss in the processor's cache costs more than most results. It starts
+ * small and doubles at most once a collection, so that a small task never pays for large tables.
+ */
+final class CacheSize {
+    static final int FIRST_BITS = 9;
+
+    private static final int USUAL_BITS = 10;
+    private static final int MOST_BITS = 17;
+
+    private int bits = FIRST_BITS;
+    private long operations;
+
+    void countOperation() {
+        operations++;
+    }
+
+    /** Returns the next size, given how many words of nodes the operations have made since the last call. */
+    int next(long words) {
+        long entries = words / Math.max(1, operations);
+        operations = 0;
+        int wanted = Math.clamp(Long.SIZE - Long.numberOfLeadingZeros(entries), USUAL_BITS, MOST_BITS);
+        bits += Integer.signum(wanted - bits);
+        return bits;
+    }
+}

@@ -1,0 +1,93 @@
+package org.reachline.states.encoding.field;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import org.reachline.states.encoding.kernel.Frame;
+import org.reachline.states.encoding.structure.Basis;
+import org.reachline.states.encoding.structure.Structure;
+
+/** Chooses few and narrow fields for the places of a configuration. For one use by one thread. */
+final class FieldChooser {
+    /** Tables over the sources of an implied place stay small. */
+    static final int MAX_SOURCE_WIDTH = 12;
+
+    private final Structure structure;
+    private final Basis basis;
+    private final int[] guessedWidths;
+    private final List<Field> fields = new ArrayList<>();
+
+    /** The most tokens that each stored place can hold. */
+    private final long[] capacities;
+
+    private FieldChooser(Structure structure, int[] guessedWidths) {
+        this.structure = structure;
+        this.guessedWidths = guessedWidths;
+        basis = structure.newBasis();
+        capacities = new long[guessedWidths.length];
+    }
+
+    /** Returns fields that give each place once. */
+    static List<Field> choose(Structure structure, int[] guessedWidths) {
+        return new FieldChooser(structure, guessedWidths).choose();
+    }
+
+    /** The fields that come first are stored, so the wide ones come last. */
+    private List<Field> choose() {
+        BitSet single = new BitSet();
+        single.set(0, guessedWidths.length);
+        for (Structure.Group group : structure.groups()) {
+            Arrays.stream(group.places()).forEach(single::clear);
+            storeUnlessImplied(new Field.Choice(group.places(), group.mayBeEmpty()));
+        }
+        single.stream()
+                .mapToObj(this::count)
+                .sorted(Comparator.comparingInt(Field::width))
+                .forEach(this::storeUnlessImplied);
+        return fields;
+    }
+
+    /** A proven bound is used unless it is far looser than the guess. */
+    private Field count(int place) {
+        int provenWidth = Frame.bitsFor(structure.bound(place));
+        boolean proven = provenWidth <= Math.min(2 * guessedWidths[place] + 1, Field.Count.MAX_WIDTH);
+        return new Field.Count(place, proven ? provenWidth : guessedWidths[place], proven);
+    }
+
+    private void storeUnlessImplied(Field field) {
+        List<Field> implied = new ArrayList<>();
+        for (int place : field.places()) {
+            Optional<Field> found = basis.express(place).flatMap(equation -> implied(place, equation));
+            if (found.isEmpty()) {
+                store(field);
+                return;
+            }
+            implied.add(found.get());
+        }
+        fields.addAll(implied);
+    }
+
+    private void store(Field field) {
+        fields.add(field);
+        for (int place : field.places()) {
+            if (field.width() <= MAX_SOURCE_WIDTH) {
+                capacities[place] = field instanceof Field.Count ? (1L << field.width()) - 1 : 1;
+                basis.add(place);
+            }
+        }
+    }
+
+    private Optional<Field> implied(int place, Basis.Equation equation) {
+        long most = equation.constant();
+        for (int index = 0; index < equation.sources().length; index++) {
+            most += Math.max(0, equation.factors()[index]) * capacities[equation.sources()[index]];
+        }
+        long bound = Math.min(most, structure.bound(place));
+        return bound > Integer.MAX_VALUE
+                ? Optional.empty()
+                : Optional.of(new Field.Implied(place, (int) bound, equation));
+    }
+}

@@ -1,0 +1,50 @@
+package org.reachline.states.encoding.structure;
+
+import java.util.List;
+import org.reachline.semantics.step.Nets;
+
+/** What the arcs of one configuration prove about all its reachable markings. Immutable and deterministic. */
+public final class Structure {
+    /** The bound of a place that may be unbounded. */
+    public static final long UNKNOWN = Long.MAX_VALUE;
+
+    private final Flow flow;
+    private final List<Group> groups;
+    private final long[] bounds;
+
+    /** Places that never hold more than one token between them. */
+    public record Group(int[] places, boolean mayBeEmpty) {}
+
+    public Structure(Nets nets, int configuration) {
+        Flow whole = Flow.of(nets, configuration);
+        if (whole.placeCount() <= Concurrency.MAX_PLACES) {
+            Concurrency concurrency = new Concurrency(whole);
+            flow = concurrency.live();
+            groups = ExclusiveGroups.find(concurrency);
+        } else {
+            flow = whole;
+            groups = List.of();
+        }
+        int grouped = groups.stream().mapToInt(group -> group.places().length).sum();
+        bounds = grouped == flow.placeCount() ? new long[grouped] : Bounds.of(flow);
+        for (Group group : groups) {
+            for (int place : group.places()) {
+                bounds[place] = 1;
+            }
+        }
+    }
+
+    /** Returns disjoint groups, large ones first. */
+    public List<Group> groups() {
+        return groups;
+    }
+
+    /** Returns a number that the tokens of a place never exceed, or {@link #UNKNOWN}. */
+    public long bound(int place) {
+        return bounds[place];
+    }
+
+    public Basis newBasis() {
+        return new Basis(flow);
+    }
+}

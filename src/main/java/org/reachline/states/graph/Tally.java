@@ -1,0 +1,34 @@
+package org.reachline.states.graph;
+
+import java.math.BigInteger;
+import java.util.BitSet;
+import org.reachline.model.task.Share;
+
+/**
+ * What was counted of one configuration's expanded states.
+ *
+ * @param fired the transitions that were in a step, as {@link BitSet#toLongArray()} gives them
+ * @param switchOnly whether a state had edges, and all of them were switches
+ */
+public record Tally(long states, long edges, long[] fired, boolean switchOnly) {
+    public Tally plus(Tally other) {
+        BitSet union = BitSet.valueOf(fired);
+        union.or(BitSet.valueOf(other.fired));
+        return new Tally(
+                Math.addExact(states, other.states),
+                Math.addExact(edges, other.edges),
+                union.toLongArray(),
+                switchOnly || other.switchOnly);
+    }
+
+    /** Returns the share of a configuration with this many transitions, once all its states are counted. */
+    public Share toShare(int transitions) {
+        BitSet neverFired = BitSet.valueOf(fired);
+        neverFired.flip(0, transitions);
+        return new Share(
+                BigInteger.valueOf(states),
+                BigInteger.valueOf(edges),
+                neverFired.stream().boxed().toList(),
+                switchOnly);
+    }
+}

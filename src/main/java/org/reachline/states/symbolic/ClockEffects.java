@@ -1,0 +1,345 @@
+package org.reachline.states.symbolic;
+
+import static org.reachline.states.clocks.Sets.INFINITY;
+
+import it.unimi.dsi.fastutil.ints.IntArrays;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.reachline.model.Switch;
+import org.reachline.model.Transition.Take;
+import org.reachline.platform.concurrent.Interruption;
+import org.reachline.platform.memory.MemoryAccount;
+import org.reachline.semantics.step.Net;
+import org.reachline.states.clocks.ClockSets;
+import org.reachline.states.clocks.Interval;
+import org.reachline.states.clocks.Prefetch;
+import org.reachline.states.symbolic.marking.MarkingCodec;
+import org.reachline.states.symbolic.marking.Words;
+
+/**
+ * Finds the {@link Timing} of a layout and a shape, and the {@link Action}s of effects under it. One thread uses it at a time.
+ *
+ * <p>Each is found by a key that speaks of levels and bounds, not of places, so many shapes share one. It is built from
+ * that key alone. Bounds stand in keys as unsigned ints.
+ */
+final class ClockEffects {
+    private static final int WINDOW_WORDS = 3;
+    private static final int INSTANT = 0;
+    private static final int WAITING = 1;
+    private static final int EAGER = 0;
+    private static final int LINGERS = 1;
+    private static final int NEVER_DUE = 2;
+    private static final int KEY_WORDS = 3;
+
+    /** Stands for the effect in the key of a timing. */
+    private static final int NO_EFFECT = 0;
+
+    private final ClockSets sets;
+    private final Layouts layouts;
+    private final MarkingCodec codec;
+    private final Effects effects;
+    private final Instances<Timing> timings;
+    private final Instances<Action> actions;
+
+    /** The number of the action or timing for a layout, a shape and an effect. */
+    private final KeyTable numbers;
+
+    private final int[] key = new int[KEY_WORDS];
+    private final int[] found = new int[Prefetch.AT_ONCE];
+    private final KeySearches searches = new KeySearches(KEY_WORDS);
+    private final Prefetch prefetch = new Prefetch();
+
+    /** The clocks of a move's target: the stop of each, and the place whose clock it goes on from or {@link Action#RESET}. */
+    record Targets(long[] stops, int[] places) {}
+
+    /** One of those, whose source is a place or a level. */
+    private record Clock(long stop, int source) {}
+
+    ClockEffects(ClockSets sets, Layouts layouts, MarkingCodec codec, Effects effects, MemoryAccount memory) {
+        this.sets = sets;
+        this.layouts = layouts;
+        this.codec = codec;
+        this.effects = effects;
+        numbers = new KeyTable(KEY_WORDS, 1, memory);
+        timings = new Instances<>(memory);
+        actions = new Instances<>(memory);
+    }
+
+    Timing timing(int layout, Shape shape) {
+        int known = numbers.value(find(layout, shape.id, NO_EFFECT));
+        if (known != 0) {
+            return timings.get(known);
+        }
+        Timing timing = shape.instant ? instant(layouts.get(layout)) : waiting(layouts.get(layout), shape);
+        numbers.add(find(layout, shape.id, NO_EFFECT), key, 0, timing.id);
+        return timing;
+    }
+
+    Action action(int layout, Shape shape, int effect) {
+        int known = numbers.value(find(layout, shape.id, effect));
+        return known != 0 ? actions.get(known) : addAction(layout, shape, effect);
+    }
+
+    /** Fetches what {@link #action} will read for some moves. See {@link Prefetch}. */
+    void prefetch(StateSets from, Moves moves, int[] indexes, int count) {
+        if (count < 2) {
+            return;
+        }
+        for (int index = 0; index < count; index++) {
+            writeKey(from, moves, indexes[index]);
+            searches.set(index, numbers, key[0], Words.hash(key, 0, KEY_WORDS));
+        }
+        searches.fetch(count);
+        int known = 0;
+        for (int index = 0; index < count; index++) {
+            writeKey(from, moves, indexes[index]);
+            found[known] = numbers.value(searches.find(index, numbers, key, 0));
+            known += -found[known] >>> 31;
+        }
+        searches.end(count);
+        int read = 0;
+        for (int index = 0; index < known; index++) {
+            Action action = actions.get(found[index]);
+            read += action.timing.id + action.normalisation.joined();
+        }
+        prefetch.use(read);
+    }
+
+    private void writeKey(StateSets from, Moves moves, int move) {
+        writeKey(sets.labelOf(from.sets[moves.sources[move]]), from.shapeIds[moves.sources[move]], moves.effects[move]);
+    }
+
+    private void writeKey(int layout, int shape, int effect) {
+        key[0] = layout;
+        key[1] = shape;
+        key[2] = effect;
+    }
+
+    private int find(int layout, int shape, int effect) {
+        writeKey(layout, shape, effect);
+        return numbers.find(key, 0);
+    }
+
+    private Action addAction(int layout, Shape shape, int effect) {
+        Interruption.poll();
+        Effect wanted = effects.get(effect);
+        Action action = wanted.kind() == Effect.Kind.SWITCH
+                ? ofSwitch(timing(layout, shape), shape, wanted)
+                : ofStep(timing(layout, shape), shape, wanted);
+        numbers.add(find(layout, shape.id, effect), key, 0, actions.lastId());
+        return action;
+    }
+
+    /** Returns the timing under which no time passes. */
+    private Timing instant(Layout layout) {
+        timings.beginKey();
+        timings.write(layout.id);
+        timings.write(INSTANT);
+        timings.write(0);
+        return internTiming(layout);
+    }
+
+    private Timing waiting(Layout layout, Shape shape) {
+        Net net = codec.nets().get(shape.configuration);
+        timings.beginKey();
+        timings.write(layout.id);
+        timings.write(WAITING);
+        int[] kept = shape.everyMoment ? keptClocks(shape) : new int[0];
+        timings.write(kept.length);
+        for (int place : kept) {
+            addWindow(timings, layout.levels[clocksBefore(shape, place)], 0, net.stop(place) - 1);
+        }
+        for (int starter : shape.starters) {
+            Take[] takes = net.timedTakes(starter);
+            timings.write(net.anytime(starter) ? NEVER_DUE : net.lingers(starter) ? LINGERS : EAGER);
+            timings.write(takes.length);
+            for (Take take : takes) {
+                addWindow(timings, layout.levels[clocksBefore(shape, take.place())], take.earliest(), take.latest());
+            }
+        }
+        return internTiming(layout);
+    }
+
+    /** Returns the places whose clocks a switch may keep. It leads elsewhere at each moment until they have stopped. */
+    private int[] keptClocks(Shape shape) {
+        Net net = codec.nets().get(shape.configuration);
+        return codec.nets().switchesFrom(shape.configuration).stream()
+                .flatMap(index -> codec.nets().switchAt(index).kept().stream())
+                .filter(Switch.KeptPlace::keepsClock)
+                .mapToInt(Switch.KeptPlace::source)
+                .filter(place -> net.stop(place) > 0 && shape.isMarked(place))
+                .distinct()
+                .toArray();
+    }
+
+    /** The key names only the clocks that the step ends or starts, so its length does not grow with the plant. */
+    private Action ofStep(Timing timing, Shape shape, Effect effect) {
+        beginAction(timing, effect.kind(), effect.guard().length);
+        for (Effect.Window window : effect.guard()) {
+            int level = timing.layout.levels[clocksBefore(shape, window.place())];
+            addWindow(actions, level, window.interval().low(), window.interval().high());
+        }
+        for (Effect.Reset reset : effect.resets()) {
+            actions.write(clocksBefore(shape, reset.place()) << 1 | (shape.isMarked(reset.place()) ? 1 : 0));
+            actions.write(
+                    reset.marked() ? (int) codec.nets().get(shape.configuration).stop(reset.place()) : 0);
+        }
+        return internAction(timing);
+    }
+
+    /** A switch that keeps no running clock leads to the same state at every moment, so it needs no wait. */
+    private Action ofSwitch(Timing own, Shape shape, Effect effect) {
+        Targets targets = targetsOf(shape, effect);
+        boolean keeps = Arrays.stream(targets.places()).anyMatch(place -> place != Action.RESET);
+        Timing timing = keeps ? own : instant(own.layout);
+        beginAction(timing, Effect.Kind.SWITCH, 0);
+        for (int clock = 0; clock < targets.stops().length; clock++) {
+            int place = targets.places()[clock];
+            actions.write((int) targets.stops()[clock]);
+            actions.write(place == Action.RESET ? place : own.layout.levels[clocksBefore(shape, place)]);
+        }
+        return internAction(timing);
+    }
+
+    Targets targetsOf(Shape shape, Effect effect) {
+        List<Clock> clocks = effect.kind() == Effect.Kind.SWITCH
+                ? clocksAfterSwitch(shape, codec.nets().switchAt(effect.switchIndex()))
+                : clocksAfterStep(shape, effect);
+        return new Targets(
+                clocks.stream().mapToLong(Clock::stop).toArray(),
+                clocks.stream().mapToInt(Clock::source).toArray());
+    }
+
+    private List<Clock> clocksAfterStep(Shape shape, Effect effect) {
+        Net net = codec.nets().get(shape.configuration);
+        List<Clock> clocks = new ArrayList<>();
+        for (int place : shape.clocks) {
+            clocks.add(new Clock(net.stop(place), place));
+        }
+        for (Effect.Reset reset : List.of(effect.resets()).reversed()) {
+            int place = reset.place();
+            edit(clocks, clocksBefore(shape, place), shape.isMarked(place), reset.marked() ? net.stop(place) : 0);
+        }
+        return clocks;
+    }
+
+    private List<Clock> clocksAfterSwitch(Shape shape, Switch change) {
+        Net source = codec.nets().get(change.source());
+        Net target = codec.nets().get(change.target());
+        Switch.KeptPlace[] kept = new Switch.KeptPlace[target.placeCount()];
+        change.kept().forEach(place -> kept[place.target()] = place);
+        List<Clock> clocks = new ArrayList<>();
+        for (int place : codec.order().places(change.target())) {
+            Switch.KeptPlace from = kept[place];
+            boolean marked = from == null
+                    ? target.configuration().places().get(place).tokens() > 0
+                    : shape.isMarked(from.source());
+            if (marked && target.stop(place) > 0) {
+                boolean runsOn = from != null && from.keepsClock() && source.stop(from.source()) > 0;
+                clocks.add(new Clock(target.stop(place), runsOn ? from.source() : Action.RESET));
+            }
+        }
+        return clocks;
+    }
+
+    /** Ends the clock at an index if that is asked for, and starts one there unless its stop is 0. */
+    private static void edit(List<Clock> clocks, int index, boolean ends, long stop) {
+        if (ends) {
+            clocks.remove(index);
+        }
+        if (stop != 0) {
+            clocks.add(index, new Clock(stop, Action.RESET));
+        }
+    }
+
+    private void beginAction(Timing timing, Effect.Kind kind, int windows) {
+        actions.beginKey();
+        actions.write(timing.id);
+        actions.write(kind.code());
+        actions.write(windows);
+    }
+
+    /** Returns how many of a shape's clocks stand before that of a timed place. */
+    private int clocksBefore(Shape shape, int place) {
+        int[] positions = codec.order().positions(shape.configuration);
+        int index = IntArrays.binarySearch(
+                shape.clocks, place, (one, other) -> Integer.compare(positions[one], positions[other]));
+        return index >= 0 ? index : ~index;
+    }
+
+    private static void addWindow(Instances<?> key, int level, long low, long high) {
+        key.write(level);
+        key.write((int) low);
+        key.write((int) Math.min(high, INFINITY));
+    }
+
+    private Timing internTiming(Layout layout) {
+        Timing known = timings.find();
+        if (known != null) {
+            return known;
+        }
+        List<Timing.Starter> starters = new ArrayList<>();
+        List<Timing.Window> watched = windowsAt(timings, 2);
+        int first = 3 + WINDOW_WORDS * watched.size();
+        for (int at = first; at < timings.keyLength(); at += 2 + WINDOW_WORDS * timings.keyWord(at + 1)) {
+            starters.add(new Timing.Starter(
+                    windowsAt(timings, at + 1), timings.keyWord(at) == LINGERS, timings.keyWord(at) == NEVER_DUE));
+        }
+        int kind = timings.keyWord(1);
+        return timings.add(new Timing(timings.nextId(), sets, layout, kind == INSTANT ? null : starters, watched));
+    }
+
+    private Action internAction(Timing timing) {
+        Action known = actions.find();
+        return known != null ? known : actions.add(newAction(timing));
+    }
+
+    private Action newAction(Timing timing) {
+        List<Timing.Window> guard = windowsAt(actions, 2);
+        Effect.Kind kind = Effect.Kind.of(actions.keyWord(1));
+        int start = 3 + WINDOW_WORDS * guard.size();
+        List<Clock> clocks = kind == Effect.Kind.STEP ? editedClocks(timing.layout, start) : listedClocks(start);
+        long[] stops = new long[clocks.size()];
+        int[] sources = new int[stops.length];
+        for (int clock = 0; clock < stops.length; clock++) {
+            stops[clock] = clocks.get(clock).stop();
+            sources[clock] = clocks.get(clock).source();
+        }
+        Action.Target target = new Action.Target(stops, sources, kind);
+        return new Action(sets, layouts, timing, timing.narrow(timing.everything(), guard), target);
+    }
+
+    /** Each edit is the index of a clock and whether that one ends, and then the stop of one that starts there, or 0. */
+    private List<Clock> editedClocks(Layout layout, int start) {
+        List<Clock> clocks = new ArrayList<>();
+        for (int clock = 0; clock < layout.levels.length; clock++) {
+            clocks.add(new Clock(layout.stops[clock], layout.levels[clock]));
+        }
+        for (int at = actions.keyLength() - 2; at >= start; at -= 2) {
+            edit(clocks, actions.keyWord(at) >>> 1, (actions.keyWord(at) & 1) == 1, unsigned(actions, at + 1));
+        }
+        return clocks;
+    }
+
+    private List<Clock> listedClocks(int start) {
+        List<Clock> clocks = new ArrayList<>();
+        for (int at = start; at < actions.keyLength(); at += 2) {
+            clocks.add(new Clock(unsigned(actions, at), actions.keyWord(at + 1)));
+        }
+        return clocks;
+    }
+
+    /** Reads how many windows there are, and then each. */
+    private static List<Timing.Window> windowsAt(Instances<?> key, int start) {
+        List<Timing.Window> windows = new ArrayList<>();
+        for (int at = start + 1; windows.size() < key.keyWord(start); at += WINDOW_WORDS) {
+            windows.add(new Timing.Window(key.keyWord(at), new Interval(unsigned(key, at + 1), unsigned(key, at + 2))));
+        }
+        return windows;
+    }
+
+    private static long unsigned(Instances<?> key, int index) {
+        return Integer.toUnsignedLong(key.keyWord(index));
+    }
+}

@@ -1,0 +1,32 @@
+package org.reachline.states.symbolic;
+
+import org.reachline.states.clocks.Interval;
+
+/**
+ * What a move asks of the clocks and does to them, whatever else it changes. Immutable.
+ *
+ * @param switchIndex that of a {@link Kind#SWITCH}
+ * @param resets for a step, the timed places that it takes from or puts into, in the order of their clocks
+ */
+record Effect(int id, Kind kind, int switchIndex, Window[] guard, Reset[] resets) {
+    @SuppressWarnings("EnumOrdinal") // A code stands only in keys that never leave the process.
+    enum Kind {
+        STEP,
+        SWITCH,
+
+        /** Only asks whether any moment lies in the guard. */
+        TEST;
+
+        int code() {
+            return ordinal();
+        }
+
+        static Kind of(int code) {
+            return values()[code];
+        }
+    }
+
+    record Window(int place, Interval interval) {}
+
+    record Reset(int place, boolean marked) {}
+}

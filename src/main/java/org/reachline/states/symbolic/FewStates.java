@@ -1,0 +1,138 @@
+package org.reachline.states.symbolic;
+
+import static org.reachline.states.clocks.Sets.INFINITY;
+
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.LongPredicate;
+import org.reachline.semantics.step.Net;
+import org.reachline.semantics.step.Waits;
+import org.reachline.states.clocks.Interval;
+
+/**
+ * The states of a small set, each with the waits that its shape allows. It answers what a {@link Timing} and its {@link
+ * Action}s would, and needs neither. One thread uses it at a time.
+ */
+final class FewStates {
+    private final Shape shape;
+    private final Net net;
+    private final List<Member> members = new ArrayList<>();
+
+    /**
+     * @param clocks by places
+     * @param horizon the wait after which a transition is due
+     * @param lastWait the last at which a step may fire
+     */
+    private record Member(long[] clocks, long horizon, long lastWait, boolean stuck) {}
+
+    FewStates(SingleStates singles, int set, Shape shape, Net net) {
+        this.shape = shape;
+        this.net = net;
+        singles.allMatch(set, clocks -> members.add(memberOf(clocks)));
+    }
+
+    private Member memberOf(long[] values) {
+        long[] clocks = new long[net.placeCount()];
+        long untilStopped = 0;
+        for (int clock = 0; clock < values.length; clock++) {
+            clocks[shape.clocks[clock]] = values[clock];
+            untilStopped = Math.max(untilStopped, net.stop(shape.clocks[clock]) - values[clock]);
+        }
+        long horizon = shape.instant ? 0 : Waits.FOREVER;
+        boolean stuck = !shape.instant;
+        for (int starter : shape.starters) {
+            long opening = Waits.opening(net.timedTakes(starter), clocks);
+            long closing = Waits.closing(net.timedTakes(starter), clocks);
+            if (opening <= closing) {
+                horizon = Math.min(horizon, Waits.due(net, starter, opening, closing));
+                stuck = false;
+            }
+        }
+        return new Member(clocks, horizon, horizon == Waits.FOREVER ? untilStopped : horizon, stuck);
+    }
+
+    /** See {@link Timing#countStuck}. */
+    long countStuck() {
+        return members.stream().filter(Member::stuck).count();
+    }
+
+    /** See {@link Timing#countAtRest}. */
+    long countAtRest() {
+        return members.stream()
+                .filter(member -> member.horizon() == Waits.FOREVER)
+                .count();
+    }
+
+    /** Returns how many edges with an effect leave the states. */
+    long edges(Effect effect, ClockEffects effects) {
+        long edges = 0;
+        for (int index = 0; index < members.size(); index++) {
+            edges += waitsOf(members.get(index), effect, effects).size();
+        }
+        return edges;
+    }
+
+    /**
+     * Returns where those edges lead, or {@link SmallSets#DECLINED} if it cannot afford the values of so many clocks. There
+     * is at least one edge.
+     */
+    int image(Effect effect, ClockEffects effects, SingleStates singles, LongPredicate affordable) {
+        ClockEffects.Targets targets = effects.targetsOf(shape, effect);
+        List<Interval> distinct = new ArrayList<>();
+        long successors = 0;
+        for (Member member : members) {
+            Interval waits = waitsOf(member, effect, effects);
+            distinct.add(waits.meet(new Interval(0, Math.max(waits.low(), untilStopped(member, targets)))));
+            successors += distinct.getLast().size();
+        }
+        if (!affordable.test(successors * targets.stops().length + successors)) {
+            return SmallSets.DECLINED;
+        }
+        IntArrayList sources = new IntArrayList();
+        LongArrayList delays = new LongArrayList();
+        for (int index = 0; index < members.size(); index++) {
+            for (long wait = distinct.get(index).low();
+                    wait <= distinct.get(index).high();
+                    wait++) {
+                sources.add(index);
+                delays.add(wait);
+            }
+        }
+        return singles.setOf(
+                targets.stops(),
+                (edge, clock) -> targets.places()[clock] == Action.RESET
+                        ? 0
+                        : Waits.advance(
+                                members.get(sources.getInt(edge)).clocks()[targets.places()[clock]],
+                                delays.getLong(edge),
+                                targets.stops()[clock]),
+                sources.size());
+    }
+
+    private Interval waitsOf(Member member, Effect effect, ClockEffects effects) {
+        if (effect.kind() == Effect.Kind.SWITCH) {
+            return new Interval(0, Math.min(member.horizon(), untilStopped(member, effects.targetsOf(shape, effect))));
+        }
+        long shortest = 0;
+        long longest = member.lastWait();
+        for (Effect.Window window : effect.guard()) {
+            long clock = member.clocks()[window.place()];
+            Interval values = window.interval();
+            shortest = Math.max(shortest, values.low() - clock);
+            longest = values.high() == INFINITY ? longest : Math.min(longest, values.high() - clock);
+        }
+        return new Interval(shortest, longest);
+    }
+
+    private static long untilStopped(Member member, ClockEffects.Targets targets) {
+        long longest = 0;
+        for (int clock = 0; clock < targets.places().length; clock++) {
+            if (targets.places()[clock] != Action.RESET) {
+                longest = Math.max(longest, targets.stops()[clock] - member.clocks()[targets.places()[clock]]);
+            }
+        }
+        return longest;
+    }
+}

@@ -1,0 +1,177 @@
+package org.reachline.states.symbolic;
+
+import static com.google.common.base.Preconditions.checkState;
+
+import java.util.function.IntPredicate;
+import java.util.function.IntUnaryOperator;
+import org.reachline.platform.memory.MemoryAccount;
+import org.reachline.states.symbolic.marking.Words;
+
+/**
+ * Keys of a fixed number of {@link Words}, such as markings, each with a value that is not 0. Whole keys are compared. One
+ * thread uses it at a time.
+ *
+ * <p>It is an open hash table with linear probing. A <i>slot</i> is the index of a key's words in {@link #cells}, which
+ * its value follows. Slots change whenever a key is added.
+ */
+public final class KeyTable {
+    private static final int FEWEST_SLOTS = 8;
+
+    /** A small table stays emptier, so that most searches end at their first slot. */
+    private static final int SMALL_SLOTS = 1 << 12;
+
+    private static final int FULLEST_PERCENT_IF_SMALL = 50;
+    private static final int FULLEST_PERCENT = 75;
+    private static final int FULLEST_PERCENT_IF_SHORT = 88;
+
+    private final int words;
+    private final long seed;
+    private final MemoryAccount memory;
+    public int[] cells;
+    private int slots;
+    private int size;
+    private int mostSize;
+
+    /** Tables that pass keys to each other have different seeds, or they would fill each other in clusters. */
+    public KeyTable(int words, long seed, MemoryAccount memory) {
+        this.words = words;
+        this.seed = seed | 1;
+        this.memory = memory;
+        cells = allocate(FEWEST_SLOTS);
+    }
+
+    public int size() {
+        return size;
+    }
+
+    /** Returns the slot at which the search for a key with this {@link Words#hash hash} begins. */
+    int home(long hash) {
+        return (int) ((((hash * seed) >>> Integer.SIZE) * slots) >>> Integer.SIZE) * (words + 1);
+    }
+
+    /** Returns the slot of the key whose words begin at {@code at}, or the free one where it belongs. */
+    public int find(int[] keys, int at, long hash) {
+        return probe(cells, home(hash), keys, at);
+    }
+
+    /** Searches its cells from a slot on. */
+    int probe(int[] table, int start, int[] keys, int at) {
+        int first = keys[at];
+        int second = keys[at + 1];
+        int slot = start;
+        while (table[slot + words] != 0
+                && (((table[slot] ^ first) | (table[slot + 1] ^ second)) != 0
+                        || !Words.restEquals(table, slot, keys, at, words))) {
+            slot += words + 1;
+            slot = slot == table.length ? 0 : slot;
+        }
+        return slot;
+    }
+
+    public int find(int[] keys, int at) {
+        return find(keys, at, Words.hash(keys, at, words));
+    }
+
+    /** Returns 0 for a free slot. */
+    public int value(int slot) {
+        return cells[slot + words];
+    }
+
+    public void setValue(int slot, int value) {
+        cells[slot + words] = value;
+    }
+
+    /** Puts a key into the slot that was found for it, which is free or has just been vacated. */
+    public void add(int slot, int[] keys, int at, int value) {
+        Words.copy(keys, at, cells, slot, words);
+        setValue(slot, value);
+        if (++size > mostSize) {
+            makeRoom();
+        }
+    }
+
+    /** Returns the first slot from one on that is not free, or the length of the cells. */
+    public int nextFrom(int slot) {
+        int next = slot;
+        while (next < cells.length && value(next) == 0) {
+            next += words + 1;
+        }
+        return next;
+    }
+
+    public int after(int slot) {
+        return nextFrom(slot + words + 1);
+    }
+
+    public void replaceValues(IntUnaryOperator replace) {
+        for (int cell = words; cell < cells.length; cell += words + 1) {
+            cells[cell] = replace.applyAsInt(cells[cell]);
+        }
+    }
+
+    /** Removes the keys whose slots a test accepts, and frees their room. */
+    public void removeIf(IntPredicate leaves) {
+        for (int slot = nextFrom(0); slot < cells.length; slot = after(slot)) {
+            if (leaves.test(slot)) {
+                setValue(slot, 0);
+                size--;
+            }
+        }
+        rebuild(FEWEST_SLOTS + 3L * size / 2);
+    }
+
+    /**
+     * Grows at once to hold so many keys in all, if it would have to. It leaves as little room as {@link #makeRoom} would.
+     * A table that has grown while memory was short may already hold more than {@link #mostSize}.
+     */
+    public void reserve(int keys) {
+        if (keys > Math.max(size, mostSize)) {
+            long room = memory.roomBytes();
+            int percent = room > 2 * memory.heldBytes()
+                    ? FULLEST_PERCENT_IF_SMALL
+                    : room >= memory.heldBytes() / 4 ? FULLEST_PERCENT : FULLEST_PERCENT_IF_SHORT;
+            rebuild(FEWEST_SLOTS + 100L * keys / percent);
+            mostSize = Math.max(mostSize, keys);
+        }
+    }
+
+    /** Doubling moves each key less often, but leaves more room unused. So the less memory is left, the less it grows. */
+    private void makeRoom() {
+        long room = memory.roomBytes();
+        long mostIfShort = (long) slots * FULLEST_PERCENT_IF_SHORT / 100;
+        if (room >= memory.heldBytes() / 4) {
+            rebuild(slots + (long) (room > 2 * memory.heldBytes() ? slots : slots / 3));
+        } else if (size > mostIfShort) {
+            rebuild(slots + (long) slots / 4);
+        } else {
+            mostSize = (int) mostIfShort;
+        }
+    }
+
+    private void rebuild(long newSlots) {
+        checkState(newSlots > size, "a search ends only at a free slot");
+        int[] old = cells;
+        int[] table = allocate(newSlots);
+        for (int from = 0; from < old.length; from += words + 1) {
+            if (old[from + words] != 0) {
+                int slot = home(Words.hash(old, from, words));
+                while (table[slot + words] != 0) {
+                    slot += words + 1;
+                    slot = slot == table.length ? 0 : slot;
+                }
+                Words.copy(old, from, table, slot, words);
+                table[slot + words] = old[from + words];
+            }
+        }
+        cells = table;
+        memory.free(old);
+    }
+
+    private int[] allocate(long newSlots) {
+        int[] table = memory.newInts(newSlots * (words + 1));
+        slots = (int) newSlots;
+        int percent = slots < SMALL_SLOTS ? FULLEST_PERCENT_IF_SMALL : FULLEST_PERCENT;
+        mostSize = (int) (newSlots * percent / 100);
+        return table;
+    }
+}

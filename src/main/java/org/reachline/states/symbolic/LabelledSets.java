@@ -1,0 +1,251 @@
+package org.reachline.states.symbolic;
+
+import static org.reachline.states.clocks.Sets.EMPTY;
+import static org.reachline.states.clocks.Sets.UNIT;
+
+import org.reachline.platform.memory.MemoryAccount;
+import org.reachline.states.clocks.ClockSets;
+import org.reachline.states.clocks.Prefetch;
+import org.reachline.states.symbolic.marking.MarkingCodec;
+
+/**
+ * Sets of a marking's clock values, each {@link ClockSets#label labelled} with its {@link Layout}. Markings share
+ * interned sets, and memos answer most questions about those. One thread uses it at a time.
+ */
+public final class LabelledSets {
+    /** A memo may take this much however few the markings are. It suffices for the counts of one group of shards. */
+    private static final long SMALL_MEMO_BYTES = 2 << 20;
+
+    private static final long NEGLIGIBLE_MEMO_BYTES = 64 << 10;
+    private static final long IMAGE_BYTES_PER_ROOT = 16;
+    private static final long PAIR_BYTES_PER_ROOT = 4;
+
+    final ClockEffects actions;
+    final SmallSets smallSets;
+    final ShapeMemo images;
+    final ShapeMemo counts;
+    final MemoPolicy policy = new MemoPolicy();
+    private final PairMemo pairs;
+    private final ClockSets sets;
+    private final Layouts layouts;
+    private final MemoryAccount memory;
+    private final long[] keys = new long[Prefetch.AT_ONCE];
+
+    // These are by the position of an addition among those that are computed together.
+    private final int[] operands = new int[2 * Prefetch.AT_ONCE];
+    private final int[] positions = new int[Prefetch.AT_ONCE];
+    private final int[] freshSets = new int[Prefetch.AT_ONCE];
+    private final long[] additions = new long[Prefetch.AT_ONCE];
+
+    LabelledSets(MarkingCodec codec, Effects effects, MemoryAccount memory) {
+        this.memory = memory;
+        sets = new ClockSets(memory);
+        layouts = new Layouts(sets, memory);
+        actions = new ClockEffects(sets, layouts, codec, effects, memory);
+        smallSets = new SmallSets(this, effects, actions, codec.nets(), memory);
+        images = new ShapeMemo(memory);
+        counts = new ShapeMemo(memory);
+        pairs = new PairMemo(memory);
+    }
+
+    public ClockSets diagrams() {
+        return sets;
+    }
+
+    public Layouts layouts() {
+        return layouts;
+    }
+
+    /** Returns the interned union of an interned set and another. Neither is empty. */
+    public int union(int one, int other) {
+        int union = recallUnion(one, other);
+        if (union == EMPTY) {
+            union = ClockSets.unionOf(addUnshared(one, other));
+            rememberUnion(one, other, union);
+        }
+        return union;
+    }
+
+    /** Does as {@link #addNew} for an offered set that need not be interned, and asks no memo. Neither is empty. */
+    public long addUnshared(int known, int offered) {
+        int fitted = fit(offered, known);
+        return sets.addNew(fit(known, fitted), fitted);
+    }
+
+    /** Returns the union of an interned set and another if it is remembered, or else the empty set. */
+    int recallUnion(int one, int other) {
+        if (one == other) {
+            return one;
+        }
+        long union = ClockSets.isInterned(other) ? pairs.get(keyOfUnion(one, other)) : PairMemo.UNKNOWN;
+        return union == PairMemo.UNKNOWN ? EMPTY : (int) union;
+    }
+
+    void rememberUnion(int one, int other, int union) {
+        if (one != EMPTY && ClockSets.isInterned(other)) {
+            pairs.put(keyOfUnion(one, other), union);
+        }
+    }
+
+    /** Does as {@link #addAll} for one pair, and returns a {@link ClockSets#pair}. */
+    public long addNew(int known, int offered) {
+        int[] union = {known};
+        int[] fresh = {offered};
+        addAll(union, fresh, 1);
+        return ClockSets.pair(union[0], fresh[0]);
+    }
+
+    /**
+     * Adds each offered set to a known one, and replaces them by their interned union and the members that were new. Both are
+     * interned, and the offered one is not empty. There are at most {@link Prefetch#AT_ONCE}.
+     */
+    public void addAll(int[] known, int[] offered, int count) {
+        boolean remembers = policy.remembers();
+        if (remembers) {
+            prefetchAdditions(known, offered, count);
+        }
+        int missing = 0;
+        for (int index = 0; index < count; index++) {
+            long added = known[index] == EMPTY || known[index] == offered[index]
+                    ? ClockSets.pair(offered[index], known[index] == EMPTY ? offered[index] : EMPTY)
+                    : remembers ? pairs.get(keyOfAddition(known[index], offered[index])) : PairMemo.UNKNOWN;
+            if (added == PairMemo.UNKNOWN) {
+                operands[2 * missing] = known[index];
+                operands[2 * missing + 1] = offered[index];
+                positions[missing++] = index;
+            } else {
+                known[index] = ClockSets.unionOf(added);
+                offered[index] = ClockSets.newOf(added);
+            }
+        }
+        computeAdditions(missing, remembers);
+        for (int index = 0; index < missing; index++) {
+            known[positions[index]] = ClockSets.unionOf(additions[index]);
+            offered[positions[index]] = ClockSets.newOf(additions[index]);
+        }
+    }
+
+    private void computeAdditions(int count, boolean remembers) {
+        sets.prefetch(operands, 2 * count);
+        for (int index = 0; index < count; index++) {
+            int fitted = fit(operands[2 * index + 1], operands[2 * index]);
+            additions[index] = ClockSets.pair(fit(operands[2 * index], fitted), fitted);
+        }
+        sets.addAll(additions, count, true);
+        for (int index = 0; index < count; index++) {
+            freshSets[index] = ClockSets.newOf(additions[index]);
+        }
+        if (remembers) {
+            sets.internAll(freshSets, count);
+        }
+        for (int index = 0; index < count; index++) {
+            int union = freshSets[index] == EMPTY ? operands[2 * index] : ClockSets.unionOf(additions[index]);
+            additions[index] = ClockSets.pair(union, freshSets[index]);
+            if (remembers) {
+                pairs.put(keyOfAddition(operands[2 * index], operands[2 * index + 1]), additions[index]);
+            }
+        }
+    }
+
+    /** Fetches what {@link UnionBatch#union} will read for some pairs. See {@link Prefetch}. */
+    public void prefetchUnions(int[] ones, int[] others, int count) {
+        for (int index = 0; index < count; index++) {
+            keys[index] = keyOfUnion(ones[index], others[index]);
+        }
+        pairs.prefetch(keys, count);
+    }
+
+    private void prefetchAdditions(int[] known, int[] offered, int count) {
+        int wanted = 0;
+        for (int index = 0; index < count; index++) {
+            keys[wanted] = keyOfAddition(known[index], offered[index]);
+            wanted += -known[index] >>> 31;
+        }
+        pairs.prefetch(keys, wanted);
+    }
+
+    private static long keyOfUnion(int one, int other) {
+        return ~keyOfAddition(Math.min(one, other), Math.max(one, other));
+    }
+
+    private static long keyOfAddition(int known, int offered) {
+        return (long) known << Integer.SIZE | offered;
+    }
+
+    /** Frees garbage if there is enough, and tells whether interned sets have moved. There are about so many roots. */
+    public boolean collectIfDue(long rootCount, ClockSets.Roots roots) {
+        return collectIfOver(1, rootCount, roots);
+    }
+
+    /** Does the same once the {@link ClockSets#garbage} is more than some, or memory is short. */
+    public boolean collectIfOver(double garbage, long rootCount, ClockSets.Roots roots) {
+        sets.tidy();
+        images.adapt(Math.max(SMALL_MEMO_BYTES, IMAGE_BYTES_PER_ROOT * rootCount));
+        pairs.adapt(Math.max(SMALL_MEMO_BYTES, PAIR_BYTES_PER_ROOT * rootCount));
+        counts.adapt(SMALL_MEMO_BYTES);
+        if (sets.garbage(rootCount) <= garbage && !memosCrowdMemory()) {
+            return false;
+        }
+        collect(roots);
+        return true;
+    }
+
+    private boolean memosCrowdMemory() {
+        long bytes = images.bytes() + counts.bytes() + pairs.bytes();
+        return bytes > NEGLIGIBLE_MEMO_BYTES && memory.roomBytes() < bytes / 2;
+    }
+
+    void collect(ClockSets.Roots roots) {
+        if (memosCrowdMemory()) {
+            images.shrink();
+            counts.shrink();
+            pairs.shrink();
+        }
+        pairs.clear();
+        images.beforeCollection(policy.remembers());
+        counts.beforeCollection(false);
+        sets.collect(keep -> {
+            roots.update(keep);
+            images.update(keep);
+        });
+        images.afterCollection();
+        counts.afterCollection();
+        smallSets.forgetSets();
+    }
+
+    /** Returns the set in which all of some clocks are 0. */
+    int zeros(long[] stops) {
+        return sets.intern(sets.label(UNIT, layouts.of(stops, new int[stops.length]).id));
+    }
+
+    Layout layoutOf(int set) {
+        return layouts.get(sets.labelOf(set));
+    }
+
+    /** Fetches the conversions that {@link #fit} will need for some sets and others, which may be empty. See {@link Prefetch}. */
+    void prefetchFits(int[] fitting, int[] others, int count) {
+        int wanted = 0;
+        for (int index = 0; index < count; index++) {
+            int own = sets.labelOf(fitting[index]);
+            int theirs = others[index] == EMPTY ? own : sets.labelOf(others[index]);
+            keys[wanted] = ClockSets.pair(own, theirs);
+            wanted += own == theirs ? 0 : 1;
+        }
+        layouts.prefetchJoins(keys, wanted);
+    }
+
+    /** Returns a set in the coarsest layout that can hold another set of its marking too. */
+    int fit(int set, int other) {
+        int own = sets.labelOf(set);
+        int theirs = sets.labelOf(other);
+        if (own == theirs) {
+            return set;
+        }
+        Layouts.Conversion conversion = layouts.join(own, theirs);
+        return conversion.joined() == own ? set : convert(sets.unlabel(set), conversion);
+    }
+
+    int convert(int unlabelled, Layouts.Conversion conversion) {
+        return sets.label(layouts.convert(unlabelled, conversion), conversion.joined());
+    }
+}

@@ -1,0 +1,274 @@
+package org.reachline.states.symbolic;
+
+import static org.reachline.states.clocks.Sets.EMPTY;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Objects;
+import java.util.function.IntFunction;
+import java.util.function.IntPredicate;
+import org.jspecify.annotations.Nullable;
+import org.reachline.model.State;
+import org.reachline.platform.memory.MemoryAccount;
+import org.reachline.semantics.step.Net;
+import org.reachline.states.clocks.Box;
+import org.reachline.states.clocks.ClockSets;
+import org.reachline.states.clocks.Interval;
+import org.reachline.states.graph.OutgrownException;
+import org.reachline.states.symbolic.marking.Field;
+import org.reachline.states.symbolic.marking.MarkingCodec;
+
+/**
+ * A task's edges, from and to sets of states that share a marking. Such a set is a packed marking and one of the {@link
+ * #sets()}. Nothing is kept for a marking. One thread uses it at a time.
+ */
+public final class SetGraph {
+    /** The tables of steps start afresh at this size, or sooner if memory is short. */
+    private static final long MOST_TABLE_BYTES = 64 << 20;
+
+    private static final long FEW_TABLE_BYTES = 1 << 20;
+
+    /** Keeps the markings that are worked on together within the processor's cache. */
+    private static final int WORDS_AT_ONCE = 1 << 13;
+
+    private final MarkingCodec codec;
+    private final MemoryAccount memory;
+    private final Effects effects;
+    private final LabelledSets sets;
+    private final Images images;
+    private final MoveFinder.Shared shared;
+    private final @Nullable MoveFinder[] finders;
+    private final boolean hasCounters;
+    private final int[] members = new int[StateSets.CAPACITY];
+    private final int[] others = new int[StateSets.CAPACITY];
+
+    /** Receives states that share a marking. The set is not empty. */
+    @FunctionalInterface
+    public interface Sink {
+        void accept(int[] marking, int set);
+    }
+
+    public SetGraph(MarkingCodec codec, MemoryAccount memory) {
+        this.codec = codec;
+        this.memory = memory;
+        effects = new Effects(memory);
+        sets = new LabelledSets(codec, effects, memory);
+        images = new Images(sets);
+        DecisionTrees trees = new DecisionTrees(memory);
+        shared = new MoveFinder.Shared(
+                codec,
+                new ArrayList<>(),
+                trees,
+                new Steps(memory),
+                new TreeWalk(trees),
+                effects,
+                images,
+                new SwitchTable[codec.nets().task().model().switches().size()],
+                memory);
+        finders = new MoveFinder[codec.nets().size()];
+        hasCounters = codec.hasCounters();
+    }
+
+    public MarkingCodec codec() {
+        return codec;
+    }
+
+    public LabelledSets sets() {
+        return sets;
+    }
+
+    /** Returns room for at most this many sources. */
+    public StateSets newSources(int most) {
+        return new StateSets(codec.words(), Math.clamp(WORDS_AT_ONCE / codec.words(), 1, most));
+    }
+
+    public Moves newMoves() {
+        return new Moves(codec, shared.switches(), memory);
+    }
+
+    public Preimages newPreimages() {
+        return new Preimages(sets, effects, shared.shapes(), memory);
+    }
+
+    /** Gives a configuration's declared state. */
+    public void entry(int configuration, Sink sink) {
+        State declared = codec.nets().declared(configuration);
+        long[] stops = Arrays.stream(clockPlaces(declared))
+                .mapToLong(codec.nets().get(configuration)::stop)
+                .toArray();
+        sink.accept(codec.pack(configuration, declared.marking()), sets.zeros(stops));
+    }
+
+    /** Gives one state as a set. Throws {@link OutgrownException} if it does not fit the codec. */
+    public void give(State state, Sink sink) {
+        int[] places = clockPlaces(state);
+        long[] stops = Arrays.stream(places)
+                .mapToLong(codec.nets().get(state.configuration())::stop)
+                .toArray();
+        sink.accept(
+                codec.pack(state),
+                new SingleStates(sets)
+                        .setOf(stops, (_, clock) -> Math.min(state.clocks()[places[clock]], stops[clock]), 1));
+    }
+
+    /** Replaces the moves by all that some state of the sources may have inside the task, and perhaps others. */
+    public void findMoves(StateSets from, Moves moves) {
+        clearTablesIfLarge();
+        moves.size = 0;
+        from.forgetMoves();
+        int left = from.size;
+        for (int index = 0; index < left; index++) {
+            others[index] = index;
+        }
+        while (left > 0) {
+            int configuration = codec.configurationOf(from.markings, others[0] * from.words);
+            int count = 0;
+            int all = left;
+            left = 0;
+            for (int index = 0; index < all; index++) {
+                int source = others[index];
+                int same = codec.configurationOf(from.markings, source * from.words) == configuration ? 1 : 0;
+                members[count] = source;
+                others[left] = source;
+                count += same;
+                left += 1 - same;
+            }
+            finderOf(configuration).find(from, members, count, moves);
+        }
+        moves.stepCells = shared.steps().cells;
+        if (codec.hasRegions()) {
+            codec.findClockHashes(from.markings, from.size, from.clockHashes);
+        }
+    }
+
+    private void clearTablesIfLarge() {
+        long bytes = shared.trees().bytes() + shared.steps().bytes();
+        if (bytes > FEW_TABLE_BYTES && bytes > Math.min(MOST_TABLE_BYTES, memory.roomBytes() / 4)) {
+            clearTables();
+        }
+    }
+
+    void clearTables() {
+        shared.trees().clear();
+        shared.steps().clear();
+        Arrays.stream(finders).filter(Objects::nonNull).forEach(MoveFinder::forgetTrees);
+    }
+
+    /**
+     * Finds where the moves of some sources lead, and drops those that no state can take.
+     *
+     * @throws OutgrownException if a target does not fit the codec
+     */
+    public void findImages(StateSets from, Moves moves) {
+        findUncheckedImages(from, moves);
+        boolean overflows = hasCounters && codec.anyOverflows(moves.targets, moves.size);
+        for (int move = 0; overflows && move < moves.size; move++) {
+            int source = moves.sources[move];
+            Field full = codec.overflowing(moves.targets, move * from.words);
+            if (full != null) {
+                throw full.mask == Integer.MAX_VALUE
+                        ? codec.nets().get(from.configuration(source)).overflow(full.places[0])
+                        : new OutgrownException(pick(from, source, from.sets[source], _ -> true));
+            }
+        }
+    }
+
+    /** Does the same for a caller that reads only the targets of switches, which always fit. */
+    void findUncheckedImages(StateSets from, Moves moves) {
+        images.find(from, moves);
+        moves.writeTargets(from);
+    }
+
+    /** Finds the {@link Moves#edges edges} of the {@link StateSets#counted counted} sources, whose images have not been found. Switches out of the task are no moves. */
+    public void countEdges(StateSets from, Moves moves) {
+        images.countEdges(from, moves);
+    }
+
+    /** Does the same after their images have been found, for the moves that are left. */
+    public void countEdgesOfImages(StateSets from, Moves moves) {
+        images.completeEdges(from, moves);
+    }
+
+    /** Callers do not change the array. */
+    public int[] transitionsOf(int step) {
+        return effects.transitionsOf(step);
+    }
+
+    /** Whether some states of a source have one in which time passes, and from which no wait leads to a step. */
+    public boolean anyStuck(StateSets from, int source, int subset) {
+        return images.countStuck(subset, from.shapes[source]) > 0;
+    }
+
+    /** Whether they have one in which time passes and nothing ever falls due. */
+    public boolean anyAtRest(StateSets from, int source, int subset) {
+        return images.countAtRest(subset, from.shapes[source]) > 0;
+    }
+
+    /** Whether they have one that only switches leave, none of which is urgent. */
+    public boolean anyOnlySwitching(StateSets from, int source, int subset) {
+        return from.openSwitches[source] > 0 && anyStuck(from, source, subset);
+    }
+
+    /** Whether they have one that no edge leaves. */
+    public boolean anyDeadlock(StateSets from, int source, int subset) {
+        return from.openSwitches[source] == 0 && anyStuck(from, source, subset);
+    }
+
+    /** Whether they have one at rest that is no deadlock. */
+    boolean anyRestingWithEdge(StateSets from, int source, int subset) {
+        Shape shape = from.shapes[source];
+        return from.openSwitches[source] > 0
+                ? anyAtRest(from, source, subset)
+                : shape.hasAnytime && images.countAtRest(subset, shape) > images.countStuck(subset, shape);
+    }
+
+    /** Returns one of some states of a source that has a property. {@code anyHas} tells whether a subset has such a state. */
+    public State pick(StateSets from, int source, int set, IntPredicate anyHas) {
+        long[] member = sets.diagrams().pick(set, anyHas);
+        long[] clocks = sets.layoutOf(set).clocksOf(Arrays.copyOfRange(member, 1, member.length));
+        State state = codec.unpack(from.markings, source * from.words);
+        int[] places = clockPlaces(state);
+        for (int clock = 0; clock < clocks.length; clock++) {
+            state.clocks()[places[clock]] = clocks[clock];
+        }
+        return state;
+    }
+
+    /** Whether a set with a state's marking, which is not empty, has that state. */
+    public boolean contains(int set, State state) {
+        long[] clocks = Arrays.stream(clockPlaces(state))
+                .mapToLong(place -> state.clocks()[place])
+                .toArray();
+        return new SingleStates(sets).contains(set, clocks);
+    }
+
+    /** Returns the part of a set with a state's marking that is that state. */
+    public int only(int set, State state) {
+        return within(set, state, place -> new Interval(state.clocks()[place], state.clocks()[place]));
+    }
+
+    /** Returns the part of a set with a state's marking in which each place's clock lies in an interval. */
+    int within(int set, State state, IntFunction<Interval> bounds) {
+        Interval[] clocks = Arrays.stream(clockPlaces(state)).mapToObj(bounds).toArray(Interval[]::new);
+        ClockSets diagrams = sets.diagrams();
+        Box box = sets.layoutOf(set).boxOf(clocks);
+        int member = box == null ? EMPTY : diagrams.restrict(diagrams.unlabel(set), box);
+        return diagrams.label(member, diagrams.labelOf(set));
+    }
+
+    int[] clockPlaces(State state) {
+        Net net = codec.nets().get(state.configuration());
+        return Arrays.stream(codec.order().places(state.configuration()))
+                .filter(place -> net.stop(place) > 0 && state.marking()[place] > 0)
+                .toArray();
+    }
+
+    private MoveFinder finderOf(int configuration) {
+        MoveFinder finder = finders[configuration];
+        if (finder == null) {
+            finder = new MoveFinder(shared, configuration);
+            finders[configuration] = finder;
+        }
+        return finder;
+    }
+}

@@ -1,0 +1,109 @@
+package org.reachline.states.symbolic;
+
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.reachline.semantics.step.Net;
+
+/**
+ * The steps of one configuration as {@link DecisionTrees}, which learn from the step rules whenever a marking has no leaf.
+ * One thread uses it at a time.
+ *
+ * <p>Each {@link Shapes.Part} has a tree. Its leaves give the part's bits of the shape and, under single firing, the steps
+ * that start with its transitions. Under concurrent firing, each start has a tree for its steps. Trees are numbered, those
+ * of the parts first, and keep their numbers when they are forgotten.
+ */
+final class StepTables {
+    private static final int NO_TREE = 0;
+
+    private final Net net;
+    private final Shapes shapes;
+    private final DecisionTrees trees;
+    private final Steps steps;
+    private final Effects effects;
+    private final Images images;
+    private final StepLearner learner;
+    private final IntArrayList treeOfNumber = new IntArrayList();
+    private final List<int[]> starts = new ArrayList<>();
+    private int loaded;
+
+    StepTables(MoveFinder.Shared shared, int configuration, Shapes shapes) {
+        this.shapes = shapes;
+        trees = shared.trees();
+        steps = shared.steps();
+        effects = shared.effects();
+        images = shared.images();
+        net = shared.codec().nets().get(configuration);
+        learner = new StepLearner(shared.codec(), configuration, effects, steps);
+        treeOfNumber.size(shapes.parts.size());
+    }
+
+    /** Turns to other sources. */
+    void forgetSources() {
+        loaded = -1;
+    }
+
+    void forgetTrees() {
+        Arrays.fill(treeOfNumber.elements(), NO_TREE);
+    }
+
+    /** Returns the number of a new tree for some spontaneous transitions. It is asked only where they are enabled. */
+    int addStart(int[] transitions) {
+        starts.add(transitions);
+        treeOfNumber.add(NO_TREE);
+        return treeOfNumber.size() - 1;
+    }
+
+    int treeOf(int number) {
+        if (treeOfNumber.getInt(number) == NO_TREE) {
+            treeOfNumber.set(number, trees.newTree());
+        }
+        return treeOfNumber.getInt(number);
+    }
+
+    /** Returns a source's leaf in the tree with a number. */
+    long leafOf(int number, StateSets from, int source) {
+        long leaf = trees.find(treeOf(number), from.markings, source * from.words);
+        if (leaf == DecisionTrees.UNKNOWN) {
+            load(from, source);
+            leaf = number < shapes.parts.size()
+                    ? learn(shapes.parts.get(number))
+                    : DecisionTrees.leaf(0, learner.addSteps(starts.get(number - shapes.parts.size()), Steps.NONE));
+            trees.add(treeOf(number), from.markings, source * from.words, learner.questions(), leaf);
+        }
+        return leaf;
+    }
+
+    /** Returns the list for a step that {@link StepLearner#DEPENDS_ON_SET depends on the set}. The source's shape is known. */
+    int stepsOfSet(int step, StateSets from, int source) {
+        load(from, source);
+        return learner.addSteps(
+                effects.transitionsOf(steps.cells[step + Steps.NUMBER]),
+                guard -> images.passes(from, source, effects.ofTest(guard)),
+                Steps.NONE);
+    }
+
+    private long learn(Shapes.Part part) {
+        int bits = 0;
+        int list = Steps.NONE;
+        for (int place : part.places()) {
+            bits |= learner.isMarked(place) ? shapes.bitOfPlace(place) : 0;
+        }
+        for (int transition : part.transitions()) {
+            if (learner.isEnabled(transition)) {
+                bits |= shapes.bitOfTransition(transition) | (net.isInstant(transition) ? Shapes.INSTANT : 0);
+                list = net.concurrent() ? list : learner.addSteps(new int[] {transition}, list);
+            }
+        }
+        return DecisionTrees.leaf(bits, list);
+    }
+
+    private void load(StateSets from, int source) {
+        if (loaded != source) {
+            learner.load(from.markings, source * from.words);
+            loaded = source;
+        }
+        learner.questions().clear();
+    }
+}

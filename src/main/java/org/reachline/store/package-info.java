@@ -1,2 +1,0 @@
-/** Checksummed storage of what can be recomputed. */
-package org.reachline.store;

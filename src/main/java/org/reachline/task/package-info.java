@@ -1,2 +1,0 @@
-/** The unit of work that every engine answers, and its answer. */
-package org.reachline.task;

@@ -1,7 +1,0 @@
-package org.reachline.transport;
-
-/** Takes a topic's one-way messages, on an I/O thread, and must not block. */
-@FunctionalInterface
-public interface Listener {
-    void hear(byte[] payload, WayBack wayBack);
-}

@@ -1,2 +1,0 @@
-/** Authenticated links between nodes. */
-package org.reachline.transport;

@@ -1,0 +1,280 @@
+package org.reachline.cluster.local;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BooleanSupplier;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.reachline.check.Answer;
+import org.reachline.check.FakeExploration;
+import org.reachline.check.FakeRun;
+import org.reachline.check.Source;
+import org.reachline.check.TaskRun;
+import org.reachline.check.TaskStarter;
+import org.reachline.explore.Exploration;
+import org.reachline.explore.InterruptedAttemptException;
+import org.reachline.model.task.CheckOptions;
+import org.reachline.model.task.Estimate;
+import org.reachline.model.task.Outcome;
+import org.reachline.model.task.Progress;
+import org.reachline.model.task.Progress.Phase;
+import org.reachline.model.task.Work;
+import org.reachline.platform.failure.NoVerdictException;
+
+@Timeout(60)
+final class LocalRunnerTest {
+    private static final Answer ANSWER =
+            new Answer(new Outcome(true, List.of(), List.of(), Work.NONE), Source.EXPLORED, List.of());
+    private static final Progress LONG_SEARCH = new Progress(1, 1, Phase.SEARCHING, 100_000, 64, 0);
+
+    private final NoVerdictException full = new NoVerdictException(NoVerdictException.Reason.OUT_OF_MEMORY, "full");
+    private final List<BlockingQueue<FakeRun>> attempts =
+            List.of(new LinkedBlockingQueue<>(), new LinkedBlockingQueue<>());
+    private final BlockingQueue<Integer> discarded = new LinkedBlockingQueue<>();
+    private final AtomicLong clockMillis = new AtomicLong();
+
+    /** How far the clock moves each time that it is read. */
+    private volatile long stepMillis;
+
+    @Test
+    void aTaskThatRanOutOfMemoryBesideAnotherRunsAgainAlone() throws InterruptedException {
+        try (LocalRunner runner = runner(2)) {
+            TaskRun victim = startNeeded(runner, 0);
+            TaskRun glutton = startNeeded(runner, 1);
+            FakeRun first = attempts.get(0).take();
+            FakeRun second = attempts.get(1).take();
+
+            fail(first, full);
+            answer(second, ANSWER);
+            FakeRun alone = attempts.get(0).take();
+            answer(alone, ANSWER);
+
+            assertThat(alone.exploration().threads()).isEqualTo(2);
+            assertThat(victim.answer().join()).isEqualTo(ANSWER);
+            assertThat(glutton.answer().join()).isEqualTo(ANSWER);
+        }
+    }
+
+    @Test
+    void aTaskRunsAgainIfItsLackOfMemoryArrivesJustAfterItsNeighbourEnded() throws InterruptedException {
+        try (LocalRunner runner = runner(2)) {
+            TaskRun victim = startNeeded(runner, 0);
+            TaskRun glutton = startNeeded(runner, 1);
+            FakeRun first = attempts.get(0).take();
+            answer(attempts.get(1).take(), ANSWER);
+            glutton.answer().join();
+
+            fail(first, full);
+            answer(attempts.get(0).take(), ANSWER);
+
+            assertThat(victim.answer().join()).isEqualTo(ANSWER);
+        }
+    }
+
+    @Test
+    void aSearchThatRanOutOfMemoryBesideAnotherDoesNotWaitForItsComposition() throws InterruptedException {
+        try (LocalRunner runner = runner(2)) {
+            TaskRun victim = startNeeded(runner, 0);
+            startNeeded(runner, 1);
+            FakeRun first = attempts.get(0).take();
+            FakeRun second = attempts.get(1).take();
+
+            first.exploration().outcome().completeExceptionally(full);
+            assertThatThrownBy(first.answer()::join).hasRootCauseMessage("cancelled");
+            answer(second, ANSWER);
+            answer(attempts.get(0).take(), ANSWER);
+
+            assertThat(victim.answer().join()).isEqualTo(ANSWER);
+        }
+    }
+
+    @Test
+    void aTaskThatRunsOutOfMemoryAloneFails() throws InterruptedException {
+        try (LocalRunner runner = runner(1)) {
+            TaskRun run = startNeeded(runner, 0);
+            fail(attempts.get(0).take(), full);
+            assertThatThrownBy(run.answer()::join).hasCause(full);
+        }
+    }
+
+    @Test
+    void aTaskThatLostAFileRunsAgain() throws InterruptedException {
+        try (LocalRunner runner = runner(1)) {
+            TaskRun run = startNeeded(runner, 0);
+            fail(attempts.get(0).take(), new InterruptedAttemptException("a file is damaged"));
+            answer(attempts.get(0).take(), ANSWER);
+            assertThat(run.answer().join()).isEqualTo(ANSWER);
+        }
+    }
+
+    @Test
+    void aTaskThatKeepsLosingFilesFailsWithTheCauseAndLeavesNone() throws InterruptedException {
+        try (LocalRunner runner = runner(1)) {
+            TaskRun run = startNeeded(runner, 0);
+            for (int attempt = 0; attempt < 3; attempt++) {
+                fail(attempts.get(0).take(), new InterruptedAttemptException("a file is damaged"));
+            }
+            assertThatThrownBy(run.answer()::join)
+                    .hasCauseInstanceOf(NoVerdictException.class)
+                    .hasRootCauseMessage("gave up after 3 attempts: a file is damaged");
+            assertThat(discarded.take()).isZero();
+        }
+    }
+
+    @Test
+    void aSpeculativeTaskGivesWayToANeededOneAndRunsAgainAfterIt() throws InterruptedException {
+        stepMillis = 200;
+        try (LocalRunner runner = runner(1)) {
+            TaskRun speculative = runner.start(new byte[] {0}, CheckOptions.DEFAULT, Estimate.UNKNOWN);
+            FakeRun early = attempts.get(0).take();
+            early.shown().set(LONG_SEARCH);
+
+            startNeeded(runner, 1);
+            FakeRun needed = attempts.get(1).take();
+            endAtCheckpoint(early);
+            answer(needed, ANSWER);
+
+            answer(attempts.get(0).take(), ANSWER);
+            assertThat(speculative.answer().join()).isEqualTo(ANSWER);
+        }
+    }
+
+    @Test
+    void aLongSearchGrowsInPlaceAndShrinksForAnother() throws InterruptedException {
+        stepMillis = 200;
+        try (LocalRunner runner = runner(8)) {
+            startNeeded(runner, 0);
+            FakeRun first = attempts.get(0).take();
+            assertThat(first.exploration().threads()).isEqualTo(1);
+            first.shown().set(LONG_SEARCH);
+            assertThat(first.sizes().take()).isEqualTo(8);
+
+            startNeeded(runner, 1);
+            answer(attempts.get(1).take(), ANSWER);
+            assertThat(first.sizes().take()).isLessThan(8);
+            assertThat(first.exploration().suspended()).isNotDone();
+            answer(first, ANSWER);
+        }
+    }
+
+    @Test
+    void anEndlessSearchLetsAWaitingTaskRunAndThenResumes() throws InterruptedException {
+        try (LocalRunner runner = runner(1)) {
+            TaskRun endless = suspendedForAnother(runner);
+            answer(attempts.get(1).take(), ANSWER);
+
+            answer(attempts.get(0).take(), ANSWER.withWork(new Work(70, 0, 0, 0, 30, 0)));
+            assertThat(endless.answer().join().outcome().work()).isEqualTo(new Work(100, 0, 0, 0, 0, 0));
+        }
+    }
+
+    @Test
+    void theCheckpointOfASuspendedTaskIsDeletedWhenTheTaskIsNoLongerWanted() throws InterruptedException {
+        try (LocalRunner runner = runner(1)) {
+            suspendedForAnother(runner).cancel();
+            assertThat(discarded.take()).isZero();
+            answer(attempts.get(1).take(), ANSWER);
+        }
+    }
+
+    @Test
+    void closingWaitsUntilASearchThatLostToCompositionHasClearedAway() throws InterruptedException {
+        LocalRunner runner = runner(1);
+        TaskRun run = startNeeded(runner, 0);
+        FakeRun attempt = attempts.get(0).take();
+        attempt.answer().complete(ANSWER);
+        assertThat(run.answer().join()).isEqualTo(ANSWER);
+
+        Thread closing = Thread.ofPlatform().start(runner::close);
+        assertThat(closing.join(Duration.ofMillis(300))).isFalse();
+        attempt.exploration().cancel();
+        closing.join();
+    }
+
+    @Test
+    void aTaskThatMakesNoProgressFails() throws InterruptedException {
+        stepMillis = 2_000;
+        try (LocalRunner runner = runner(1)) {
+            TaskRun run = startNeeded(runner, 0);
+            assertThatThrownBy(run.answer()::join).hasRootCauseMessage("no progress for 120 s while preparing");
+            assertThatThrownBy(attempts.get(0).take().answer()::join).hasRootCauseMessage("cancelled");
+        }
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "a disk that stands still looks like a task that hangs",
+            withExceptions = AssertionError.class)
+    void aTaskWhoseDiskStandsStillForMinutesStillGetsItsAnswer() throws InterruptedException {
+        stepMillis = 2_000;
+        try (LocalRunner runner = runner(1)) {
+            TaskRun run = startNeeded(runner, 0);
+            FakeRun waiting = attempts.get(0).take();
+            while (!run.answer().isDone() && clockMillis.get() < 600_000) {
+                Thread.sleep(10);
+            }
+            answer(waiting, ANSWER);
+
+            assertThat(run.answer()).succeedsWithin(Duration.ofSeconds(30)).isEqualTo(ANSWER);
+        }
+    }
+
+    private TaskRun suspendedForAnother(LocalRunner runner) throws InterruptedException {
+        stepMillis = 200;
+        TaskRun endless = startNeeded(runner, 0);
+        FakeRun firstTurn = attempts.get(0).take();
+        firstTurn.shown().set(LONG_SEARCH);
+        runner.start(new byte[] {1}, CheckOptions.DEFAULT, new Estimate(5_000, 1))
+                .confirm();
+        endAtCheckpoint(firstTurn);
+        return endless;
+    }
+
+    private LocalRunner runner(int threads) {
+        TaskStarter planner = (task, _, members, explorer) -> {
+            FakeRun run = new FakeRun(explorer.apply(members));
+            attempts.get(task[0]).add(run);
+            return run;
+        };
+        LocalEngine engine = new LocalEngine() {
+            @Override
+            public Exploration start(byte[] task, CheckOptions options, int count, BooleanSupplier maySpill) {
+                return new FakeExploration(count);
+            }
+
+            @Override
+            public void discard(byte[] task) {
+                discarded.add((int) task[0]);
+            }
+        };
+        return new LocalRunner(planner, engine, threads, 1 << 30, () -> true, () -> clockMillis.addAndGet(stepMillis));
+    }
+
+    private static TaskRun startNeeded(LocalRunner runner, int task) {
+        TaskRun run = runner.start(new byte[] {(byte) task}, CheckOptions.DEFAULT, Estimate.UNKNOWN);
+        run.confirm();
+        return run;
+    }
+
+    private static void answer(FakeRun attempt, Answer answer) {
+        attempt.exploration().outcome().complete(answer.outcome());
+        attempt.answer().complete(answer);
+    }
+
+    private static void fail(FakeRun attempt, RuntimeException failure) {
+        attempt.exploration().outcome().completeExceptionally(failure);
+        attempt.answer().completeExceptionally(failure);
+    }
+
+    private static void endAtCheckpoint(FakeRun attempt) {
+        attempt.exploration().suspended().join();
+        fail(attempt, new InterruptedAttemptException("suspended"));
+    }
+}

@@ -1,0 +1,74 @@
+package org.reachline.cluster.local;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.reachline.check.Result;
+import org.reachline.model.language.ModelReader;
+import org.reachline.model.task.CheckOptions;
+import org.reachline.testing.Models;
+
+/** Edits after which a check repeats work that an earlier one has done. */
+final class ReuseLimitsTest {
+    private static final long AMPLE_BYTES = 1 << 28;
+    private static final CheckOptions KEEPING_AN_EXPLORED_GRAPH =
+            new CheckOptions(true, CheckOptions.Method.EXPLORE, 0, Long.MAX_VALUE, false, 5_000, 0, true);
+
+    @TempDir
+    Path folder;
+
+    /** Composition declines the lamp, so the states that are explored measure all work. */
+    @Test
+    @ExpectedToFail(value = "the edited configuration is explored whole", withExceptions = AssertionError.class)
+    void unchangedModulesSaveMostWorkAfterAnEditToATimer() {
+        String line = """
+                module Order { place todo = 20, done  anytime transition make : todo -> done }
+                module Lamp(time) { place lit = 1, dark  anytime transition dim : lit[1, time] -> dark }
+                configuration C { instance a : Order  instance b : Order  instance c : Order  instance lamp : Lamp(%d) }
+                allow no_standstill
+                """;
+        check("warm", line.formatted(3), CheckOptions.DEFAULT, AMPLE_BYTES);
+
+        long warm = statesExplored("warm", line.formatted(4));
+        long cold = statesExplored("cold", line.formatted(4));
+
+        assertThat(warm).isLessThan(cold / 2);
+    }
+
+    @Test
+    void aSearchInMemoryKeepsItsGraph() {
+        assertThat(statesExploredForANewInvariant(AMPLE_BYTES)).isZero();
+    }
+
+    @Test
+    @ExpectedToFail(value = "no graph is made of states on disk", withExceptions = AssertionError.class)
+    void aSearchOnDiskKeepsItsGraph() {
+        assertThat(statesExploredForANewInvariant(2 << 20)).isZero();
+    }
+
+    private long statesExploredForANewInvariant(long firstMemoryBytes) {
+        String counters = """
+                module M { place a = 60, b = 60, c = 60, d, e, f
+                  anytime transition x : a -> d  anytime transition y : b -> e  anytime transition z : c -> f }
+                configuration C { instance m : M  %s }
+                allow no_standstill
+                """;
+        check("data", counters.formatted(""), KEEPING_AN_EXPLORED_GRAPH, firstMemoryBytes);
+        return statesExplored("data", counters.formatted("invariant few : m.d < 61"));
+    }
+
+    private long statesExplored(String data, String text) {
+        return check(data, text, CheckOptions.DEFAULT, AMPLE_BYTES).work().exploredStates();
+    }
+
+    private Result.Complete check(String data, String text, CheckOptions options, long memoryBytes) {
+        try (LocalChecker checker = new LocalChecker(folder.resolve(data), 1, memoryBytes)) {
+            return (Result.Complete) checker.check("model", () -> ModelReader.parse(Models.sources(text)), options)
+                    .result()
+                    .join();
+        }
+    }
+}

@@ -1,0 +1,203 @@
+package org.reachline.cluster.web;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.collect.ObjectArrays;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.reachline.check.Against;
+import org.reachline.check.PropertyResult;
+import org.reachline.check.Result;
+import org.reachline.check.Status;
+import org.reachline.check.Undecided;
+import org.reachline.check.report.Json;
+import org.reachline.cli.Main;
+import org.reachline.cluster.ClusterFile;
+import org.reachline.cluster.JobPage;
+import org.reachline.cluster.JobSummary;
+import org.reachline.cluster.Submission;
+import org.reachline.cluster.local.LocalChecker;
+import org.reachline.cluster.protocol.JobUpdates;
+import org.reachline.model.language.ModelReader;
+import org.reachline.model.language.Sources;
+import org.reachline.model.task.CheckOptions;
+import org.reachline.platform.store.Cbor;
+import org.reachline.platform.transport.Credentials;
+import org.reachline.platform.transport.Peer;
+import org.reachline.testing.Models;
+import org.reachline.testing.UndecidedResults;
+
+/** Neither a query nor a command of an earlier release makes a job look better than it is. */
+class MisreadJobsTest {
+    private static final Credentials CREDENTIALS = Credentials.generate();
+    private static final String LAMP = """
+            module Lamp { place lit = 1  transition flash : lit[2, inf] -> lit }
+            configuration Cell { instance lamp : Lamp }
+            """;
+    private static final Sources BROKEN = Models.sources(LAMP + "property dark : EF not lamp.lit");
+
+    private final FakeJobs jobs = new FakeJobs();
+    private final StringWriter output = new StringWriter();
+    private ApiServer server;
+
+    @TempDir
+    Path folder;
+
+    @BeforeEach
+    void start() throws IOException {
+        server = new ApiServer(jobs, CREDENTIALS, new InetSocketAddress(InetAddress.ofLiteral("127.0.0.1"), 0));
+        new ClusterFile(1, List.of(new Peer("a", "127.0.0.1", server.port() - 1, "a")), CREDENTIALS)
+                .write(folder.resolve("cluster.json"));
+        add("clean", Models.sources(LAMP));
+    }
+
+    @AfterEach
+    void stop() {
+        server.close();
+    }
+
+    @Test
+    void aQueryIsNoCheckOfItsModel() {
+        add("asked", BROKEN.withQuery("lamp.lit"));
+        Path junit = folder.resolve("junit.xml");
+
+        assertThat(run("status")).isZero();
+        assertThat(output.toString()).containsPattern("asked.*complete, a query");
+        assertThat(run("result", "--owner=ada", "--junit=" + junit)).isZero();
+        assertThat(output.toString()).contains("left out 1 query job: asked");
+        assertThat(junit).content().contains("clean").doesNotContain("asked");
+        assertThat(run("result", "asked", "--junit=" + junit)).isEqualTo(3);
+        assertThat(junit).content().contains("errors=\"1\"", "the job is a query");
+    }
+
+    @Test
+    void aQueryWithNoAnswerIsNoCheckEither() throws IOException {
+        Path model = Files.writeString(folder.resolve("lamp.tnces"), LAMP);
+        jobs.acknowledge = job -> jobs.cancel(job).thenApply(_ -> job);
+
+        assertThat(run("query", model.toString(), "lamp.lit")).isEqualTo(3);
+        assertThat(jobs.declaredQueries).hasSize(1);
+        assertThat(run("status")).isZero();
+        assertThat(output.toString()).contains("cancelled, a query");
+        assertThat(run("result", "--status=complete,cancelled")).isZero();
+        assertThat(output.toString()).contains("left out 1 query job");
+    }
+
+    @Test
+    void anEarlierCommandGetsNoResultThatItWouldCallOk() throws Exception {
+        add("broken", BROKEN);
+        jobs.results.put("open", UndecidedResults.withOpenTimeLock(jobs.results.get("clean"), "Cell"));
+
+        assertThat(send(request("/api/v1/jobs/clean?wait=0")).statusCode()).isEqualTo(200);
+        for (String job : List.of("broken", "open")) {
+            assertThat(send(request("/api/v1/jobs/" + job + "?wait=0")).statusCode())
+                    .isEqualTo(406);
+            assertThat(send(request("/api/v1/jobs/" + job + "?wait=0").header("Accept", "application/json"))
+                            .statusCode())
+                    .isEqualTo(200);
+        }
+        assertThat(watchAsEarlierCommand("broken", 0).status()).isEqualTo(Status.COMPLETE);
+        assertThat(watchAsEarlierCommand("open", 0).status()).isEqualTo(Status.REFUSED);
+        assertThat(watchAsEarlierCommand("open", 500).status()).isEqualTo(Status.REFUSED);
+        assertThat(Json.read(send(request("/api/v1/jobs?limit=20")).body(), JobPage.class)
+                        .jobs())
+                .filteredOn(job -> job.verdicts().stream()
+                        .allMatch(verdict -> verdict.violated().isEmpty()))
+                .map(JobSummary::job)
+                .containsExactly("clean");
+        assertThat(run("result", "--json", "broken")).isEqualTo(1);
+    }
+
+    @Test
+    void anEarlierCommandGetsAFindingBesideWhatIsUndecidedUnlessItMayBePlannedOrKnown() throws Exception {
+        Sources violated = Models.sources(LAMP.replace(": Lamp }", ": Lamp  invariant dark : not lamp.lit }"));
+        add("violated", violated);
+        add("planned", Models.sources(LAMP.replace("-> lit", "->") + "allow deadlock in Cell"));
+        jobs.results.replaceAll((_, result) -> UndecidedResults.withOpenTimeLock(result, "Cell"));
+        Result found = jobs.results.get("violated");
+        jobs.results.put("known", Against.add(found, found, violated.withAgainst(violated)));
+
+        assertThat(watchAsEarlierCommand("violated", 0).status()).isEqualTo(Status.COMPLETE);
+        assertThat(send(request("/api/v1/jobs/violated?wait=0")).statusCode()).isEqualTo(200);
+        assertThat(watchAsEarlierCommand("planned", 0).status()).isEqualTo(Status.REFUSED);
+        assertThat(watchAsEarlierCommand("known", 0).status()).isEqualTo(Status.REFUSED);
+    }
+
+    @Test
+    void anEarlierCommandGetsTheCountOfItsQueryButNoCleanCheck() throws Exception {
+        add("asked", BROKEN.withQuery("lamp.lit"));
+        Result.Complete stored = (Result.Complete) jobs.results.get("asked");
+
+        assertThat(watchAsEarlierCommand("asked", 500)).isInstanceOfSatisfying(Result.Complete.class, result -> {
+            assertThat(result.properties().getLast())
+                    .isEqualTo(stored.properties().getLast());
+            assertThat(result.failedProperties()).map(PropertyResult::name).containsExactly(Undecided.OF_QUERY);
+        });
+        assertThat(watchAsEarlierCommand("asked", 0).status()).isEqualTo(Status.REFUSED);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "the steps are told from the model, which is read by today's rules",
+            withExceptions = AssertionError.class)
+    void aStoredFindingHasItsTimelineThoughItsModelIsNowRefused() throws Exception {
+        String model = LAMP.replace("-> lit", "->");
+        add("old", Models.sources(model));
+        Sources refused = Models.sources(model + "module Unused { place p = 2147483647 + 1 }");
+        jobs.submissions.put("old", new Submission("old", "ada", "old.tnces", refused, CheckOptions.DEFAULT));
+
+        HttpResponse<byte[]> reply = send(request("/api/v1/jobs/old/timeline?counterexample=0"));
+
+        assertThat(reply.statusCode()).as(new String(reply.body(), UTF_8)).isEqualTo(200);
+    }
+
+    private Result watchAsEarlierCommand(String job, long waitMillis) throws Exception {
+        byte[] watch = Cbor.write(new BulkMessages.Watch(List.of(job), waitMillis, false));
+        HttpResponse<byte[]> reply =
+                send(request(BulkMessages.UPDATES).POST(HttpRequest.BodyPublishers.ofByteArray(watch)));
+        return ClusterClient.decode(
+                Cbor.read(reply.body(), JobUpdates.class).ended().get(job));
+    }
+
+    private void add(String job, Sources sources) {
+        try (LocalChecker checker = new LocalChecker(folder.resolve("data"), 1, 1 << 28)) {
+            jobs.results.put(
+                    job,
+                    checker.check(job, () -> ModelReader.parse(sources), CheckOptions.DEFAULT)
+                            .result()
+                            .join());
+        }
+    }
+
+    private int run(String... arguments) {
+        PrintWriter writer = new PrintWriter(output, true);
+        return Main.run(writer, writer, ObjectArrays.concat(arguments, "--cluster=" + folder.resolve("cluster.json")));
+    }
+
+    private HttpRequest.Builder request(String path) {
+        return HttpRequest.newBuilder(URI.create("http://127.0.0.1:" + server.port() + path))
+                .header("Authorization", "Bearer " + CREDENTIALS.secret());
+    }
+
+    private static HttpResponse<byte[]> send(HttpRequest.Builder request) throws Exception {
+        try (HttpClient http = HttpClient.newHttpClient()) {
+            return http.send(request.build(), HttpResponse.BodyHandlers.ofByteArray());
+        }
+    }
+}

@@ -1,0 +1,46 @@
+package org.reachline.explore.forward;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import org.reachline.explore.shard.Shards;
+import org.reachline.states.graph.Tally;
+
+/** Drives some owners on the test's thread. An owner's index is its position in the list. */
+final class Owners {
+    private Owners() {}
+
+    /** Each expands once. Returns whether any had something to expand. */
+    static boolean takeTurn(List<Shards> owners) {
+        boolean any = false;
+        for (Shards owner : owners) {
+            any |= owner.expand();
+        }
+        deliverAll(owners);
+        return any;
+    }
+
+    static void deliverAll(List<Shards> owners) {
+        List<Runnable> deliveries = new ArrayList<>();
+        for (Shards owner : owners) {
+            while (owner.hasOutgoing()) {
+                owner.drain((receiver, batch) ->
+                        deliveries.add(() -> owners.get(receiver).absorb(batch)));
+            }
+        }
+        deliveries.forEach(Runnable::run);
+    }
+
+    /** Returns the sum over all owners and configurations. */
+    static Tally tally(List<Shards> owners) {
+        List<Tally> all = new ArrayList<>();
+        for (Shards owner : owners) {
+            Optional<List<Tally>> tallies;
+            do {
+                tallies = owner.countSome();
+            } while (tallies.isEmpty());
+            all.addAll(tallies.get());
+        }
+        return all.stream().reduce(Tally::plus).orElseThrow();
+    }
+}

@@ -1,0 +1,61 @@
+package org.reachline.model.canonical;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.collect.Sets;
+import java.lang.management.ManagementFactory;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.reachline.model.Switch;
+import org.reachline.model.task.Task;
+import org.reachline.testing.Models;
+
+/** The heap that it takes to have many modes which all switch to each other with {@code keep all}. No memory is charged for it. */
+class KeptPlacesTest {
+    private static final int INSTANCES = 20;
+
+    @Test
+    void aDecodedTaskHoldsEqualKeptPlacesOnce() {
+        Set<Switch.KeptPlace> objects = Sets.newIdentityHashSet();
+
+        CanonicalTask.decode(CanonicalTask.of(modes(10)).bytes())
+                .model()
+                .switches()
+                .forEach(change -> objects.addAll(change.kept()));
+
+        assertThat(objects).isNotEmpty().doesNotHaveDuplicates();
+    }
+
+    @Test
+    @ExpectedToFail(value = "each place that a switch keeps is a vertex", withExceptions = AssertionError.class)
+    void theCanonicalFormTakesLittleMoreHeapThanTheTask() {
+        Task task = modes(20);
+        long kept = task.model().switches().stream()
+                .mapToLong(change -> change.kept().size())
+                .sum();
+        var threads = (com.sun.management.ThreadMXBean) ManagementFactory.getThreadMXBean();
+        long beforeBytes = threads.getCurrentThreadAllocatedBytes();
+
+        assertThat(CanonicalTask.of(task).bytes()).isNotEmpty();
+
+        assertThat(threads.getCurrentThreadAllocatedBytes() - beforeBytes).isLessThan(100 * kept);
+    }
+
+    private static Task modes(int count) {
+        StringBuilder text = new StringBuilder("module M { place a = 1, b  transition go : a -> b }  initial C0\n");
+        text.append(IntStream.range(0, INSTANCES)
+                .mapToObj("instance m%d : M "::formatted)
+                .collect(Collectors.joining("", "configuration C0 { ", "}\n")));
+        for (int mode = 1; mode < count; mode++) {
+            text.append("configuration C%d extends C0 {}\n".formatted(mode));
+            for (int other = 0; other < mode; other++) {
+                text.append("switch up%1$d_%2$d : C%2$d -> C%1$d keep all\n".formatted(mode, other));
+                text.append("switch down%1$d_%2$d : C%1$d -> C%2$d keep all\n".formatted(mode, other));
+            }
+        }
+        return Task.of(Models.parse(text.toString()));
+    }
+}

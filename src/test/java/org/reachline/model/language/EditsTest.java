@@ -1,0 +1,101 @@
+package org.reachline.model.language;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.reachline.testing.Models;
+
+class EditsTest {
+    private static final String OLD = Models.PUSHER;
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            Cylinder(5)                  | Cylinder(6)                | Slow     | Slow: changed instance cyl : Cylinder(5) to instance cyl : Cylinder(6)
+            connect cyl.home -> ctl.home | ''                         | Fast     | Fast: removed connect cyl.home -> ctl.home
+            retracted = 1                | retracted = 2              | Cylinder | Cylinder: changed place retracted = 1 to place retracted = 2
+            initial Fast                 | initial Fast module New {} | New      | added module New
+            when ctl.worn                | when ctl.idle              |          | changed switch derate : Fast -> Slow when ctl.worn to switch derate : Fast -> Slow when ctl.idle
+            initial Fast                 | initial Slow               |          | changed initial Fast to initial Slow
+            moving                       | travelling                 |          | Cylinder: renamed moving to travelling
+            """)
+    void anEditIsNamedWhereItsTextStands(String from, String to, @Nullable String module, String description) {
+        Edits edits = between(OLD, OLD.replace(from, to));
+
+        assertThat(edits.modules()).isEqualTo(Stream.ofNullable(module).toList());
+        assertThat(edits.descriptions()).containsExactly(description);
+    }
+
+    @Test
+    void commentsOrderAndDefaultsAreNoEdit() {
+        String old = """
+                module M(n) { place a = 1, b  transition t : a + b[n, 4] -> a when a and not b  invariant i : a or b }
+                configuration C { instance m : M(3) }
+                """;
+        String same = """
+                configuration C { instance m : M(1 + 2) } # a comment
+                module M(n) {
+                  invariant i : b or a
+                  transition t : b[n, 2 * 2] + 1 * a[0, inf] -> a when b < 1 and a >= 1
+                  place b = 0, a = 1
+                }
+                """;
+
+        Edits edits = between(old, same);
+        assertThat(edits.modules()).isEmpty();
+        assertThat(edits.descriptions()).isEmpty();
+        assertThat(edits.invariants().lost().entries()).isEmpty();
+    }
+
+    @Test
+    void swappedParametersAndAChangedConstantChangeTheirModules() {
+        String old = """
+                constant K = 1
+                module Order(lo, hi) { place p  transition t : p[lo, hi] -> }
+                module Uses { place p = K }
+                module Hides(K) { place p = K }
+                configuration C { instance a : Order(1, 1)  instance b : Uses  instance c : Hides(1) }
+                """;
+
+        assertThat(between(old, old.replace("(lo, hi)", "(hi, lo)").replace("K = 1", "K = 2"))
+                        .modules())
+                .containsExactly("Order", "Uses");
+    }
+
+    @Test
+    void aRenameDoesNotHideAChangeBesideIt() {
+        assertThat(between(OLD, OLD.replace("moving", "travelling").replace("travel, inf", "travel, 9"))
+                        .modules())
+                .containsExactly("Cylinder");
+    }
+
+    @Test
+    @ExpectedToFail(value = "new names count only inside their module", withExceptions = AssertionError.class)
+    void aRenameIsNoChangeOfAConfigurationThatNamesThePlace() {
+        String old = """
+                module M { place a = 1, b  transition t : a -> b }
+                configuration C { instance m : M  invariant i : not m.b }
+                """;
+
+        assertThat(between(old, old.replaceAll("\\bb\\b", "c")).modules()).isEmpty();
+    }
+
+    @Test
+    void aNetIsOneModule() {
+        String old =
+                "<pnml><net id='n'><place id='a'/><transition id='t'/><arc id='x' source='a' target='t'/></net></pnml>";
+
+        Edits edits = between(old, old.replace("source='a' target='t'", "source='t' target='a'"));
+
+        assertThat(edits.modules()).hasSize(1);
+        assertThat(edits.descriptions()).singleElement().asString().contains("changed transition t");
+    }
+
+    private static Edits between(String old, String revised) {
+        return Edits.between(Models.sources(old), Models.sources(revised));
+    }
+}

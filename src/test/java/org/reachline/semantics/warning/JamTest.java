@@ -1,0 +1,74 @@
+package org.reachline.semantics.warning;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.reachline.model.Model;
+import org.reachline.model.State;
+import org.reachline.semantics.interpreter.Interpreter;
+import org.reachline.testing.ExtremeModels;
+import org.reachline.testing.Models;
+
+final class JamTest {
+    /** The second of four stations breaks for good after its fifth part. A lamp blinks, and an oven takes its time. */
+    private static final String TEXT = """
+            module Station(parts) {
+              input condition offered  input event taken  output condition ready = full  output event take = load
+              place empty = 1, busy, full, left = parts
+              transition load : empty -> busy when offered
+              transition work : busy[2, 4] + left -> full
+              transition give : full -> empty on taken
+            }
+            module Source { output condition ready = on_hand  place on_hand = 1 }
+            module Sink { input condition offered  output event take = pick  place free = 1  transition pick : free -> free when offered }
+            module Lamp { place lit = 1  transition blink : lit[1, inf] -> lit }
+            module Oven { place hot = 1  transition cool : hot[1000000, inf] -> }
+            configuration Line {
+              instance source : Source  instance lamp : Lamp  instance oven : Oven
+              instance a : Station(99)  instance b : Station(5)  instance c : Station(99)  instance d : Station(99)
+              connect source.ready -> a.offered  connect a.ready -> b.offered  connect b.ready -> c.offered  connect c.ready -> d.offered
+              connect b.take -> a.taken  connect c.take -> b.taken  connect d.take -> c.taken
+              instance out : Sink  connect d.ready -> out.offered  connect out.take -> d.taken
+            }
+            """;
+
+    private static final Model LINE = Models.parse(TEXT);
+
+    @Test
+    void stationsBeforeAndBehindAJamBlameTheOneThatBroke() {
+        for (String station : List.of("a", "b", "d", "out")) {
+            assertThat(causes(station))
+                    .as(station)
+                    .extracting(Standstill::instance)
+                    .containsExactly("b");
+        }
+    }
+
+    @Test
+    void whatStillMovesOrOnlyTakesLongIsNoJam() {
+        assertThat(causes("lamp")).isEmpty();
+        assertThat(causes("oven")).isEmpty();
+    }
+
+    @Test
+    @ExpectedToFail(value = "all guesses of a result share one budget", withExceptions = AssertionError.class)
+    void eachOfManyFailuresOfALargeLineHasItsCause() {
+        Model large = Models.parse(
+                TEXT.replace("place hot = 1", "place hot = 1 " + ExtremeModels.repeat(30_000, "place spare#")));
+
+        Jams jams = new Jams(new Interpreter(large));
+
+        for (int failure = 0; failure < 200; failure++) {
+            assertThat(jams.causes(State.declared(large, 0), _ -> true))
+                    .extracting(Standstill::instance)
+                    .contains("b");
+        }
+    }
+
+    private static List<Standstill> causes(String path) {
+        return new Jams(new Interpreter(LINE))
+                .causes(State.declared(LINE, 0), instance -> instance.path().equals(path));
+    }
+}

@@ -1,0 +1,57 @@
+package org.reachline.states.encoding;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.Arrays;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.reachline.model.State;
+import org.reachline.model.task.Task;
+import org.reachline.semantics.step.Nets;
+import org.reachline.testing.Models;
+
+final class CeilingsTest {
+    @Test
+    void aTestExplainsTokensUpToItsThreshold() {
+        String model = "module M { place p  transition t : -> p when p < 5000 } configuration C { instance m : M }";
+        assertThat(explains(model, "m.p", 5_000)).isTrue();
+        assertThat(explains(model, "m.p", 10_000)).isFalse();
+    }
+
+    @Test
+    void arcsExplainTokensThatAreMultiplied() {
+        String model =
+                "module M { place raw = 900, p  transition t : raw -> 900 * p } configuration C { instance m : M }";
+        assertThat(explains(model, "m.p", 810_000)).isTrue();
+    }
+
+    @Test
+    void aStockExplainsOnlyThePlacesThatItIsJoinedTo() {
+        String model = """
+                module M { place stock = 5000, done, other
+                  transition take : stock ->  transition count : -> done on take  transition grow : -> other }
+                configuration C { instance m : M }""";
+        assertThat(explains(model, "m.done", 5_000)).isTrue();
+        assertThat(explains(model, "m.other", 5_000)).isFalse();
+    }
+
+    @Test
+    @ExpectedToFail(value = "numbers are added, and never multiplied", withExceptions = AssertionError.class)
+    void aProductOfTwoNumbersIsExplainedThoughNoArcsBoundIt() {
+        String model = """
+                module M { place raw, p
+                  transition refill : -> 900 * raw when not raw and not p
+                  transition cut : raw -> 900 * p  transition ship : p -> }
+                configuration C { instance m : M }""";
+        assertThat(explains(model, "m.p", 810_000)).isTrue();
+    }
+
+    private static boolean explains(String model, String place, int tokens) {
+        Nets nets = new Nets(Task.of(Models.parse(model)));
+        State state = nets.declared(0);
+        Arrays.setAll(
+                state.marking(),
+                index -> nets.get(0).configuration().places().get(index).name().equals(place) ? tokens : 0);
+        return new Ceilings(nets).explain(state);
+    }
+}

@@ -1,0 +1,147 @@
+package org.reachline.tools.generate;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.within;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.reachline.check.PropertyResult;
+import org.reachline.check.Result;
+import org.reachline.cluster.local.LocalChecker;
+import org.reachline.model.State;
+import org.reachline.model.language.ModelReader;
+import org.reachline.model.language.Sources;
+import org.reachline.model.task.CheckOptions;
+import org.reachline.semantics.interpreter.Interpreter;
+import org.reachline.tools.generate.family.LineClass;
+import org.reachline.tools.generate.night.EditKind;
+import org.reachline.tools.generate.night.NightManifest;
+
+final class GeneratorTest {
+    private static final long LARGEST = 100_000_000L;
+    private static final int REVISIONS = 40;
+
+    @TempDir
+    private Path folder;
+
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3})
+    void everyRevisionIsAValidModelThatDiffersFromItsParent(long seed) throws IOException {
+        NightManifest manifest = Generator.night(LARGEST, REVISIONS, seed, folder);
+
+        assertThat(NightManifest.find(folder)).contains(manifest);
+        for (NightManifest.Revision revision : manifest.revisions()) {
+            Path files = folder.resolve(revision.folder());
+            assertThat(ModelReader.read(files.resolve(NightManifest.MAIN)).configurations())
+                    .hasSize(40);
+            assertThat(contents(files).equals(contents(folder.resolve(revision.parent()))))
+                    .as(revision.description())
+                    .isFalse();
+        }
+    }
+
+    @Test
+    void aNightHasEveryKindOfEditAndAFewLinesThatGrowAHundredfold() throws IOException {
+        NightManifest manifest = Generator.night(LARGEST, 300, 1, folder);
+
+        assertThat(manifest.revisions()).map(NightManifest.Revision::edit).contains(EditKind.values());
+        Map<String, Long> yesterday = manifest.lines().stream()
+                .collect(Collectors.toMap(NightManifest.Entry::name, NightManifest.Entry::states));
+        assertThat(manifest.revisions())
+                .flatMap(NightManifest.Revision::changed)
+                .filteredOn(line -> line.states() > 99 * yesterday.get(line.name()))
+                .hasSizeBetween(1, 9)
+                .allMatch(line -> line.states() <= 2 * LARGEST);
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3})
+    void yesterdaysModelHasEveryBuiltInProperty(long seed) throws IOException {
+        Path night = folder.resolve("night");
+        Generator.night(20_000, 1, seed, night);
+        Sources yesterday = Sources.collect(night.resolve(NightManifest.YESTERDAY, NightManifest.MAIN));
+
+        try (LocalChecker checker = new LocalChecker(folder.resolve("data"), 2, 1 << 28)) {
+            assertThat(checker.check("m", () -> ModelReader.parse(yesterday), CheckOptions.DEFAULT)
+                            .result()
+                            .join())
+                    .isInstanceOfSatisfying(
+                            Result.Complete.class,
+                            result ->
+                                    assertThat(result.properties()).isNotEmpty().allMatch(PropertyResult::holds));
+        }
+    }
+
+    @Test
+    void theFilesOfTheClassesShareOutAllLines() throws IOException {
+        Generator.night(LARGEST, 1, 1, folder);
+
+        int configurations = 0;
+        for (LineClass lineClass : LineClass.values()) {
+            Path file = folder.resolve("r001", NightManifest.mainOf(lineClass));
+            configurations += ModelReader.read(file).configurations().size() - 1;
+        }
+        assertThat(configurations).isEqualTo(39);
+    }
+
+    @Test
+    void theSeedAloneDecidesTheFiles() throws IOException {
+        Generator.night(1_000_000, 5, 7, folder.resolve("first"));
+        Generator.night(1_000_000, 5, 7, folder.resolve("again"));
+        Generator.night(1_000_000, 5, 8, folder.resolve("other"));
+
+        assertThat(contents(folder.resolve("first")))
+                .isEqualTo(contents(folder.resolve("again")))
+                .isNotEqualTo(contents(folder.resolve("other")));
+    }
+
+    @Test
+    void theDeepModelIsAsDeepAsAskedAndNarrow() throws IOException {
+        Generator.deep(1_000, folder);
+        Interpreter interpreter = new Interpreter(ModelReader.read(folder.resolve(NightManifest.MAIN)));
+
+        Set<State> seen = new HashSet<>(Set.of(interpreter.initial()));
+        List<State> level = List.of(interpreter.initial());
+        int depth = 0;
+        for (; !level.isEmpty(); depth++) {
+            assertThat(level).hasSizeLessThan(20);
+            level = level.stream()
+                    .flatMap(state -> interpreter.edges(state).stream())
+                    .map(edge -> edge.target())
+                    .filter(seen::add)
+                    .toList();
+        }
+        assertThat(depth).isCloseTo(1_000, within(30));
+    }
+
+    @Test
+    void aFolderThatHoldsFilesIsLeftAlone() throws IOException {
+        Path mine = Files.writeString(folder.resolve(NightManifest.MAIN), "mine");
+
+        assertThatThrownBy(() -> Generator.deep(10, folder)).hasMessageContaining("not empty");
+        assertThat(mine).hasContent("mine");
+    }
+
+    private static Map<Path, String> contents(Path root) throws IOException {
+        Map<Path, String> contents = new HashMap<>();
+        try (Stream<Path> files = Files.walk(root)) {
+            for (Path file : files.filter(Files::isRegularFile).toList()) {
+                contents.put(root.relativize(file), Files.readString(file));
+            }
+        }
+        return contents;
+    }
+}

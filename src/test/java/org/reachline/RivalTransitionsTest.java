@@ -45,7 +45,7 @@ import org.reachline.semantics.space.Component;
 import org.reachline.semantics.space.Spaces;
 import org.reachline.semantics.step.Nets;
 import org.reachline.semantics.step.Stepper;
-import org.reachline.semantics.step.Successors;
+import org.reachline.semantics.step.SuccessorLister;
 import org.reachline.states.encoding.probe.Probe;
 import org.reachline.testing.Models;
 import org.reachline.testing.Outcomes;
@@ -225,7 +225,7 @@ final class RivalTransitionsTest {
                             .sorted()
                             .toList());
             Nets nets = new Nets(Task.of(model));
-            Successors successors = new Successors(nets);
+            SuccessorLister successors = new SuccessorLister(nets);
             assertThat(successors.of(nets.declared(0), Integer.MAX_VALUE)).hasSameSizeAs(steps);
             wasteful += successors.wastedTries() > 40 + 4 * steps.size() ? 1 : 0;
         }

@@ -18,11 +18,11 @@ import java.util.concurrent.TimeoutException;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
+import org.reachline.catalog.protocol.CatalogRequest;
 import org.reachline.catalog.protocol.Generations;
 import org.reachline.catalog.protocol.Group;
+import org.reachline.catalog.protocol.MemberStanding;
 import org.reachline.catalog.protocol.Origin;
-import org.reachline.catalog.protocol.Request;
-import org.reachline.catalog.protocol.Standing;
 import org.reachline.platform.transport.Peer;
 import org.reachline.platform.transport.Transport;
 
@@ -41,7 +41,7 @@ public final class CatalogAdmin {
     private static final int LOOKS_BEFORE_RECOVERY = 4;
 
     private interface LeaderStep<T> {
-        Optional<T> take(Standing leader) throws ExecutionException, InterruptedException;
+        Optional<T> take(MemberStanding leader) throws ExecutionException, InterruptedException;
     }
 
     private final Transport transport;
@@ -137,9 +137,9 @@ public final class CatalogAdmin {
                         node.name() + " cannot write to its disk, or has no room for the catalog; name another node");
             }
         }
-        Optional<Standing> best = census.mostComplete(canWrite);
+        Optional<MemberStanding> best = census.mostComplete(canWrite);
         // A copy that was only formed names the members, but may stand where a whole one was lost.
-        Optional<Peer> source = best.filter(copy -> !copy.wasOnlyFormed()).map(Standing::member);
+        Optional<Peer> source = best.filter(copy -> !copy.wasOnlyFormed()).map(MemberStanding::member);
         if (source.isEmpty() && !mayStartEmpty) {
             throw census.failure(
                     "no node that answers has a copy of the catalog",
@@ -170,17 +170,17 @@ public final class CatalogAdmin {
         List<Peer> absent = knownAnd(former).stream()
                 .filter(node -> !successors.meets(List.of(node)))
                 .toList();
-        Peer founder = best.map(Standing::member).filter(canWrite).orElse(disks.roomiest(members));
+        Peer founder = best.map(MemberStanding::member).filter(canWrite).orElse(disks.roomiest(members));
         long changedAtMillis = restart(
                 founder,
-                new Request.Restart(
+                new CatalogRequest.Restart(
                         successors,
                         absent,
                         census.certificates(),
                         census.replies().values().stream()
-                                .map(Request.Look.Reply::standing)
+                                .map(CatalogRequest.Look.Reply::standing)
                                 .filter(Objects::nonNull)
-                                .filter(Standing::holdsLog)
+                                .filter(MemberStanding::holdsLog)
                                 .toList(),
                         census.toldBy(founder).orElse(null),
                         best.filter(copy -> !canWrite.test(copy.member())).orElse(null)));
@@ -218,14 +218,14 @@ public final class CatalogAdmin {
     }
 
     /** A large catalog may take any time to be copied and checked, so this waits for as long as the node and its disk answer. */
-    private long restart(Peer node, Request.Restart request) throws IOException, InterruptedException {
+    private long restart(Peer node, CatalogRequest.Restart request) throws IOException, InterruptedException {
         Future<Long> reply = request.send(transport, node, RESTART_TIMEOUT);
         while (true) {
             try {
                 return reply.get(CHANGE_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
             } catch (ExecutionException e) {
                 String cause = Throwables.getRootCause(e).getMessage();
-                if (new Request.Ping()
+                if (new CatalogRequest.Ping()
                         .sendToAll(transport, List.of(node), Census.TIMEOUT)
                         .isEmpty()) {
                     throw new IOException(
@@ -237,7 +237,7 @@ public final class CatalogAdmin {
                 }
                 throw new IOException("the catalog was not recovered: " + cause, e);
             } catch (TimeoutException e) {
-                if (new Request.Probe()
+                if (new CatalogRequest.Probe()
                                 .sendToAll(transport, List.of(node), STEP_TIMEOUT)
                                 .isEmpty()
                         && !reply.isDone()) {
@@ -249,7 +249,7 @@ public final class CatalogAdmin {
     }
 
     private void requireSuccession(String formerName, Peer successor) throws IOException, InterruptedException {
-        Request.Succession request = new Request.Succession(formerName, successor.name());
+        CatalogRequest.Succession request = new CatalogRequest.Succession(formerName, successor.name());
         checkArgument(
                 withLeader(successor, leader -> Optional.of(ask(leader, request))),
                 "%s is a member already; name a node that is not",
@@ -264,7 +264,7 @@ public final class CatalogAdmin {
             if (wanted.equals(leader.group())) {
                 return Optional.of(wanted.members());
             }
-            var _ = ask(leader, new Request.Regroup(wanted));
+            var _ = ask(leader, new CatalogRequest.Regroup(wanted));
             return Optional.empty();
         });
     }
@@ -276,7 +276,7 @@ public final class CatalogAdmin {
         do {
             try {
                 time.stop();
-                Standing leader = awaitIdleLeader(knownAnd(List.of(newcomer)));
+                MemberStanding leader = awaitIdleLeader(knownAnd(List.of(newcomer)));
                 time.start();
                 Optional<T> result = step.take(leader);
                 if (result.isPresent()) {
@@ -290,7 +290,8 @@ public final class CatalogAdmin {
         throw new IOException("the change of the catalog's members is not complete: " + obstacle);
     }
 
-    private <R> R ask(Standing leader, Request<R> request) throws ExecutionException, InterruptedException {
+    private <R> R ask(MemberStanding leader, CatalogRequest<R> request)
+            throws ExecutionException, InterruptedException {
         return request.send(transport, leader.member(), STEP_TIMEOUT).get();
     }
 
@@ -302,8 +303,8 @@ public final class CatalogAdmin {
     }
 
     /** A change that is under way may take any time, since the leader gives it up once its copy stands still. */
-    private Standing awaitIdleLeader(List<Peer> nodes) throws IOException, InterruptedException {
-        Standing leader = awaitLeader(nodes, _ -> true);
+    private MemberStanding awaitIdleLeader(List<Peer> nodes) throws IOException, InterruptedException {
+        MemberStanding leader = awaitLeader(nodes, _ -> true);
         while (leader.joining() != null) {
             Thread.sleep(PAUSE);
             leader = awaitLeader(nodes, _ -> true);
@@ -311,13 +312,13 @@ public final class CatalogAdmin {
         return leader;
     }
 
-    private Standing awaitLeader(List<Peer> nodes, Predicate<Standing> wanted)
+    private MemberStanding awaitLeader(List<Peer> nodes, Predicate<MemberStanding> wanted)
             throws IOException, InterruptedException {
         Stopwatch time = Stopwatch.createStarted();
         Census census;
         do {
             census = Census.take(transport, nodes);
-            Optional<Standing> leader = census.leader().filter(wanted);
+            Optional<MemberStanding> leader = census.leader().filter(wanted);
             if (leader.isPresent()) {
                 return leader.get();
             }

@@ -17,8 +17,8 @@ import org.reachline.catalog.guard.Survey;
 import org.reachline.catalog.protocol.Group;
 import org.reachline.catalog.protocol.Listing;
 import org.reachline.catalog.protocol.Roster;
+import org.reachline.catalog.raft.MemberTuning;
 import org.reachline.catalog.raft.Replica;
-import org.reachline.catalog.raft.Tuning;
 import org.reachline.platform.transport.Peer;
 import org.reachline.platform.transport.Topic;
 import org.reachline.platform.transport.Transport;
@@ -32,13 +32,13 @@ import org.slf4j.LoggerFactory;
 public final class CatalogMember implements Catalog, AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(CatalogMember.class);
 
-    private final Keeper keeper;
-    private final Reception reception;
+    private final ReplicaSupervisor keeper;
+    private final CatalogRequestHandler reception;
     private @Nullable BatchingLead lead;
 
-    private CatalogMember(Keeper keeper) {
+    private CatalogMember(ReplicaSupervisor keeper) {
         this.keeper = keeper;
-        reception = new Reception(keeper, this::lead);
+        reception = new CatalogRequestHandler(keeper, this::lead);
     }
 
     /**
@@ -57,18 +57,18 @@ public final class CatalogMember implements Catalog, AutoCloseable {
 
     /** Serves {@link Topic#CATALOG}, and returns at once. */
     public static CatalogMember start(Transport transport, Path folder, Listing listing) throws IOException {
-        return start(transport, folder, listing, Tuning.DEFAULT, Survey::floor);
+        return start(transport, folder, listing, MemberTuning.DEFAULT, Survey::floor);
     }
 
     static CatalogMember start(
             Transport transport,
             Path folder,
             Listing listing,
-            Tuning tuning,
+            MemberTuning tuning,
             Function<Survey, Optional<Floor>> admission)
             throws IOException {
         Path root = folder.toAbsolutePath().normalize();
-        Custody custody = new Custody(transport, new CatalogFolder(root), listing);
+        LocalCopyManager custody = new LocalCopyManager(transport, new CatalogFolder(root), listing);
         if (!custody.hasCopy()
                 && listing.members().stream()
                         .anyMatch(peer -> peer.name().equals(transport.self().name()))) {
@@ -76,7 +76,7 @@ public final class CatalogMember implements Catalog, AutoCloseable {
                     + "A new cluster needs 'reachline cluster form' while this node is stopped; one that has lost every copy, "
                     + "'reachline catalog recover'");
         }
-        Keeper keeper = new Keeper(
+        ReplicaSupervisor keeper = new ReplicaSupervisor(
                 transport,
                 custody,
                 new IdleCopy(transport, listing, tuning.checkEvery()),

@@ -17,11 +17,11 @@ import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.reachline.catalog.guard.Copies;
+import org.reachline.catalog.protocol.CatalogRequest;
 import org.reachline.catalog.protocol.Departure;
 import org.reachline.catalog.protocol.Generations;
+import org.reachline.catalog.protocol.MemberStanding;
 import org.reachline.catalog.protocol.Position;
-import org.reachline.catalog.protocol.Request;
-import org.reachline.catalog.protocol.Standing;
 import org.reachline.platform.transport.OtherProtocolException;
 import org.reachline.platform.transport.Peer;
 import org.reachline.platform.transport.Transport;
@@ -32,7 +32,7 @@ import org.reachline.platform.transport.Transport;
  *
  * @param ofOtherRelease the nodes that refused this version of the node protocol
  */
-record Census(Map<Peer, Request.Look.Reply> replies, Set<Peer> ofOtherRelease, Ownership ownership) {
+record Census(Map<Peer, CatalogRequest.Look.Reply> replies, Set<Peer> ofOtherRelease, Ownership ownership) {
     static final Duration TIMEOUT = Duration.ofSeconds(3);
 
     Census(Ownership ownership, Set<Peer> ofOtherRelease) {
@@ -40,13 +40,13 @@ record Census(Map<Peer, Request.Look.Reply> replies, Set<Peer> ofOtherRelease, O
     }
 
     static Census take(Transport transport, List<Peer> nodes) {
-        Map<Peer, Request.Look.Reply> replies = new HashMap<>();
+        Map<Peer, CatalogRequest.Look.Reply> replies = new HashMap<>();
         Set<Peer> ofOtherRelease = ConcurrentHashMap.newKeySet();
         Set<Peer> asked = new HashSet<>();
         List<Peer> next = nodes;
         while (!next.isEmpty()) {
             asked.addAll(next);
-            replies.putAll(new Request.Look().sendToAll(transport, next, TIMEOUT, (node, failure) -> {
+            replies.putAll(new CatalogRequest.Look().sendToAll(transport, next, TIMEOUT, (node, failure) -> {
                 if (failure instanceof OtherProtocolException) {
                     ofOtherRelease.add(node);
                 }
@@ -60,7 +60,7 @@ record Census(Map<Peer, Request.Look.Reply> replies, Set<Peer> ofOtherRelease, O
         return new Census(new Ownership(nodes, replies), ofOtherRelease);
     }
 
-    private static Stream<Peer> namedIn(Request.Look.Reply reply) {
+    private static Stream<Peer> namedIn(CatalogRequest.Look.Reply reply) {
         return Stream.concat(
                 Stream.ofNullable(reply.standing()).flatMap(standing -> standing.group().members().stream()),
                 reply.callers().stream());
@@ -72,7 +72,7 @@ record Census(Map<Peer, Request.Look.Reply> replies, Set<Peer> ofOtherRelease, O
 
     /** Returns the nodes that were asked, and gave no reply at all. */
     List<Peer> silent() {
-        Map<Peer, Request.Look.Reply> all = ownership.replies();
+        Map<Peer, CatalogRequest.Look.Reply> all = ownership.replies();
         return Stream.concat(ownership.nodes().stream(), all.values().stream().flatMap(Census::namedIn))
                 .filter(node -> !all.containsKey(node))
                 .distinct()
@@ -84,7 +84,7 @@ record Census(Map<Peer, Request.Look.Reply> replies, Set<Peer> ofOtherRelease, O
         if (leader().isPresent()) {
             return this;
         }
-        Map<Peer, Request.Look.Reply> all = new HashMap<>(earlier.ownership.replies());
+        Map<Peer, CatalogRequest.Look.Reply> all = new HashMap<>(earlier.ownership.replies());
         all.putAll(ownership.replies());
         return new Census(
                 new Ownership(ownership.nodes(), all),
@@ -93,17 +93,17 @@ record Census(Map<Peer, Request.Look.Reply> replies, Set<Peer> ofOtherRelease, O
 
     /** Returns what this would show if a node had no copy. */
     Census asIfWiped(Peer node) {
-        Map<Peer, Request.Look.Reply> all = new HashMap<>(ownership.replies());
+        Map<Peer, CatalogRequest.Look.Reply> all = new HashMap<>(ownership.replies());
         Stream.concat(all.keySet().stream(), silent().stream())
                 .filter(named -> named.name().equals(node.name()))
                 .toList()
-                .forEach(named -> all.put(named, Request.Look.Reply.of(null, false)));
+                .forEach(named -> all.put(named, CatalogRequest.Look.Reply.of(null, false)));
         return new Census(new Ownership(ownership.nodes(), all), ofOtherRelease);
     }
 
     /** Throws unless it is clear which copies are this cluster's. */
     void requireOneCatalog() throws IOException {
-        List<Standing> copies = ownership.inDoubt();
+        List<MemberStanding> copies = ownership.inDoubt();
         if (!copies.isEmpty()) {
             throw new IOException(
                     "nothing was changed, since these copies may be of different clusters, and none shows that it is this one's: "
@@ -115,7 +115,7 @@ record Census(Map<Peer, Request.Look.Reply> replies, Set<Peer> ofOtherRelease, O
 
     /** Throws if there are copies, but only calls have shown where. They may be another cluster's. */
     void requireKnownHolder() throws IOException {
-        Optional<Standing> best = mostComplete();
+        Optional<MemberStanding> best = mostComplete();
         if (best.isPresent()
                 && ownership.nodes().stream()
                         .map(replies::get)
@@ -127,7 +127,7 @@ record Census(Map<Peer, Request.Look.Reply> replies, Set<Peer> ofOtherRelease, O
         }
     }
 
-    private static String describe(Standing copy) {
+    private static String describe(MemberStanding copy) {
         return "%s has generation %d up to entry %d, with the members %s"
                 .formatted(
                         copy.member().name(),
@@ -161,11 +161,12 @@ record Census(Map<Peer, Request.Look.Reply> replies, Set<Peer> ofOtherRelease, O
                                 ofOtherRelease.stream().map(Peer::name).sorted().toList()));
     }
 
-    Optional<Standing> leader() {
+    Optional<MemberStanding> leader() {
         return standings()
                 .filter(standing -> standing.leads() && counts(standing))
-                .max(Comparator.comparing((Standing leader) -> leader.group().generation(), Generations::compare)
-                        .thenComparingLong(Standing::term));
+                .max(Comparator.comparing(
+                                (MemberStanding leader) -> leader.group().generation(), Generations::compare)
+                        .thenComparingLong(MemberStanding::term));
     }
 
     /** A member must store its vote, so one whose disk finishes no write makes no majority. */
@@ -174,16 +175,16 @@ record Census(Map<Peer, Request.Look.Reply> replies, Set<Peer> ofOtherRelease, O
     }
 
     /** Returns the latest that a node has told of its copy, whoever's that is. */
-    Optional<Standing> toldBy(Peer node) {
+    Optional<MemberStanding> toldBy(Peer node) {
         return ownership.replies().values().stream()
-                .map(Request.Look.Reply::standing)
+                .map(CatalogRequest.Look.Reply::standing)
                 .filter(copy -> copy != null && copy.member().name().equals(node.name()))
-                .max(Comparator.comparing((Standing copy) -> copy.group().generation(), Generations::compare)
-                        .thenComparing(Standing::last));
+                .max(Comparator.comparing((MemberStanding copy) -> copy.group().generation(), Generations::compare)
+                        .thenComparing(MemberStanding::last));
     }
 
     /** Tells whether a recovery has gone on from a copy's generation, or from a later one. */
-    boolean supersedes(Standing copy) {
+    boolean supersedes(MemberStanding copy) {
         return holders()
                 .anyMatch(other -> other.group().isLaterThan(copy.group())
                         && other.roster().sharesCatalogWith(copy.roster()));
@@ -211,12 +212,12 @@ record Census(Map<Peer, Request.Look.Reply> replies, Set<Peer> ofOtherRelease, O
                 && (answers(stored) || (node.host().equals(stored.host()) && node.port() == stored.port()));
     }
 
-    private boolean counts(Standing copy) {
+    private boolean counts(MemberStanding copy) {
         return copy.admitted() && !copies().isStale(copy) && !hasMoved(copy);
     }
 
     /** The only member leads at any address, but requests go to the one that its copy has stored. */
-    private boolean hasMoved(Standing copy) {
+    private boolean hasMoved(MemberStanding copy) {
         return copy.group().names().equals(List.of(copy.member().name()))
                 && !copy.group().meets(List.of(copy.member()))
                 && !answers(copy.group().members().getFirst());
@@ -240,12 +241,12 @@ record Census(Map<Peer, Request.Look.Reply> replies, Set<Peer> ofOtherRelease, O
                 .flatMap(standing -> Stream.of(Generations.rank(standing.group().generation()), standing.term()));
     }
 
-    Optional<Standing> mostComplete() {
+    Optional<MemberStanding> mostComplete() {
         return mostComplete(_ -> true);
     }
 
-    Optional<Standing> mostComplete(Predicate<Peer> preferred) {
-        return copies().best(copy -> preferred.test(copy.member())).filter(Standing::holdsLog);
+    Optional<MemberStanding> mostComplete(Predicate<Peer> preferred) {
+        return copies().best(copy -> preferred.test(copy.member())).filter(MemberStanding::holdsLog);
     }
 
     /** Tells whether a sound copy reaches a generation and a position, and no better one can be waited for. */
@@ -256,7 +257,7 @@ record Census(Map<Peer, Request.Look.Reply> replies, Set<Peer> ofOtherRelease, O
                 .isPresent();
     }
 
-    Optional<Standing> soundCopyThatReaches(long generation, Position position) {
+    Optional<MemberStanding> soundCopyThatReaches(long generation, Position position) {
         return new Census(Maps.filterValues(replies, reply -> !reply.damaged()), ofOtherRelease, ownership)
                 .mostComplete()
                 .filter(best -> !copies().isStale(best))
@@ -296,11 +297,13 @@ record Census(Map<Peer, Request.Look.Reply> replies, Set<Peer> ofOtherRelease, O
         return members.stream().filter(wanted).count() > members.size() / 2;
     }
 
-    private Stream<Standing> holders() {
-        return standings().filter(Standing::holdsLog);
+    private Stream<MemberStanding> holders() {
+        return standings().filter(MemberStanding::holdsLog);
     }
 
-    private Stream<Standing> standings() {
-        return replies.values().stream().map(Request.Look.Reply::standing).filter(Objects::nonNull);
+    private Stream<MemberStanding> standings() {
+        return replies.values().stream()
+                .map(CatalogRequest.Look.Reply::standing)
+                .filter(Objects::nonNull);
     }
 }

@@ -11,8 +11,8 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeoutException;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import org.reachline.catalog.protocol.Request;
-import org.reachline.catalog.protocol.Standing;
+import org.reachline.catalog.protocol.CatalogRequest;
+import org.reachline.catalog.protocol.MemberStanding;
 import org.reachline.platform.transport.Peer;
 import org.reachline.platform.transport.Transport;
 
@@ -29,7 +29,7 @@ record DiskCheck(Map<String, Long> freeBytes, long neededBytes, Set<Peer> overdu
     private static final Duration TIMEOUT = Duration.ofSeconds(10);
 
     static DiskCheck take(Transport transport, Census census, List<Peer> additions) {
-        Map<String, Long> freeBytes = new Request.Probe()
+        Map<String, Long> freeBytes = new CatalogRequest.Probe()
                 .sendToAll(transport, census.replies().keySet(), TIMEOUT).entrySet().stream()
                         .collect(Collectors.toMap(reply -> reply.getKey().name(), Map.Entry::getValue, Math::max));
         long neededBytes = census.mostComplete()
@@ -72,8 +72,8 @@ record DiskCheck(Map<String, Long> freeBytes, long neededBytes, Set<Peer> overdu
 
     /** A new copy may be smaller than the best one's files. So if no node has room for those, all that can write may try. */
     private static long neededBytes(
-            Transport transport, Standing best, List<Peer> additions, Map<String, Long> freeBytes) {
-        long bytes = new Request.Measure(best.group().generation())
+            Transport transport, MemberStanding best, List<Peer> additions, Map<String, Long> freeBytes) {
+        long bytes = new CatalogRequest.Measure(best.group().generation())
                 .sendToAll(transport, List.of(best.member()), TIMEOUT)
                 .getOrDefault(best.member(), 0L);
         boolean fits = Stream.concat(best.group().with(best.member()).members().stream(), additions.stream())
@@ -83,10 +83,11 @@ record DiskCheck(Map<String, Long> freeBytes, long neededBytes, Set<Peer> overdu
 
     /** A node whose look fails has told that it has nothing to offer. */
     private static Set<Peer> overdue(Transport transport, List<Peer> silent) {
-        Set<Peer> running = new HashSet<>(
-                new Request.Ping().sendToAll(transport, silent, Census.TIMEOUT).keySet());
+        Set<Peer> running = new HashSet<>(new CatalogRequest.Ping()
+                .sendToAll(transport, silent, Census.TIMEOUT)
+                .keySet());
         Set<Peer> failing = ConcurrentHashMap.newKeySet();
-        var _ = new Request.Look().sendToAll(transport, running, Census.TIMEOUT, (node, failure) -> {
+        var _ = new CatalogRequest.Look().sendToAll(transport, running, Census.TIMEOUT, (node, failure) -> {
             if (!(failure instanceof TimeoutException)) {
                 failing.add(node);
             }

@@ -7,8 +7,8 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 import org.reachline.catalog.disk.FenceFile;
+import org.reachline.catalog.protocol.CatalogRequest;
 import org.reachline.catalog.protocol.Generations;
-import org.reachline.catalog.protocol.Request;
 import org.reachline.catalog.protocol.Roster;
 import org.reachline.platform.transport.Transport;
 import org.slf4j.Logger;
@@ -32,12 +32,12 @@ final class Fences {
 
     private final Transport transport;
     private final FenceFile file;
-    private final Set<Request.Fence> fences = ConcurrentHashMap.newKeySet();
+    private final Set<CatalogRequest.Fence> fences = ConcurrentHashMap.newKeySet();
     private final Stopwatch sinceAsking = Stopwatch.createStarted();
     private final Stopwatch sinceReport = Stopwatch.createStarted();
 
     /** Is not known after a write that failed. */
-    private @Nullable Set<Request.Fence> stored = Set.of();
+    private @Nullable Set<CatalogRequest.Fence> stored = Set.of();
 
     private boolean loaded;
 
@@ -46,7 +46,7 @@ final class Fences {
         this.file = file;
     }
 
-    void add(Request.Fence fence) {
+    void add(CatalogRequest.Fence fence) {
         fences.add(fence);
     }
 
@@ -58,7 +58,7 @@ final class Fences {
     long latestOver(Roster copy) {
         return fences.stream()
                 .filter(fence -> fence.covers(copy))
-                .map(Request.Fence::generation)
+                .map(CatalogRequest.Fence::generation)
                 .max(Generations::compare)
                 .orElse(0L);
     }
@@ -90,8 +90,8 @@ final class Fences {
         store();
     }
 
-    private void askFounder(Request.Fence fence) {
-        var _ = new Request.Outcome(fence.generation())
+    private void askFounder(CatalogRequest.Fence fence) {
+        var _ = new CatalogRequest.Outcome(fence.generation())
                 .send(transport, fence.founder(), Census.TIMEOUT)
                 .thenAccept(stands -> {
                     if (!stands) {
@@ -108,7 +108,7 @@ final class Fences {
     }
 
     private void store() throws IOException {
-        Set<Request.Fence> present = Set.copyOf(fences);
+        Set<CatalogRequest.Fence> present = Set.copyOf(fences);
         if (!present.equals(stored)) {
             stored = null;
             file.write(present);

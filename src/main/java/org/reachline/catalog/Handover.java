@@ -9,10 +9,10 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Stream;
+import org.reachline.catalog.protocol.CatalogRequest;
+import org.reachline.catalog.protocol.MemberStanding;
 import org.reachline.catalog.protocol.Position;
-import org.reachline.catalog.protocol.Request;
 import org.reachline.catalog.protocol.Roster;
-import org.reachline.catalog.protocol.Standing;
 import org.reachline.platform.transport.Peer;
 import org.reachline.platform.transport.Transport;
 
@@ -22,24 +22,24 @@ import org.reachline.platform.transport.Transport;
  *
  * @param first the roster of the new generation
  */
-record Handover(Transport transport, Request.Restart request, Roster first) {
+record Handover(Transport transport, CatalogRequest.Restart request, Roster first) {
     private static final int MOST_TRIES = 4;
     private static final Duration PAUSE = Duration.ofMillis(200);
 
     /** Throws unless the new generation takes nothing from those that can be reached. Blocks for a while. */
     void fenceOldMembers() throws IOException {
-        List<Peer> reached = others(request.copies().stream().map(Standing::member));
+        List<Peer> reached = others(request.copies().stream().map(MemberStanding::member));
         // A fence would only interrupt members that have plainly gone on.
-        requireNoGain(new Request.Look().sendToAll(transport, reached, Census.TIMEOUT));
-        Request.Fence fence = new Request.Fence(transport.self(), first);
+        requireNoGain(new CatalogRequest.Look().sendToAll(transport, reached, Census.TIMEOUT));
+        CatalogRequest.Fence fence = new CatalogRequest.Fence(transport.self(), first);
         List<Peer> nodes = others(Stream.of(reached, request.successors().members(), request.absent())
                 .flatMap(List::stream));
         Set<Peer> fenced = ask(fence, nodes, reached).keySet();
-        requireNoGain(ask(new Request.Look(), List.copyOf(fenced), reached));
+        requireNoGain(ask(new CatalogRequest.Look(), List.copyOf(fenced), reached));
     }
 
     /** Throws unless the needed nodes reply. One that is busy, or between two runs, may miss a call. */
-    private <R> Map<Peer, R> ask(Request<R> call, List<Peer> nodes, List<Peer> needed) throws IOException {
+    private <R> Map<Peer, R> ask(CatalogRequest<R> call, List<Peer> nodes, List<Peer> needed) throws IOException {
         Map<Peer, R> replies = new HashMap<>(call.sendToAll(transport, nodes, Census.TIMEOUT));
         for (int tries = 1; ; tries++) {
             List<Peer> silent =
@@ -57,17 +57,17 @@ record Handover(Transport transport, Request.Restart request, Roster first) {
         }
     }
 
-    private void requireNoGain(Map<Peer, Request.Look.Reply> replies) throws IOException {
+    private void requireNoGain(Map<Peer, CatalogRequest.Look.Reply> replies) throws IOException {
         if (replies.values().stream()
-                .map(Request.Look.Reply::standing)
+                .map(CatalogRequest.Look.Reply::standing)
                 .filter(Objects::nonNull)
                 .anyMatch(this::hasGained)) {
-            throw new IOException(Custody.OVERTAKEN);
+            throw new IOException(LocalCopyManager.OVERTAKEN);
         }
     }
 
-    private boolean hasGained(Standing copy) {
-        Standing chosen = request.lender() == null ? request.seen() : request.lender();
+    private boolean hasGained(MemberStanding copy) {
+        MemberStanding chosen = request.lender() == null ? request.seen() : request.lender();
         Position inherited = first.origin().inherited();
         return copy.holdsLog()
                 && !copy.wasOnlyFormed()

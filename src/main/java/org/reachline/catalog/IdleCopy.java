@@ -11,12 +11,12 @@ import org.reachline.catalog.disk.Copy;
 import org.reachline.catalog.disk.DamageException;
 import org.reachline.catalog.disk.ReadFailure;
 import org.reachline.catalog.disk.Table;
+import org.reachline.catalog.protocol.CatalogRequest;
 import org.reachline.catalog.protocol.Group;
 import org.reachline.catalog.protocol.Listing;
+import org.reachline.catalog.protocol.MemberStanding;
 import org.reachline.catalog.protocol.Position;
-import org.reachline.catalog.protocol.Request;
 import org.reachline.catalog.protocol.Roster;
-import org.reachline.catalog.protocol.Standing;
 import org.reachline.catalog.raft.StoredCopy;
 import org.reachline.catalog.raft.StoredRoster;
 import org.reachline.platform.transport.Peer;
@@ -36,10 +36,10 @@ final class IdleCopy {
 
     private record Unknown() implements State {}
 
-    private record Sound(Standing standing) implements State {}
+    private record Sound(MemberStanding standing) implements State {}
 
     /** Has no standing if nothing can be salvaged. */
-    private record Unusable(StoredCopy stored, @Nullable Standing salvageable) implements State {}
+    private record Unusable(StoredCopy stored, @Nullable MemberStanding salvageable) implements State {}
 
     private final Transport transport;
     private final Listing listing;
@@ -56,15 +56,15 @@ final class IdleCopy {
     }
 
     /** Returns what the files held after the last start that failed. No run has changed them since. */
-    Optional<Standing> standing() {
-        return state instanceof Sound(Standing standing) ? Optional.of(standing) : Optional.empty();
+    Optional<MemberStanding> standing() {
+        return state instanceof Sound(MemberStanding standing) ? Optional.of(standing) : Optional.empty();
     }
 
-    Request.Look.Reply look(Copy copy) throws IOException {
+    CatalogRequest.Look.Reply look(Copy copy) throws IOException {
         return switch (state) {
-            case Unknown _ -> Request.Look.Reply.of(read(copy), false);
-            case Sound(Standing standing) -> Request.Look.Reply.of(standing, false);
-            case Unusable unusable -> Request.Look.Reply.of(unusable.salvageable(), true);
+            case Unknown _ -> CatalogRequest.Look.Reply.of(read(copy), false);
+            case Sound(MemberStanding standing) -> CatalogRequest.Look.Reply.of(standing, false);
+            case Unusable unusable -> CatalogRequest.Look.Reply.of(unusable.salvageable(), true);
         };
     }
 
@@ -124,7 +124,7 @@ final class IdleCopy {
                 : Optional.empty();
     }
 
-    private Standing read(Copy copy) throws IOException {
+    private MemberStanding read(Copy copy) throws IOException {
         return new StoredCopy(transport.self(), copy, StoredRoster.read(copy, listing), listing).standing();
     }
 

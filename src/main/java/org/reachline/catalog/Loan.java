@@ -10,8 +10,8 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.CompletionException;
 import org.reachline.catalog.disk.Copy;
-import org.reachline.catalog.protocol.Request;
-import org.reachline.catalog.protocol.Standing;
+import org.reachline.catalog.protocol.CatalogRequest;
+import org.reachline.catalog.protocol.MemberStanding;
 import org.reachline.catalog.raft.StoredCopy;
 import org.reachline.platform.store.DurableFiles;
 import org.reachline.platform.transport.Transport;
@@ -35,21 +35,21 @@ final class Loan {
                 .sum();
     }
 
-    static byte[] read(Copy lent, Request.ReadFile part) throws IOException {
+    static byte[] read(Copy lent, CatalogRequest.ReadFile part) throws IOException {
         try (FileChannel file = FileChannel.open(fileOf(lent, part.name()))) {
             return Channels.newInputStream(file.position(part.offset())).readNBytes(PART_BYTES);
         }
     }
 
     /** Fills an empty copy, and throws unless that then holds all that the lender has told of. */
-    static void fetch(Transport transport, Standing lender, StoredCopy target) throws IOException {
+    static void fetch(Transport transport, MemberStanding lender, StoredCopy target) throws IOException {
         long generation = lender.group().generation();
-        for (String name : ask(transport, lender, new Request.ListFiles(generation))) {
+        for (String name : ask(transport, lender, new CatalogRequest.ListFiles(generation))) {
             DurableFiles.write(fileOf(target.copy(), name), output -> {
                 long offset = 0;
                 byte[] part;
                 do {
-                    part = ask(transport, lender, new Request.ReadFile(generation, name, offset));
+                    part = ask(transport, lender, new CatalogRequest.ReadFile(generation, name, offset));
                     output.write(part);
                     offset += part.length;
                 } while (part.length > 0);
@@ -60,7 +60,7 @@ final class Loan {
         }
     }
 
-    private static <R> R ask(Transport transport, Standing lender, Request<R> request) throws IOException {
+    private static <R> R ask(Transport transport, MemberStanding lender, CatalogRequest<R> request) throws IOException {
         try {
             return request.send(transport, lender.member(), TIMEOUT).join();
         } catch (CompletionException e) {
@@ -68,7 +68,7 @@ final class Loan {
         }
     }
 
-    private static IOException failure(Standing lender, String cause) {
+    private static IOException failure(MemberStanding lender, String cause) {
         return new IOException(
                 "%s has the best copy, but could not hand it over: %s. Run this again, or stop that node to give up what only it holds"
                         .formatted(lender.member().name(), cause));

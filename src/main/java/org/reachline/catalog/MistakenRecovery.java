@@ -9,9 +9,9 @@ import org.reachline.catalog.disk.ReadFailure;
 import org.reachline.catalog.disk.Snapshots;
 import org.reachline.catalog.disk.Table;
 import org.reachline.catalog.protocol.Group;
+import org.reachline.catalog.protocol.MemberStanding;
 import org.reachline.catalog.protocol.Position;
 import org.reachline.catalog.protocol.Roster;
-import org.reachline.catalog.protocol.Standing;
 import org.reachline.catalog.raft.StoredCopy;
 import org.reachline.platform.transport.Peer;
 import org.reachline.platform.transport.Transport;
@@ -51,7 +51,7 @@ final class MistakenRecovery {
                                 .isPresent()
                         : others.hasCopyThatReaches(best.group().generation(), best.last()))
                 .filter(_ -> alone || others.leader().isPresent())
-                .map(Standing::group);
+                .map(MemberStanding::group);
     }
 
     /** A copy that is damaged or cannot be read to its end may hide a job. Its run will deal with that. */
@@ -63,7 +63,7 @@ final class MistakenRecovery {
                     || holdsJobs(snapshots.open().table())) {
                 return List.of();
             }
-            Standing standing = stored.standing();
+            MemberStanding standing = stored.standing();
             Table table = stored.salvage();
             boolean whole = table.position().equals(standing.last())
                     && standing.acknowledged().index() <= standing.last().index();

@@ -8,9 +8,9 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
-import org.reachline.catalog.protocol.Request;
+import org.reachline.catalog.protocol.CatalogRequest;
+import org.reachline.catalog.protocol.MemberStanding;
 import org.reachline.catalog.protocol.Roster;
-import org.reachline.catalog.protocol.Standing;
 import org.reachline.platform.transport.Peer;
 
 /**
@@ -20,7 +20,7 @@ import org.reachline.platform.transport.Peer;
  * @param nodes those that the caller knows as this cluster's
  * @param replies those of all nodes. One node may be in it twice, under different machines.
  */
-record Ownership(List<Peer> nodes, Map<Peer, Request.Look.Reply> replies) {
+record Ownership(List<Peer> nodes, Map<Peer, CatalogRequest.Look.Reply> replies) {
     /** What speaks for a copy being this cluster's catalog, from the least. */
     private enum Claim {
         /** It holds no write, so it cannot stand against a copy that does. */
@@ -31,23 +31,23 @@ record Ownership(List<Peer> nodes, Map<Peer, Request.Look.Reply> replies) {
     }
 
     /** Returns the replies without those of other clusters' copies. */
-    Map<Peer, Request.Look.Reply> ownReplies() {
-        Map<Peer, Request.Look.Reply> kept = new HashMap<>();
-        Predicate<Standing> isOwn = isOwn();
+    Map<Peer, CatalogRequest.Look.Reply> ownReplies() {
+        Map<Peer, CatalogRequest.Look.Reply> kept = new HashMap<>();
+        Predicate<MemberStanding> isOwn = isOwn();
         replies.forEach((node, reply) -> {
-            Standing copy = reply.standing();
+            MemberStanding copy = reply.standing();
             if (copy == null || isOwn.test(copy)) {
                 kept.put(node, reply);
             } else if (claim(copy) == Claim.EMPTY && hasListedCertificate(copy)) {
                 // It was formed again with new credentials, and will follow a recovery like an empty disk.
-                kept.put(node, Request.Look.Reply.of(null, false));
+                kept.put(node, CatalogRequest.Look.Reply.of(null, false));
             }
         });
         return kept;
     }
 
     /** Returns all copies by their holders' names if one that counts as foreign may as well be the catalog, or none. */
-    List<Standing> inDoubt() {
+    List<MemberStanding> inDoubt() {
         Claim best = standings().map(this::claim).max(Comparator.naturalOrder()).orElse(Claim.EMPTY);
         boolean rivalled = holders().filter(isOwn().negate()).anyMatch(other -> switch (best) {
             case EMPTY, SAME_CERTIFICATE -> false;
@@ -63,7 +63,7 @@ record Ownership(List<Peer> nodes, Map<Peer, Request.Look.Reply> replies) {
     }
 
     /** A roster that is only presumed may fit several catalogs, so a fellow that knows its own speaks for it. */
-    private Predicate<Standing> isOwn() {
+    private Predicate<MemberStanding> isOwn() {
         Optional<Roster> own = bestFit(_ -> true)
                 .map(best -> bestFit(fellow -> !fellow.roster().presumed()
                                 && claim(fellow) != Claim.EMPTY
@@ -72,19 +72,19 @@ record Ownership(List<Peer> nodes, Map<Peer, Request.Look.Reply> replies) {
         return copy -> own.filter(copy.roster()::sharesCatalogWith).isPresent();
     }
 
-    private Optional<Roster> bestFit(Predicate<Standing> wanted) {
+    private Optional<Roster> bestFit(Predicate<MemberStanding> wanted) {
         return standings()
                 .filter(wanted)
                 .max(Comparator.comparing(this::claim)
-                        .thenComparing(Standing::leads)
+                        .thenComparing(MemberStanding::leads)
                         .thenComparingInt(copy -> -copy.strangers().size())
                         .thenComparingLong(copy -> nodes.stream()
                                 .filter(copy.group().members()::contains)
                                 .count()))
-                .map(Standing::roster);
+                .map(MemberStanding::roster);
     }
 
-    private Claim claim(Standing copy) {
+    private Claim claim(MemberStanding copy) {
         if (!copy.holdsLog() || copy.wasOnlyFormed()) {
             return Claim.EMPTY;
         }
@@ -99,15 +99,17 @@ record Ownership(List<Peer> nodes, Map<Peer, Request.Look.Reply> replies) {
     }
 
     /** To a copy without the certificate of its holder's connection file, all nodes in that file are strangers. */
-    private static boolean hasListedCertificate(Standing copy) {
+    private static boolean hasListedCertificate(MemberStanding copy) {
         return !copy.roster().presumed() && copy.strangers().isEmpty();
     }
 
-    private Stream<Standing> holders() {
-        return standings().filter(Standing::holdsLog);
+    private Stream<MemberStanding> holders() {
+        return standings().filter(MemberStanding::holdsLog);
     }
 
-    private Stream<Standing> standings() {
-        return replies.values().stream().map(Request.Look.Reply::standing).filter(Objects::nonNull);
+    private Stream<MemberStanding> standings() {
+        return replies.values().stream()
+                .map(CatalogRequest.Look.Reply::standing)
+                .filter(Objects::nonNull);
     }
 }

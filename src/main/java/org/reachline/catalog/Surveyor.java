@@ -17,11 +17,11 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.reachline.catalog.guard.Floor;
 import org.reachline.catalog.guard.Survey;
+import org.reachline.catalog.protocol.CatalogRequest;
 import org.reachline.catalog.protocol.Group;
 import org.reachline.catalog.protocol.Listing;
-import org.reachline.catalog.protocol.Request;
+import org.reachline.catalog.protocol.MemberStanding;
 import org.reachline.catalog.protocol.Roster;
-import org.reachline.catalog.protocol.Standing;
 import org.reachline.catalog.raft.Replica;
 import org.reachline.platform.transport.Peer;
 import org.reachline.platform.transport.Transport;
@@ -95,7 +95,7 @@ final class Surveyor {
     Optional<byte[]> fetchTail(Survey survey) {
         return survey.absentBetter()
                 .filter(_ -> !replica.hasCaughtUp())
-                .flatMap(better -> new Request.Tail(survey.own())
+                .flatMap(better -> new CatalogRequest.Tail(survey.own())
                         .sendToAll(transport, List.of(better.member()), TIMEOUT).values().stream()
                                 .findAny())
                 .filter(tail -> tail.length > 0);
@@ -103,9 +103,10 @@ final class Surveyor {
 
     /** Asks some nodes, and then those that their answers name. */
     private Survey ask(List<Peer> nodes) throws IOException {
-        Request.Ask ask = new Request.Ask(replica.standing(), replica.guard().run());
+        CatalogRequest.Ask ask =
+                new CatalogRequest.Ask(replica.standing(), replica.guard().run());
         callOnFormerMembers(ask);
-        Map<Peer, Request.Ask.Reply> answers = new HashMap<>();
+        Map<Peer, CatalogRequest.Ask.Reply> answers = new HashMap<>();
         Set<Peer> asked = new HashSet<>();
         List<Peer> next = nodes;
         Survey survey;
@@ -119,20 +120,20 @@ final class Surveyor {
             survey = surveyOf(answers);
             next = survey.named().stream().filter(peer -> !asked.contains(peer)).toList();
         } while (!next.isEmpty());
-        for (Standing other : survey.others()) {
+        for (MemberStanding other : survey.others()) {
             replica.learn(other);
         }
         return surveyOf(answers);
     }
 
-    private Survey surveyOf(Map<Peer, Request.Ask.Reply> answers) {
-        Standing own = replica.standing();
+    private Survey surveyOf(Map<Peer, CatalogRequest.Ask.Reply> answers) {
+        MemberStanding own = replica.standing();
         return new Survey(
                 own,
                 counted(
                         own,
                         answers.values().stream()
-                                .map(Request.Ask.Reply::standing)
+                                .map(CatalogRequest.Ask.Reply::standing)
                                 .filter(Objects::nonNull)
                                 .distinct()
                                 .toList()),
@@ -146,8 +147,8 @@ final class Surveyor {
      * A copy that cannot show whose it is counts as an empty disk, if most members hold logs of this catalog. Once those
      * have caught up they take on the file's certificate, by which that copy knows them. Fewer could be the foreign ones.
      */
-    private List<Standing> counted(Standing own, List<Standing> others) {
-        Predicate<Standing> isFellow = other -> own.roster().sharesCatalogWith(other.roster());
+    private List<MemberStanding> counted(MemberStanding own, List<MemberStanding> others) {
+        Predicate<MemberStanding> isFellow = other -> own.roster().sharesCatalogWith(other.roster());
         Set<String> holders = Stream.concat(Stream.of(own), others.stream().filter(isFellow))
                 .filter(standing -> standing.holdsLog()
                         && !standing.last().equals(standing.group().start()))
@@ -161,7 +162,7 @@ final class Surveyor {
                         > members.size() / 2);
         return others.stream()
                 .filter(other -> mostHold || isFellow.test(other))
-                .map(other -> isFellow.test(other) ? other : Standing.wiped(other.member(), own.roster()))
+                .map(other -> isFellow.test(other) ? other : MemberStanding.wiped(other.member(), own.roster()))
                 .toList();
     }
 
@@ -180,7 +181,7 @@ final class Surveyor {
         } else if (!replica.hasCaughtUp()) {
             Optional<Floor> floor = admission.apply(survey);
             if (floor.isPresent()) {
-                for (Standing other : survey.others()) {
+                for (MemberStanding other : survey.others()) {
                     replica.updateRoster(
                             own -> own.presumed() ? own.knownBy(other.roster().certificates()) : own);
                 }
@@ -196,8 +197,8 @@ final class Surveyor {
 
     /** A snapshot hides changes of members that cancel out. A disk from between them would seem newer than this one. */
     private void takeTheLeadersDate(Survey survey) throws IOException {
-        Standing own = survey.own();
-        for (Standing other : survey.others()) {
+        MemberStanding own = survey.own();
+        for (MemberStanding other : survey.others()) {
             Roster later = other.roster();
             if (other.leads()
                     && other.term() == own.term()
@@ -213,7 +214,7 @@ final class Surveyor {
 
     /** A former member may be known only from one member's old connection file, and that one may lose its disk. */
     private void learnFormerMembers(Survey survey) throws IOException {
-        for (Standing other : survey.others()) {
+        for (MemberStanding other : survey.others()) {
             if (other.admitted()
                     && other.roster().group().equals(survey.own().roster().group())) {
                 replica.updateRoster(own -> own.having(other.roster().formerMembers()));
@@ -225,7 +226,7 @@ final class Surveyor {
      * The question alone tells them of the present members. Most are gone for good, so no answer is waited for.
      * After a recovery they are also called while nobody leads, so that the next one does not start from their old copies.
      */
-    private void callOnFormerMembers(Request.Ask ask) {
+    private void callOnFormerMembers(CatalogRequest.Ask ask) {
         boolean lacksLeader = replica.leader().isEmpty()
                 && ask.asker().group().generation() > Group.FIRST_GENERATION
                 && ask.asker().holdsLog();
@@ -238,7 +239,7 @@ final class Surveyor {
             // The question would make a namesake join as a second member of its name. A fence stops only an older copy.
             Roster own = ask.asker().roster();
             for (Peer namesake : own.namesakes()) {
-                var _ = new Request.Fence(transport.self(), own).send(transport, namesake, TIMEOUT);
+                var _ = new CatalogRequest.Fence(transport.self(), own).send(transport, namesake, TIMEOUT);
             }
         }
     }
@@ -250,7 +251,7 @@ final class Surveyor {
         }
         if (survey.own().standsOutside()
                 && survey.own().holdsLog()
-                && survey.others().stream().noneMatch(Standing::holdsLog)) {
+                && survey.others().stream().noneMatch(MemberStanding::holdsLog)) {
             return "This node is not one of its copy's members "
                     + survey.own().group().names()
                     + ", and none of them has answered with a copy. If it is a backup that was restored, run 'catalog recover' and name this node";

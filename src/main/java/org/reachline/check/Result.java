@@ -42,7 +42,7 @@ public sealed interface Result {
     Status status();
 
     /** Is null unless the model was compared with an old one. */
-    default @Nullable Against against() {
+    default @Nullable RevisionComparison against() {
         return null;
     }
 
@@ -67,7 +67,7 @@ public sealed interface Result {
             JobWork work,
 
             @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable
-            Against against)
+            RevisionComparison against)
             implements Result {
         public Complete(
                 String model,
@@ -131,7 +131,7 @@ public sealed interface Result {
             JobWork work,
 
             @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable
-            Against against)
+            RevisionComparison against)
             implements Result {
         public Stopped(String model, String job, Counterexample counterexample, JobWork work) {
             this(model, job, counterexample, work, null);
@@ -159,7 +159,7 @@ public sealed interface Result {
             List<Counterexample> counterexamples,
 
             @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable
-            Against against)
+            RevisionComparison against)
             implements Result {
         public Unanswered(String model, String job, Status status, String error, List<Counterexample> counterexamples) {
             this(model, job, status, error, counterexamples, null);

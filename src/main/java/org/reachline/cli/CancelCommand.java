@@ -11,9 +11,9 @@ import org.reachline.check.Result;
 import org.reachline.check.Status;
 import org.reachline.check.report.Json;
 import org.reachline.cli.checking.RequestThreads;
+import org.reachline.cli.exit.CommandFailures;
 import org.reachline.cli.exit.ExitCode;
-import org.reachline.cli.exit.Failures;
-import org.reachline.cli.option.Connection;
+import org.reachline.cli.option.ConnectionOption;
 import org.reachline.cli.option.JobSelection;
 import org.reachline.cluster.UnknownJobException;
 import org.reachline.cluster.web.ClusterClient;
@@ -39,7 +39,7 @@ final class CancelCommand implements Callable<Integer> {
     private boolean json;
 
     @Mixin
-    private Connection connection;
+    private ConnectionOption connection;
 
     @Override
     public Integer call() throws IOException {
@@ -57,7 +57,8 @@ final class CancelCommand implements Callable<Integer> {
                     if (!(e.getCause() instanceof UnknownJobException unknown)) {
                         throw e;
                     }
-                    exitCode = Failures.report(unknown, spec.commandLine().getErr());
+                    exitCode =
+                            CommandFailures.report(unknown, spec.commandLine().getErr());
                 }
             }
         } finally {

@@ -15,8 +15,8 @@ import org.jspecify.annotations.Nullable;
 import org.reachline.catalog.CatalogAdmin;
 import org.reachline.catalog.Recovery;
 import org.reachline.check.report.Printable;
-import org.reachline.cli.option.Connection;
-import org.reachline.cli.option.Members;
+import org.reachline.cli.option.ConnectionOption;
+import org.reachline.cli.option.MemberAddresses;
 import org.reachline.cluster.ClusterFile;
 import org.reachline.cluster.ClusterStatus;
 import org.reachline.cluster.web.ClusterClient;
@@ -43,7 +43,7 @@ final class CatalogCommand {
 
     @Command(name = "replace", description = "Make a running node a member in place of another. Nothing is lost.")
     void replace(
-            @Mixin Connection connection,
+            @Mixin ConnectionOption connection,
             @Parameters(index = "0", paramLabel = "MEMBER", description = "The member that leaves, dead or alive.")
                     String former,
             @Parameters(index = "1", paramLabel = "NODE", description = "A node's name, as status shows it.")
@@ -59,7 +59,7 @@ final class CatalogCommand {
 
     @Command(name = "add", description = "Make a running node one more member.")
     void add(
-            @Mixin Connection connection,
+            @Mixin ConnectionOption connection,
             @Parameters(paramLabel = "NODE", description = "A node's name, as status shows it.") String name)
             throws IOException, InterruptedException {
         Peer node = runningNode(connection, name);
@@ -73,7 +73,7 @@ final class CatalogCommand {
                 "Whatever only the missing members held is lost. Start every member that you can first."
             })
     void recover(
-            @Mixin Connection connection,
+            @Mixin ConnectionOption connection,
             @Parameters(
                             arity = "0..*",
                             paramLabel = "NAME=HOST:PORT",
@@ -84,7 +84,7 @@ final class CatalogCommand {
                     boolean startEmpty)
             throws IOException, InterruptedException {
         List<Peer> nodes = Objects.requireNonNullElse(additions, List.<String>of()).stream()
-                .map(Members::parse)
+                .map(MemberAddresses::parse)
                 .toList();
         change(connection, admin -> {
             Recovery recovery = admin.recover(nodes, startEmpty);
@@ -98,7 +98,7 @@ final class CatalogCommand {
         });
     }
 
-    private void change(Connection connection, Change change) throws IOException, InterruptedException {
+    private void change(ConnectionOption connection, Change change) throws IOException, InterruptedException {
         ClusterFile cluster = read(connection);
         RecoveryFile lastRecovery = new RecoveryFile(
                 Path.of(connection.file() + ".recovered"), spec.commandLine().getErr());
@@ -113,11 +113,11 @@ final class CatalogCommand {
     }
 
     /** Holds the members of a replacement that is under way. The connection file may name only the one that leaves. */
-    private static Path changing(Connection connection) {
+    private static Path changing(ConnectionOption connection) {
         return Path.of(connection.file() + ".changing");
     }
 
-    private static ClusterFile read(Connection connection) throws IOException {
+    private static ClusterFile read(ConnectionOption connection) throws IOException {
         ClusterFile cluster = connection.read();
         if (!Files.exists(changing(connection))) {
             return cluster;
@@ -149,7 +149,7 @@ final class CatalogCommand {
     }
 
     /** A leader that has only just begun, as after the last change of members, does not list every node yet. */
-    private static Peer runningNode(Connection connection, String name) throws IOException, InterruptedException {
+    private static Peer runningNode(ConnectionOption connection, String name) throws IOException, InterruptedException {
         try (ClusterClient client = new ClusterClient(read(connection))) {
             for (int look = 0; look < LOOKS_FOR_A_NODE; look++) {
                 Optional<Peer> found = client.status().nodes().stream()

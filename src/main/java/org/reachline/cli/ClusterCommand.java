@@ -11,10 +11,10 @@ import java.util.Objects;
 import java.util.Optional;
 import org.reachline.check.report.Json;
 import org.reachline.check.report.TextTable;
-import org.reachline.check.report.Words;
-import org.reachline.cli.option.Connection;
-import org.reachline.cli.option.Limits;
-import org.reachline.cli.option.Members;
+import org.reachline.check.report.Wording;
+import org.reachline.cli.option.ConnectionOption;
+import org.reachline.cli.option.MemberAddresses;
+import org.reachline.cli.option.ResourceLimits;
 import org.reachline.cli.option.Retention;
 import org.reachline.cluster.ClusterFile;
 import org.reachline.cluster.node.Node;
@@ -50,7 +50,7 @@ final class ClusterCommand {
             description = "Start the nodes that are down, write DIR/cluster.json, and return when all are ready.")
     void up(
             @Mixin Folder folder,
-            @Mixin Limits limits,
+            @Mixin ResourceLimits limits,
             @Mixin Retention retention,
             @Option(
                             names = "--nodes",
@@ -68,7 +68,7 @@ final class ClusterCommand {
         LocalCluster cluster = folder.cluster();
         cluster.up(nodes.orElse(0), port, limits.threadsOr(0), limits.memoryBytesOr(0), retention.daysOr(0));
         Path file = cluster.connectionFile();
-        out().println(Words.count(cluster.ps().size(), "node") + " ready");
+        out().println(Wording.count(cluster.ps().size(), "node") + " ready");
         out().println("Connection file: " + file);
         out().println("Web page:        "
                 + ClusterClient.page(ClusterFile.read(file).catalog().getFirst())
@@ -111,7 +111,7 @@ final class ClusterCommand {
         checkArgument(
                 !Files.exists(file), "%s exists, and may hold a cluster's only secret; choose another name", file);
         ClusterFile cluster =
-                ClusterFile.create(members.stream().map(Members::parse).toList());
+                ClusterFile.create(members.stream().map(MemberAddresses::parse).toList());
         cluster.write(file);
         out().println("Copy " + file + " to every machine. On each member, once:");
         out().println("  reachline cluster form --cluster FILE --data DIR\nThen start the members:");
@@ -125,7 +125,7 @@ final class ClusterCommand {
             description =
                     "Prepare a catalog member's folder, once, before the new cluster first starts. Never after a disk is lost.")
     void form(
-            @Mixin Connection connection,
+            @Mixin ConnectionOption connection,
             @Option(names = "--data", required = true, paramLabel = "DIR", description = "The node's folder.")
                     Path data)
             throws IOException {

@@ -22,14 +22,14 @@ import org.reachline.check.export.Marks;
 import org.reachline.check.report.Json;
 import org.reachline.check.report.Printable;
 import org.reachline.check.report.TextReport;
-import org.reachline.check.report.Words;
+import org.reachline.check.report.Wording;
 import org.reachline.cli.checking.Checks;
 import org.reachline.cli.checking.JobWatcher;
 import org.reachline.cli.checking.Ticket;
 import org.reachline.cli.checking.Venue;
 import org.reachline.cli.exit.ExitCode;
 import org.reachline.cli.option.CheckFlags;
-import org.reachline.cli.option.Limits;
+import org.reachline.cli.option.ResourceLimits;
 import org.reachline.cli.output.ExportFile;
 import org.reachline.cli.output.ProgressLine;
 import org.reachline.cluster.web.ClusterClient;
@@ -128,7 +128,7 @@ final class ExportCommand implements Callable<Integer> {
             long edges = Interruption.call(
                     deadline(options, complete), () -> write(ticket.model().get(), complete, chosen, file, table));
             err.println(Printable.line("%s: %s, %s"
-                    .formatted(output, Words.count(complete.states(), "state"), Words.count(edges, "edge"))));
+                    .formatted(output, Wording.count(complete.states(), "state"), Wording.count(edges, "edge"))));
             return ExitCode.CLEAN;
         }
     }
@@ -151,11 +151,11 @@ final class ExportCommand implements Callable<Integer> {
             ExportFile file,
             @Nullable ExportFile table) {
         AtomicReference<Progress> progress = new AtomicReference<>(Progress.NONE);
-        Limits limits = venue.limits();
+        ResourceLimits limits = venue.limits();
         GraphExport export = new GraphExport(
                 checked, Marks.of(result), limits.threads(), MemoryPool.ofProcess(limits.memoryBytes()), progress::set);
         try (ProgressLine _ = new ProgressLine(
-                spec.commandLine().getErr(), progress::get, () -> "writing " + Words.number(result.states()))) {
+                spec.commandLine().getErr(), progress::get, () -> "writing " + Wording.number(result.states()))) {
             long edges = export.write(result.states(), result.edges(), chosen, file.stream());
             if (table != null) {
                 export.writeMarkings(result.states(), table.stream());

@@ -9,8 +9,8 @@ import java.io.PrintWriter;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.List;
+import org.reachline.cli.exit.CommandFailures;
 import org.reachline.cli.exit.ExitCode;
-import org.reachline.cli.exit.Failures;
 import org.reachline.cli.output.EarlierReports;
 import org.reachline.cli.output.PrintableLog;
 import org.reachline.platform.concurrent.ThreadFailures;
@@ -70,13 +70,13 @@ public final class Main {
                     .setExpandAtFiles(false)
                     .setCaseInsensitiveEnumValuesAllowed(true)
                     .setParameterExceptionHandler((failure, given) -> refuse(failure, given, err))
-                    .setExecutionExceptionHandler((failure, command, parsed) -> Failures.report(failure, err))
+                    .setExecutionExceptionHandler((failure, command, parsed) -> CommandFailures.report(failure, err))
                     .execute(arguments);
             return out.checkError()
-                    ? Failures.report(new IOException("cannot write to standard output"), err)
+                    ? CommandFailures.report(new IOException("cannot write to standard output"), err)
                     : exitCode;
         } catch (RuntimeException | Error failure) {
-            return Failures.report(failure, err);
+            return CommandFailures.report(failure, err);
         } finally {
             out.flush();
             err.flush();
@@ -84,11 +84,11 @@ public final class Main {
     }
 
     private static int refuse(ParameterException failure, String[] arguments, PrintWriter err) {
-        int exitCode = Failures.reportUsage(failure, err);
+        int exitCode = CommandFailures.reportUsage(failure, err);
         try {
             EarlierReports.replaceNamedIn(List.of(arguments));
         } catch (IOException unreplaced) {
-            var _ = Failures.report(unreplaced, err);
+            var _ = CommandFailures.report(unreplaced, err);
         }
         return exitCode;
     }

@@ -9,10 +9,10 @@ import java.util.Objects;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import org.reachline.cli.exit.ExitCode;
-import org.reachline.cli.option.Connection;
+import org.reachline.cli.option.ConnectionOption;
 import org.reachline.cli.option.Identity;
 import org.reachline.cli.option.LastAddress;
-import org.reachline.cli.option.Limits;
+import org.reachline.cli.option.ResourceLimits;
 import org.reachline.cli.option.Retention;
 import org.reachline.cluster.ClusterFile;
 import org.reachline.cluster.node.Node;
@@ -38,10 +38,10 @@ final class NodeCommand implements Callable<Integer> {
     private static final long LEAST_BYTES_TO_WARM_UP = 1 << 30;
 
     @Mixin
-    private Connection connection;
+    private ConnectionOption connection;
 
     @Mixin
-    private Limits limits;
+    private ResourceLimits limits;
 
     @Mixin
     private Identity identity;

@@ -6,7 +6,7 @@ import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import org.reachline.cli.checking.JobWatcher;
-import org.reachline.cli.option.Connection;
+import org.reachline.cli.option.ConnectionOption;
 import org.reachline.cli.option.JobSelection;
 import org.reachline.cli.output.Reporting;
 import org.reachline.cluster.web.ClusterClient;
@@ -32,7 +32,7 @@ final class ResultCommand implements Callable<Integer> {
     private boolean wait;
 
     @Mixin
-    private Connection connection;
+    private ConnectionOption connection;
 
     @Mixin
     private Reporting reporting;

@@ -9,7 +9,7 @@ import java.util.concurrent.Callable;
 import org.reachline.check.report.Json;
 import org.reachline.check.report.Printable;
 import org.reachline.cli.exit.ExitCode;
-import org.reachline.cli.option.Connection;
+import org.reachline.cli.option.ConnectionOption;
 import org.reachline.cli.option.JobSelection;
 import org.reachline.cli.output.StatusReport;
 import org.reachline.cluster.ClusterStatus;
@@ -39,7 +39,7 @@ final class StatusCommand implements Callable<Integer> {
     private JobSelection selection;
 
     @Mixin
-    private Connection connection;
+    private ConnectionOption connection;
 
     record Overview(@JsonUnwrapped ClusterStatus status, List<JobSummary> jobs) {}
 

@@ -11,10 +11,10 @@ import org.reachline.check.report.Json;
 import org.reachline.check.report.TextReport;
 import org.reachline.cli.checking.Revisions;
 import org.reachline.cli.checking.Submitter;
+import org.reachline.cli.exit.CommandFailures;
 import org.reachline.cli.exit.ExitCode;
-import org.reachline.cli.exit.Failures;
 import org.reachline.cli.option.CheckFlags;
-import org.reachline.cli.option.Connection;
+import org.reachline.cli.option.ConnectionOption;
 import org.reachline.cluster.web.ClusterClient;
 import org.reachline.model.language.ModelReader;
 import org.reachline.model.language.Sources;
@@ -39,7 +39,7 @@ final class SubmitCommand implements Callable<Integer> {
     private boolean json;
 
     @Mixin
-    private Connection connection;
+    private ConnectionOption connection;
 
     @Mixin
     private CheckFlags flags;
@@ -66,7 +66,7 @@ final class SubmitCommand implements Callable<Integer> {
         return submitter
                 .submit(model, () -> revisions.complete(Sources.collectUpToFault(file)))
                 .thenApplyAsync(submitted -> receipt(model, submitted), submitter.afterwards())
-                .exceptionally(failure -> Failures.asResult(model, "", failure));
+                .exceptionally(failure -> CommandFailures.asResult(model, "", failure));
     }
 
     private int print(Result receipt) {
@@ -89,7 +89,7 @@ final class SubmitCommand implements Callable<Integer> {
             var _ = ModelReader.parse(submitted.sources().unpack());
             return new Result.Pending(model, submitted.job(), Status.QUEUED, Progress.NONE);
         } catch (ModelException mistake) {
-            return Failures.asResult(model, submitted.job(), mistake);
+            return CommandFailures.asResult(model, submitted.job(), mistake);
         }
     }
 }

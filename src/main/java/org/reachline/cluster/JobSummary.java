@@ -5,7 +5,7 @@ import java.math.BigInteger;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
-import org.reachline.check.Against;
+import org.reachline.check.RevisionComparison;
 import org.reachline.check.Status;
 import org.reachline.check.Undecided;
 import org.reachline.model.task.Progress;
@@ -30,7 +30,7 @@ public record JobSummary(
         List<Verdict> verdicts,
         List<String> findings,
         @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> undecided,
-        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Against against,
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable RevisionComparison against,
         @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String error) {
     public JobSummary {
         undecided = Objects.requireNonNullElse(undecided, List.of());

@@ -34,7 +34,7 @@ final class Approach implements AutoCloseable {
     }
 
     /** Returns those of some moments, reached after so many rounds, that lie on a quickest way to the goal. */
-    int onTheWay(int roundsPassed, Mode mode, int moments) {
+    int onTheWay(int roundsPassed, SymbolicConfiguration mode, int moments) {
         return forest.intersection(
                 moments, rounds.reversed().get(roundsPassed).get(mode.index()).get());
     }
@@ -44,18 +44,18 @@ final class Approach implements AutoCloseable {
         rounds.forEach(round -> round.forEach(Forest.Root::close));
     }
 
-    private int meetingGoal(Mode mode) {
+    private int meetingGoal(SymbolicConfiguration mode) {
         return mode.index() == target.goal().configuration()
                 ? target.select().applyAsInt(reachability.moments(mode))
                 : Forest.EMPTY;
     }
 
-    private int oneRoundFurther(Mode mode) {
+    private int oneRoundFurther(SymbolicConfiguration mode) {
         int moments = reachability.moments(mode);
         int near = rounds.getLast().get(mode.index()).get();
         int further =
                 forest.union(near, task.images.sources(moments, mode.dynamics().tick(), near));
-        for (Passage passage : task.leaving(mode)) {
+        for (SymbolicSwitch passage : task.leaving(mode)) {
             if (passage.carry().isPresent()) {
                 further = forest.union(
                         further,

@@ -55,7 +55,7 @@ public final class ComposedGraph {
     }
 
     private void copy(SymbolicTask task, Reachability reachability, List<Share> shares) {
-        for (Mode mode : task.modes) {
+        for (SymbolicConfiguration mode : task.modes) {
             int moments = reachability.moments(mode);
             boolean waits = mode.dynamics().timed() || task.model.hasAnytimeOrUrgent();
             copyMarkings(task, mode, Kind.ALL, reachability.states(mode));
@@ -65,9 +65,9 @@ public final class ComposedGraph {
         if (edgesLeft < 0) {
             markings.clear();
         }
-        for (Mode mode : task.modes) {
+        for (SymbolicConfiguration mode : task.modes) {
             if (mode.layout() instanceof LevelLayout.OfComponents && !restored.contains(mode.index())) {
-                Share share = Census.addingExits(-1, shares.get(mode.index()), task, mode, reachability);
+                Share share = ConfigurationCounter.addingExits(-1, shares.get(mode.index()), task, mode, reachability);
                 copyStates(task, mode, reachability.entered(mode))
                         .ifPresent(entered -> copyStates(task, mode, reachability.moments(mode))
                                 .ifPresent(
@@ -96,7 +96,7 @@ public final class ComposedGraph {
                         own.share(), own.moments().finish(), own.entered().finish()));
     }
 
-    private void copyMarkings(SymbolicTask task, Mode mode, Kind kind, int set) {
+    private void copyMarkings(SymbolicTask task, SymbolicConfiguration mode, Kind kind, int set) {
         List<? extends Level> levels = mode.layout().levels();
         List<PlaceGroup> groups = levels.stream()
                 .map(level -> new PlaceGroup(placesOf(level).toArray(), value -> tokensOf(level.state(value))))
@@ -110,7 +110,7 @@ public final class ComposedGraph {
                 .ifPresent(writer -> markings.add(new Copy(mode.index(), kind, writer)));
     }
 
-    private Optional<Copy> copyStates(SymbolicTask task, Mode mode, int set) {
+    private Optional<Copy> copyStates(SymbolicTask task, SymbolicConfiguration mode, int set) {
         List<PlaceGroup> groups = mode.layout().levels().stream()
                 .map(level -> new PlaceGroup(
                         IntStream.concat(placesOf(level), placesOf(level)).toArray(),

@@ -36,14 +36,14 @@ import org.reachline.semantics.interpreter.Interpreter;
 final class ComposedSets implements ReachableSets {
     private final SymbolicTask task;
     private final Forest forest;
-    private final Preimages preimages;
+    private final EdgePreimages preimages;
     private final SetPaths paths;
     private final Map<Integer, TaskSet> sets = new HashMap<>();
 
-    ComposedSets(SymbolicTask task, Reachability reachability, Tuning tuning) {
+    ComposedSets(SymbolicTask task, Reachability reachability, CompositionTuning tuning) {
         this.task = task;
         forest = task.forest;
-        preimages = new Preimages(task, reachability);
+        preimages = new EdgePreimages(task, reachability);
         paths = new SetPaths(task, reachability, preimages, tuning);
         sets.put(ALL, preimages.states);
     }
@@ -137,7 +137,7 @@ final class ComposedSets implements ReachableSets {
         List<Goal> goals = new ArrayList<>();
         for (int configuration : configurations) {
             Interruption.poll();
-            Mode mode = task.modes.get(configuration);
+            SymbolicConfiguration mode = task.modes.get(configuration);
             if (locked.add(mode, timeLocked(mode, preimages.states.in(mode)))) {
                 goals.add(new Goal(Goal.Kind.TIME_LOCK, configuration, 0));
             }
@@ -153,7 +153,7 @@ final class ComposedSets implements ReachableSets {
     }
 
     /** One filter for a whole formula would have a relation for each mix of its comparisons' values. */
-    private int satisfying(Mode mode, int states, Formula formula) {
+    private int satisfying(SymbolicConfiguration mode, int states, Formula formula) {
         return switch (formula) {
             case Formula.Not not -> forest.difference(states, satisfying(mode, states, not.operand()));
             case Formula.And and -> {
@@ -172,7 +172,7 @@ final class ComposedSets implements ReachableSets {
         };
     }
 
-    private int firing(Mode mode, List<Integer> transitions) {
+    private int firing(SymbolicConfiguration mode, List<Integer> transitions) {
         try (Relations scratch = new Relations(forest)) {
             Relation steps = LabelledPaths.of(mode.dynamics().step(), transitions, scratch);
             return task.images.image(preimages.moments.in(mode), scratch.test(steps, (_, value) -> value));
@@ -180,18 +180,18 @@ final class ComposedSets implements ReachableSets {
     }
 
     /** Returns the last moments of the states at rest. Without clocks, a moment is settled even if a step is due. */
-    private int resting(Mode mode) {
+    private int resting(SymbolicConfiguration mode) {
         int settled = task.settled(mode, preimages.moments.in(mode));
         return forest.difference(
                 settled, task.images.sources(settled, mode.dynamics().dueStep(), preimages.moments.in(mode)));
     }
 
-    private int frozen(Mode mode, int among) {
+    private int frozen(SymbolicConfiguration mode, int among) {
         int waiting = preimages.unitBefore(mode, among, preimages.moments.in(mode));
         return forest.difference(among, forest.union(waiting, resting(mode)));
     }
 
-    private int timeLocked(Mode mode, int among) {
+    private int timeLocked(SymbolicConfiguration mode, int among) {
         if (!mode.dynamics().timed() || among == Forest.EMPTY) {
             return Forest.EMPTY;
         }
@@ -202,7 +202,7 @@ final class ComposedSets implements ReachableSets {
         return forest.difference(among, mode.backward().close(moments, forest.difference(moments, frozen)));
     }
 
-    private int withClocksStopped(Mode mode, int moments) {
+    private int withClocksStopped(SymbolicConfiguration mode, int moments) {
         long[] stops = mode.configuration().clockStops();
         try (Relations scratch = new Relations(forest)) {
             Relation stopped = Relation.IDENTITY;

@@ -19,10 +19,10 @@ public final class Composer {
     private final Workshop workshop;
 
     public Composer(Store store, MemoryPool memory) {
-        this(store, memory, Tuning.DEFAULT);
+        this(store, memory, CompositionTuning.DEFAULT);
     }
 
-    Composer(Store store, MemoryPool memory, Tuning tuning) {
+    Composer(Store store, MemoryPool memory, CompositionTuning tuning) {
         MemoryPool heap = new MemoryPool(Runtime.getRuntime().maxMemory() / 2);
         workshop = new Workshop(new Spaces(store), List.of(memory, heap), tuning);
     }
@@ -45,7 +45,7 @@ public final class Composer {
                     "composition does not handle an anytime transition with a finite interval; use --method explore");
         }
         try {
-            return new Contest(task, workshop, budget, known).run();
+            return new VariableOrderRace(task, workshop, budget, known).run();
         } catch (SpaceLimitException e) {
             throw new NoVerdictException(
                     NoVerdictException.Reason.OVER_BUDGET, "composition gave up: " + e.getMessage());

@@ -20,20 +20,20 @@ final class ConfinedPaths {
     static Optional<List<Move>> find(SymbolicTask task, State start, TaskSet through, TaskSet goal, long work) {
         Forest forest = task.forest;
         Meter meter = forest.meter;
-        Mode first = task.modes.get(start.configuration());
-        Mode last = task.modes.stream()
+        SymbolicConfiguration first = task.modes.get(start.configuration());
+        SymbolicConfiguration last = task.modes.stream()
                 .filter(mode -> goal.in(mode) != Forest.EMPTY)
                 .min(Comparator.comparing(mode -> mode.index() != first.index()))
                 .orElseThrow();
         GoalDistance distance = new GoalDistance(task, last, goal.in(last));
-        meter.allocate(Novelty.BYTES);
-        Novelty novelty = new Novelty();
+        meter.allocate(StateNovelty.BYTES);
+        StateNovelty novelty = new StateNovelty();
         List<Visit> ends = new ArrayList<>();
-        try (PathSearch search = new PathSearch(
+        try (BestFirstSearch search = new BestFirstSearch(
                 task,
                 List.of(new Visit(first, first.vectorOf(start), null, 0, Visit.NO_SWITCH)),
                 visit -> visit.moves < Witness.MAX_MOVES && forest.contains(through.in(visit.mode), visit.state)
-                        ? WitnessSearch.rank(visit, distance, novelty, meter)
+                        ? ComposedWitnessSearch.rank(visit, distance, novelty, meter)
                         : NOT_EXPANDED,
                 (visit, _) -> {
                     if (forest.contains(goal.in(visit.mode), visit.state)) {
@@ -42,7 +42,7 @@ final class ConfinedPaths {
                 })) {
             search.run(work, () -> !ends.isEmpty());
         }
-        meter.free(Novelty.BYTES);
+        meter.free(StateNovelty.BYTES);
         return ends.stream().findFirst().map(Visit::path);
     }
 }

@@ -29,7 +29,7 @@ final class GoalDistance {
     private static final int NOT_KEPT = -1;
 
     private final SymbolicTask task;
-    private final Mode goal;
+    private final SymbolicConfiguration goal;
     private final NearestVector markings;
     private final @Nullable Route[] routes;
     private final Map<Long, Integer> known = new HashMap<>();
@@ -43,14 +43,14 @@ final class GoalDistance {
     private record Route(int switches, int[] destinations, int[] rest) {}
 
     /** The goal's moments must not be empty. */
-    GoalDistance(SymbolicTask task, Mode mode, int goalMoments) {
+    GoalDistance(SymbolicTask task, SymbolicConfiguration mode, int goalMoments) {
         this.task = task;
         goal = mode;
         markings = new NearestVector(task.forest, task.markings(mode, goalMoments));
         routes = routes();
     }
 
-    int from(Mode mode, int[] state) {
+    int from(SymbolicConfiguration mode, int[] state) {
         Route route = routes[mode.index()];
         if (route == null) {
             return UNREACHABLE;
@@ -59,12 +59,12 @@ final class GoalDistance {
         long hash = mode.index();
         List<? extends Level> own = mode.layout().levels();
         for (int level = 0; level < state.length; level++) {
-            hash = Novelty.mix(hash, own.get(level).firstWithMarking(state[level]));
+            hash = StateNovelty.mix(hash, own.get(level).firstWithMarking(state[level]));
         }
         return known.computeIfAbsent(hash, _ -> route.switches() + tokensApart(carried(mode, state, route)));
     }
 
-    private static int[] carried(Mode mode, int[] state, Route route) {
+    private static int[] carried(SymbolicConfiguration mode, int[] state, Route route) {
         int[] there = route.rest().clone();
         for (int level = 0; level < state.length; level++) {
             int[] pairs = mode.marked().get(level).at(state[level]);

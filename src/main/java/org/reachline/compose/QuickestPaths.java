@@ -28,14 +28,14 @@ final class QuickestPaths {
     /** Returns the paths that it finds within this much work. The goals must be reachable. */
     Map<Target, Witness> to(List<Target> targets, long work) {
         task.forest.tryWithin(work, () -> {
-            try (Rounds forward = new Rounds(task)) {
+            try (ForwardRounds forward = new ForwardRounds(task)) {
                 targets.forEach(target -> race(forward, target, targets));
             }
         });
         return found;
     }
 
-    private void race(Rounds forward, Target target, List<Target> targets) {
+    private void race(ForwardRounds forward, Target target, List<Target> targets) {
         try (Approach approach = new Approach(task, reachability, target)) {
             while (!found.containsKey(target)) {
                 long before = meter.work();
@@ -52,7 +52,7 @@ final class QuickestPaths {
         }
     }
 
-    private void advance(Rounds forward, List<Target> targets) {
+    private void advance(ForwardRounds forward, List<Target> targets) {
         forward.advance((_, starts) -> starts);
         for (Target target : targets) {
             if (!found.containsKey(target)) {
@@ -62,7 +62,7 @@ final class QuickestPaths {
     }
 
     private Witness follow(Approach approach, Target target) {
-        try (Rounds rounds = new Rounds(task)) {
+        try (ForwardRounds rounds = new ForwardRounds(task)) {
             Optional<Witness> witness = Optional.empty();
             for (int round = 0; witness.isEmpty(); round++) {
                 int passed = round;

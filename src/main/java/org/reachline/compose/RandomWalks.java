@@ -8,7 +8,7 @@ import java.util.SplittableRandom;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.reachline.compose.diagram.Meter;
-import org.reachline.compose.diagram.Successors;
+import org.reachline.compose.diagram.VectorSuccessors;
 
 /**
  * Walks at random through a configuration without time. Where hundreds of transitions are enabled at once, a search
@@ -19,15 +19,15 @@ final class RandomWalks {
     private static final int MAX_LENGTH = 8_192;
     private static final int VALUES_COPIED_PER_WORK = 64;
 
-    private final Mode mode;
+    private final SymbolicConfiguration mode;
     private final Meter meter;
-    private final Successors successors;
+    private final VectorSuccessors successors;
     private final SplittableRandom random = new SplittableRandom(0);
 
-    RandomWalks(Mode mode, Meter meter) {
+    RandomWalks(SymbolicConfiguration mode, Meter meter) {
         this.mode = mode;
         this.meter = meter;
-        successors = new Successors(meter);
+        successors = new VectorSuccessors(meter);
     }
 
     /** Shows each state of ever longer walks, by a path without loops, until that is enough or the work is spent. */

@@ -25,16 +25,16 @@ final class Reachability {
                 .toList();
     }
 
-    int entered(Mode mode) {
+    int entered(SymbolicConfiguration mode) {
         return entered.get(mode.index()).get();
     }
 
-    int moments(Mode mode) {
+    int moments(SymbolicConfiguration mode) {
         return moments.get(mode.index()).get();
     }
 
     /** Returns the moments that are states of the graph, and not only passed while waiting. Call it after {@link #run}. */
-    int states(Mode mode) {
+    int states(SymbolicConfiguration mode) {
         if (!mode.dynamics().timed()) {
             return moments(mode);
         }
@@ -56,7 +56,7 @@ final class Reachability {
     }
 
     /** Takes all that a configuration has, before {@link #run}. */
-    void restore(Mode mode, int allEntered, int allMoments) {
+    void restore(SymbolicConfiguration mode, int allEntered, int allMoments) {
         entered.get(mode.index()).add(allEntered);
         moments.get(mode.index()).set(allMoments);
         passOn(mode);
@@ -66,7 +66,7 @@ final class Reachability {
         boolean grew = true;
         while (grew) {
             grew = false;
-            for (Mode mode : task.modes) {
+            for (SymbolicConfiguration mode : task.modes) {
                 if (forest.difference(entered(mode), moments(mode)) != Forest.EMPTY) {
                     grew = true;
                     extend(mode);
@@ -76,15 +76,15 @@ final class Reachability {
         }
     }
 
-    private void passOn(Mode mode) {
-        for (Passage passage : task.leaving(mode)) {
+    private void passOn(SymbolicConfiguration mode) {
+        for (SymbolicSwitch passage : task.leaving(mode)) {
             if (passage.carry().isPresent()) {
                 entered.get(passage.target()).add(task.cross(passage, moments(mode)));
             }
         }
     }
 
-    private void extend(Mode mode) {
+    private void extend(SymbolicConfiguration mode) {
         int known = moments(mode);
         int instant = forest.union(known, mode.saturation().close(entered(mode)));
         moments.get(mode.index())

@@ -45,7 +45,7 @@ final class Restoration {
 
     void load(SymbolicTask task, Reachability reachability) {
         moments.forEach((index, levels) -> {
-            Mode mode = task.modes.get(index);
+            SymbolicConfiguration mode = task.modes.get(index);
             KeptStates.Known own = requireNonNull(known.get(index));
             if (fit(levels, mode.layout().levels())) {
                 reachability.restore(
@@ -68,7 +68,7 @@ final class Restoration {
     }
 
     /** Returns the counts of a configuration that was loaded. */
-    Optional<Share> share(Mode mode) {
+    Optional<Share> share(SymbolicConfiguration mode) {
         return Optional.ofNullable(shares.get(mode.index()));
     }
 
@@ -83,7 +83,7 @@ final class Restoration {
                                 .equals(new HashSet<>(levels.get(level).places())));
     }
 
-    private static int load(SymbolicTask task, Mode mode, DiagramLevel[] kept) {
+    private static int load(SymbolicTask task, SymbolicConfiguration mode, DiagramLevel[] kept) {
         int[][] values = new int[kept.length][];
         Arrays.setAll(
                 values, level -> valuesOf(kept[level], mode.layout().levels().get(level)));

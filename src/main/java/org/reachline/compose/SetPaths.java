@@ -8,8 +8,8 @@ import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.function.ToIntBiFunction;
 import org.reachline.compose.diagram.Forest;
-import org.reachline.compose.diagram.Images;
 import org.reachline.compose.diagram.Relation;
+import org.reachline.compose.diagram.RelationImages;
 import org.reachline.model.Move;
 import org.reachline.model.State;
 import org.reachline.model.task.Goal;
@@ -20,7 +20,7 @@ import org.reachline.semantics.interpreter.Interpreter;
 /**
  * Finds paths into sets of states. Rings of predecessors around the goal give the fewest moves, but far from the goal
  * they can grow much larger than the set of all states. So they get only so much work. For any path from the initial state the
- * {@link WitnessSearch} then takes over. For one that begins elsewhere or must keep within a set, they take turns with {@link ConfinedPaths}.
+ * {@link ComposedWitnessSearch} then takes over. For one that begins elsewhere or must keep within a set, they take turns with {@link ConfinedPaths}.
  */
 final class SetPaths {
     private static final int RING_WORK_FACTOR = 50;
@@ -28,11 +28,11 @@ final class SetPaths {
     private final SymbolicTask task;
     private final Forest forest;
     private final Reachability reachability;
-    private final Preimages preimages;
-    private final Tuning tuning;
+    private final EdgePreimages preimages;
+    private final CompositionTuning tuning;
     private final Interpreter interpreter;
 
-    SetPaths(SymbolicTask task, Reachability reachability, Preimages preimages, Tuning tuning) {
+    SetPaths(SymbolicTask task, Reachability reachability, EdgePreimages preimages, CompositionTuning tuning) {
         this.task = task;
         this.reachability = reachability;
         this.preimages = preimages;
@@ -67,7 +67,7 @@ final class SetPaths {
         try (TaskSet leading = preimages.somePath(through, goal)) {
             for (long turn = tuning.guidedWitnessWork();
                     rings.size() <= Witness.MAX_MOVES;
-                    turn = LongMath.saturatedMultiply(turn + 1, WitnessSearch.TURN_GROWTH)) {
+                    turn = LongMath.saturatedMultiply(turn + 1, ComposedWitnessSearch.TURN_GROWTH)) {
                 Optional<List<Move>> path = ConfinedPaths.find(task, start, leading, goal, turn);
                 if (path.isPresent()) {
                     return path;
@@ -114,14 +114,15 @@ final class SetPaths {
         }
         try (TaskSet before =
                 preimages.waitingInto(mode -> preimages.actingInto(mode, preimages.moments.in(mode), set))) {
-            Mode end = task.modes.stream()
+            SymbolicConfiguration end = task.modes.stream()
                     .filter(mode -> before.in(mode) != Forest.EMPTY)
                     .min(Comparator.comparing(mode -> mode.index() != goal.configuration()))
                     .orElseThrow();
             Target target = new Target(
                     new Goal(goal.kind(), end.index(), 0), moments -> forest.intersection(moments, before.in(end)));
-            Witness near =
-                    new WitnessSearch(task, reachability, target).find(tuning).getFirst();
+            Witness near = new ComposedWitnessSearch(task, reachability, target)
+                    .find(tuning)
+                    .getFirst();
             List<Move> moves = new ArrayList<>(near.moves());
             if (!near.traceLeftOut()) {
                 State last = interpreter
@@ -153,7 +154,8 @@ final class SetPaths {
      * Shows a test the earliest step into the set for its wait, and then every switch, until it accepts one. The steps
      * are taken as a set, since they can be far too many to list.
      */
-    boolean anyCandidate(State source, ToIntBiFunction<Mode, Long> targetsAfter, Predicate<Edge> wanted) {
+    boolean anyCandidate(
+            State source, ToIntBiFunction<SymbolicConfiguration, Long> targetsAfter, Predicate<Edge> wanted) {
         return firstStep(source, targetsAfter)
                         .filter(step -> wanted.test(
                                 new Edge(step, interpreter.follow(source, step).orElseThrow())))
@@ -161,15 +163,15 @@ final class SetPaths {
                 || interpreter.anySwitch(source, wanted);
     }
 
-    private Optional<Move> firstStep(State source, ToIntBiFunction<Mode, Long> targetsAfter) {
-        Mode mode = task.modes.get(source.configuration());
+    private Optional<Move> firstStep(State source, ToIntBiFunction<SymbolicConfiguration, Long> targetsAfter) {
+        SymbolicConfiguration mode = task.modes.get(source.configuration());
         Relation step = mode.dynamics().step();
         int moment = forest.singleton(mode.vectorOf(source));
         for (long delay = 0; moment != Forest.EMPTY; delay++) {
             int targets = targetsAfter.applyAsInt(mode, delay);
             if (task.images.sources(moment, step, targets) != Forest.EMPTY) {
                 int[] target = forest.first(forest.intersection(task.images.image(moment, step), targets));
-                return Optional.of(new Move.Fire(delay, Images.labels(step, forest.first(moment), target)));
+                return Optional.of(new Move.Fire(delay, RelationImages.labels(step, forest.first(moment), target)));
             }
             moment = forest.difference(task.images.image(moment, mode.dynamics().tick()), moment);
         }

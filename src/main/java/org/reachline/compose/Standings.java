@@ -10,7 +10,7 @@ import java.util.Map;
 import java.util.TreeMap;
 
 /**
- * How far each layout of a {@link Contest} has come, and what it may spend next. The more states a layout has found, the
+ * How far each layout of a {@link VariableOrderRace} has come, and what it may spend next. The more states a layout has found, the
  * more work it gets; every layout gets more in time, since a slow starter may still finish first. Not thread-safe.
  */
 final class Standings {

@@ -58,16 +58,16 @@ final class Standstills {
         boolean shrank = true;
         while (shrank) {
             shrank = false;
-            for (Passage passage : task.passages) {
+            for (SymbolicSwitch passage : task.passages) {
                 shrank |= removeEscapes(passage);
             }
-            for (Mode mode : task.modes) {
+            for (SymbolicConfiguration mode : task.modes) {
                 shrank |= removeEscapesByStep(mode);
             }
         }
         List<Target> targets = new ArrayList<>();
         Map<Goal, TaskSet> states = new LinkedHashMap<>();
-        for (Mode mode : task.modes) {
+        for (SymbolicConfiguration mode : task.modes) {
             if (idleWithEdge(mode) != Forest.EMPTY) {
                 Goal goal = new Goal(Goal.Kind.STANDSTILL, mode.index(), 0);
                 Forest.Root sure = forest.hold(task.closure(
@@ -88,18 +88,18 @@ final class Standstills {
         return new Found(targets, states);
     }
 
-    private int idleStates(Mode mode) {
+    private int idleStates(SymbolicConfiguration mode) {
         int waiting = waitingInto(mode, idleWithEdge(mode));
         return forest.intersection(
                 forest.intersection(waiting, idle.get(mode.index()).get()), reachability.states(mode));
     }
 
-    private int idleWithEdge(Mode mode) {
+    private int idleWithEdge(SymbolicConfiguration mode) {
         return withEdge(mode, idle.get(mode.index()).get());
     }
 
     /** Returns the last moments of the states without a step that falls due, unless a switch leads out to movement. */
-    private int idleEnds(Mode mode) {
+    private int idleEnds(SymbolicConfiguration mode) {
         int moments = reachability.moments(mode);
         int urgent = forest.difference(moments, task.images.image(moments, mode.patient()));
         int ends = task.model.hasAnytimeOrUrgent()
@@ -107,7 +107,7 @@ final class Standstills {
                         forest.union(task.settled(mode, moments), urgent),
                         task.relations.test(mode.dynamics().dueStep(), (_, value) -> value))
                 : task.stuck(mode, moments);
-        for (Passage passage : task.leaving(mode)) {
+        for (SymbolicSwitch passage : task.leaving(mode)) {
             if (leadsToMovement(passage)) {
                 ends = without(ends, passage.guard());
             }
@@ -119,12 +119,12 @@ final class Standstills {
         return forest.difference(moments, task.images.image(moments, filter));
     }
 
-    private boolean leadsToMovement(Passage passage) {
+    private boolean leadsToMovement(SymbolicSwitch passage) {
         return task.model.switches().get(passage.index()).leadsToMovement();
     }
 
     /** Returns whether the switch leads from some idle moments to ones that are not. */
-    private boolean removeEscapes(Passage passage) {
+    private boolean removeEscapes(SymbolicSwitch passage) {
         if (passage.carry().isEmpty()) {
             return false;
         }
@@ -135,14 +135,14 @@ final class Standstills {
     }
 
     /** Likewise for the steps of idle moments, which are those of anytime transitions. */
-    private boolean removeEscapesByStep(Mode mode) {
+    private boolean removeEscapesByStep(SymbolicConfiguration mode) {
         int moments = idle.get(mode.index()).get();
         int moving =
                 forest.difference(task.images.image(moments, mode.dynamics().step()), moments);
         return remove(mode, task.images.sources(moments, mode.dynamics().step(), moving));
     }
 
-    private boolean remove(Mode mode, int escapes) {
+    private boolean remove(SymbolicConfiguration mode, int escapes) {
         int escaping = waitingInto(mode, escapes);
         Forest.Root moments = idle.get(mode.index());
         moments.set(forest.difference(moments.get(), escaping));
@@ -151,16 +151,16 @@ final class Standstills {
     }
 
     /** Returns some moments, and all those that wait into them. It may tidy the forest. */
-    private int waitingInto(Mode mode, int ends) {
+    private int waitingInto(SymbolicConfiguration mode, int ends) {
         return task.closure(
                 ends,
                 later -> task.images.sources(
                         reachability.moments(mode), mode.dynamics().tick(), later));
     }
 
-    private int withEdge(Mode mode, int moments) {
+    private int withEdge(SymbolicConfiguration mode, int moments) {
         int dead = mode.saturation().blocked(moments);
-        for (Passage passage : task.leaving(mode)) {
+        for (SymbolicSwitch passage : task.leaving(mode)) {
             dead = without(dead, passage.guard());
         }
         return forest.difference(moments, dead);

@@ -5,8 +5,8 @@ import static com.google.common.base.Preconditions.checkState;
 import java.util.ArrayList;
 import java.util.List;
 import org.reachline.compose.diagram.Forest;
-import org.reachline.compose.diagram.Images;
 import org.reachline.compose.diagram.Relation;
+import org.reachline.compose.diagram.RelationImages;
 import org.reachline.model.Move;
 
 /**
@@ -20,7 +20,7 @@ record StepRun(int[] start, List<Move> steps) {
      *
      * @param moments all that steps lead to from the starts; it holds the targets
      */
-    static StepRun between(SymbolicTask task, Mode mode, int starts, int moments, int targets) {
+    static StepRun between(SymbolicTask task, SymbolicConfiguration mode, int starts, int moments, int targets) {
         Forest forest = task.forest;
         Relation step = mode.dynamics().step();
         List<Forest.Root> rings = new ArrayList<>(List.of(forest.hold(targets)));
@@ -39,7 +39,7 @@ record StepRun(int[] start, List<Move> steps) {
             for (Forest.Root ring : rings.reversed().subList(1, rings.size())) {
                 int[] next =
                         forest.first(forest.intersection(task.images.image(forest.singleton(state), step), ring.get()));
-                steps.add(new Move.Fire(0, Images.labels(step, state, next)));
+                steps.add(new Move.Fire(0, RelationImages.labels(step, state, next)));
                 state = next;
             }
             return new StepRun(start, steps);

@@ -12,14 +12,14 @@ import org.reachline.compose.diagram.Arc;
 import org.reachline.compose.diagram.BackwardSaturation;
 import org.reachline.compose.diagram.Counter;
 import org.reachline.compose.diagram.Forest;
-import org.reachline.compose.diagram.Images;
 import org.reachline.compose.diagram.Relation;
+import org.reachline.compose.diagram.RelationImages;
 import org.reachline.compose.diagram.Relations;
 import org.reachline.compose.diagram.Saturation;
 import org.reachline.compose.layout.Level;
 import org.reachline.compose.layout.LevelLayout;
 import org.reachline.compose.relation.Carry;
-import org.reachline.compose.relation.Dynamics;
+import org.reachline.compose.relation.ConfigurationRelations;
 import org.reachline.compose.relation.FormulaFilters;
 import org.reachline.model.Configuration;
 import org.reachline.model.Formula;
@@ -31,20 +31,20 @@ import org.reachline.model.task.Task;
 final class SymbolicTask {
     final Model model;
     final Forest forest;
-    final Images images;
+    final RelationImages images;
     final Counter counter;
     final Relations relations;
     final List<Integer> entries;
     final boolean seeksStandstill;
-    final List<Mode> modes = new ArrayList<>();
-    final List<Passage> passages = new ArrayList<>();
+    final List<SymbolicConfiguration> modes = new ArrayList<>();
+    final List<SymbolicSwitch> passages = new ArrayList<>();
 
     private final List<List<Integer>> switchesBySource;
     private int openTracings;
 
     SymbolicTask(Task task, List<LevelLayout> layouts, Forest forest) {
         this.forest = forest;
-        images = new Images(forest);
+        images = new RelationImages(forest);
         counter = new Counter(forest);
         relations = new Relations(forest);
         entries = task.entries();
@@ -59,10 +59,11 @@ final class SymbolicTask {
                     .filter(Switch::urgent)
                     .<Formula>map(change -> new Formula.Not(change.guard()))
                     .toList()));
-            Dynamics dynamics = Dynamics.of(configuration, model.rules(), layout, relations, forest.meter)
+            ConfigurationRelations dynamics = ConfigurationRelations.of(
+                            configuration, model.rules(), layout, relations, forest.meter)
                     .waitingOnlyIn(patient, relations);
             Saturation saturation = new Saturation(forest, relations, dynamics.stepsByLevel());
-            modes.add(new Mode(
+            modes.add(new SymbolicConfiguration(
                     modes.size(),
                     configuration,
                     layout,
@@ -80,7 +81,7 @@ final class SymbolicTask {
                     : Optional.of(
                             new Carry(change, layouts.get(change.source()), layouts.get(change.target()), forest));
             Relation guard = modes.get(change.source()).filters().of(change.guard());
-            passages.add(new Passage(passages.size(), change.source(), change.target(), guard, carry));
+            passages.add(new SymbolicSwitch(passages.size(), change.source(), change.target(), guard, carry));
         }
     }
 
@@ -104,17 +105,17 @@ final class SymbolicTask {
         return openTracings > 0;
     }
 
-    List<Passage> leaving(Mode mode) {
+    List<SymbolicSwitch> leaving(SymbolicConfiguration mode) {
         return Lists.transform(switchesBySource.get(mode.index()), passages::get);
     }
 
     /** Returns the declared state of a configuration that the task starts in, and the empty set for any other. */
-    int start(Mode mode) {
+    int start(SymbolicConfiguration mode) {
         return entries.contains(mode.index()) ? forest.singleton(mode.declared()) : Forest.EMPTY;
     }
 
     /** Returns the states that a switch leads to from some moments; none if it leads outside. */
-    int cross(Passage passage, int moments) {
+    int cross(SymbolicSwitch passage, int moments) {
         return passage.carry()
                 .map(carry -> carry.image(images.image(moments, passage.guard())))
                 .orElse(Forest.EMPTY);
@@ -124,17 +125,17 @@ final class SymbolicTask {
      * Returns the moments at rest after which no step ever comes. A transition that is feasible stays so until it is due, so
      * the states that wait into such a moment have no step either.
      */
-    int stuck(Mode mode, int moments) {
+    int stuck(SymbolicConfiguration mode, int moments) {
         return mode.saturation().blocked(settled(mode, moments));
     }
 
     /** Returns the moments at which waiting changes nothing, and no urgent switch is open. */
-    int settled(Mode mode, int moments) {
+    int settled(SymbolicConfiguration mode, int moments) {
         return images.image(images.image(moments, mode.still()), mode.patient());
     }
 
     /** Returns one vector for each marking of some moments. Its clocks mean nothing. */
-    int markings(Mode mode, int moments) {
+    int markings(SymbolicConfiguration mode, int moments) {
         if (!mode.dynamics().timed()) {
             return moments;
         }
@@ -149,7 +150,7 @@ final class SymbolicTask {
     }
 
     /** Returns those of some moments from which a switch within the task leads to any of the targets. */
-    int uncross(Passage passage, int moments, int targets) {
+    int uncross(SymbolicSwitch passage, int moments, int targets) {
         return images.image(passage.carry().orElseThrow().sources(moments, targets), passage.guard());
     }
 
@@ -167,7 +168,7 @@ final class SymbolicTask {
     }
 
     /** Returns a root for each configuration, or holds none if the function throws. It must not tidy the forest. */
-    List<Forest.Root> holdEach(ToIntFunction<Mode> set) {
+    List<Forest.Root> holdEach(ToIntFunction<SymbolicConfiguration> set) {
         return Arrays.stream(modes.stream().mapToInt(set).toArray())
                 .mapToObj(forest::hold)
                 .toList();

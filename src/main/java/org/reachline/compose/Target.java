@@ -15,7 +15,7 @@ record Target(Goal goal, IntUnaryOperator select) {
     private static final long MOST_KEPT_RELATIONS = 200_000;
 
     /** Returns all goals of a configuration, reachable or not. */
-    static List<Target> all(SymbolicTask task, Mode mode) {
+    static List<Target> all(SymbolicTask task, SymbolicConfiguration mode) {
         List<Target> targets = new ArrayList<>();
         targets.add(new Target(new Goal(Goal.Kind.DEADLOCK, mode.index(), 0), moments -> dead(task, mode, moments)));
         List<Invariant> invariants = mode.configuration().invariants();
@@ -28,7 +28,7 @@ record Target(Goal goal, IntUnaryOperator select) {
                             ? task.images.image(moments, mode.filters().of(broken))
                             : filterOnce(task, mode, moments, broken)));
         }
-        for (Passage passage : task.leaving(mode)) {
+        for (SymbolicSwitch passage : task.leaving(mode)) {
             if (passage.carry().isEmpty()) {
                 targets.add(new Target(
                         new Goal(Goal.Kind.EXIT, mode.index(), passage.index()),
@@ -38,15 +38,15 @@ record Target(Goal goal, IntUnaryOperator select) {
         return targets;
     }
 
-    private static int filterOnce(SymbolicTask task, Mode mode, int moments, Formula formula) {
+    private static int filterOnce(SymbolicTask task, SymbolicConfiguration mode, int moments, Formula formula) {
         try (Relations scratch = new Relations(task.forest)) {
             return task.images.image(moments, new FormulaFilters(mode.layout(), scratch).of(formula));
         }
     }
 
-    private static int dead(SymbolicTask task, Mode mode, int moments) {
+    private static int dead(SymbolicTask task, SymbolicConfiguration mode, int moments) {
         int dead = task.stuck(mode, moments);
-        for (Passage passage : task.leaving(mode)) {
+        for (SymbolicSwitch passage : task.leaving(mode)) {
             dead = task.forest.difference(dead, task.images.image(dead, passage.guard()));
         }
         return dead;

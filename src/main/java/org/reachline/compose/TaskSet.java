@@ -16,7 +16,7 @@ final class TaskSet implements AutoCloseable {
     private long bytes;
 
     /** {@code part} must not tidy the forest. */
-    TaskSet(SymbolicTask task, ToIntFunction<Mode> part) {
+    TaskSet(SymbolicTask task, ToIntFunction<SymbolicConfiguration> part) {
         this.task = task;
         Interruption.poll();
         roots = task.holdEach(part);
@@ -24,7 +24,7 @@ final class TaskSet implements AutoCloseable {
         task.forest.meter.allocate(bytes);
     }
 
-    int in(Mode mode) {
+    int in(SymbolicConfiguration mode) {
         return root(mode).get();
     }
 
@@ -32,12 +32,12 @@ final class TaskSet implements AutoCloseable {
         return roots.get(configuration).get();
     }
 
-    Forest.Root root(Mode mode) {
+    Forest.Root root(SymbolicConfiguration mode) {
         return roots.get(mode.index());
     }
 
     /** Returns whether it grew. */
-    boolean add(Mode mode, int moments) {
+    boolean add(SymbolicConfiguration mode, int moments) {
         int before = in(mode);
         root(mode).add(moments);
         return in(mode) != before;
@@ -52,7 +52,7 @@ final class TaskSet implements AutoCloseable {
     }
 
     boolean contains(State state) {
-        Mode mode = task.modes.get(state.configuration());
+        SymbolicConfiguration mode = task.modes.get(state.configuration());
         return task.forest.contains(in(mode), mode.vectorOf(state));
     }
 

@@ -4,7 +4,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import org.reachline.compose.diagram.Images;
+import org.reachline.compose.diagram.RelationImages;
 import org.reachline.model.Move;
 import org.reachline.model.task.Goal;
 import org.reachline.model.task.Witness;
@@ -17,7 +17,7 @@ final class Visit {
     /** Stands for the switch of an edge that is a step. */
     static final int NO_SWITCH = -1;
 
-    final Mode mode;
+    final SymbolicConfiguration mode;
     final int[] state;
     final @Nullable Visit parent;
     final int moves;
@@ -25,7 +25,7 @@ final class Visit {
     private final int switchIndex;
 
     /** Makes a visit that an edge leads to from the parent, or with no parent a start of a search. */
-    Visit(Mode mode, int[] state, @Nullable Visit parent, long delay, int switchIndex) {
+    Visit(SymbolicConfiguration mode, int[] state, @Nullable Visit parent, long delay, int switchIndex) {
         this.mode = mode;
         this.state = state;
         this.parent = parent;
@@ -57,7 +57,7 @@ final class Visit {
         }
         int[] moment = new int[source.length];
         Arrays.setAll(moment, level -> mode.layout().levels().get(level).later(source[level], delay));
-        return new Move.Fire(delay, Images.labels(mode.dynamics().step(), moment, state));
+        return new Move.Fire(delay, RelationImages.labels(mode.dynamics().step(), moment, state));
     }
 
     @Override
@@ -69,7 +69,7 @@ final class Visit {
     public int hashCode() {
         long hash = mode.index();
         for (int value : state) {
-            hash = Novelty.mix(hash, value);
+            hash = StateNovelty.mix(hash, value);
         }
         return (int) (hash >>> Integer.SIZE);
     }

@@ -16,13 +16,13 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import org.reachline.catalog.disk.CatalogFolder;
+import org.reachline.catalog.protocol.CatalogRequest;
 import org.reachline.catalog.protocol.Departure;
 import org.reachline.catalog.protocol.Group;
 import org.reachline.catalog.protocol.Listing;
+import org.reachline.catalog.protocol.MemberStanding;
 import org.reachline.catalog.protocol.Position;
-import org.reachline.catalog.protocol.Request;
 import org.reachline.catalog.protocol.Roster;
-import org.reachline.catalog.protocol.Standing;
 import org.reachline.platform.store.Cbor;
 import org.reachline.platform.transport.Peer;
 import org.reachline.platform.transport.Topic;
@@ -85,7 +85,7 @@ class CensusTest {
 
     @Test
     void withNewCredentialsACopyFromOtherAddressesIsStillForeign() throws IOException {
-        Standing whole = waiting("a", under("earlier certificate", MEMBERS), 5);
+        MemberStanding whole = waiting("a", under("earlier certificate", MEMBERS), 5);
         answer("a", whole);
         answer("b", waiting("b", under("another certificate", List.of(new Peer("b", "elsewhere", 1, "b"))), 9));
 
@@ -97,7 +97,7 @@ class CensusTest {
 
     @Test
     void aCopyThatWasFormedAgainDoesNotSpeakForAnOldDiskAgainstAWholeCopy() throws IOException {
-        Standing whole = waiting("a", under("earlier certificate", MEMBERS), 9);
+        MemberStanding whole = waiting("a", under("earlier certificate", MEMBERS), 9);
         answer("a", whole);
         answer("b", waiting("b", Roster.presume(OWN.group(), OWN.since(), LISTING), 5));
         answer("c", waiting("c", OWN, 1));
@@ -112,13 +112,13 @@ class CensusTest {
     @Test
     void aNodeThatARecoveryHasSupersededJoinsNoCallerOfAnEarlierGeneration() throws IOException {
         Group recovered = new Group(1000, List.of(peer("a"), peer("b")));
-        Standing source = standing("a", TestGroup.roster(recovered), recovered.start(), false);
-        Standing foreign = waiting("c", under("another certificate", MEMBERS), 9);
+        MemberStanding source = standing("a", TestGroup.roster(recovered), recovered.start(), false);
+        MemberStanding foreign = waiting("c", under("another certificate", MEMBERS), 9);
         answer("a", source);
         answer("c", foreign);
         CatalogFolder folder = new CatalogFolder(root);
         folder.noteDeparture(Departure.supersededBy(recovered));
-        Custody custody = new Custody(network.join("b"), folder, LISTING);
+        LocalCopyManager custody = new LocalCopyManager(network.join("b"), folder, LISTING);
 
         custody.follow(foreign);
         assertThat(custody.hasCopy()).isFalse();
@@ -132,7 +132,7 @@ class CensusTest {
         for (String name : List.of("a", "b", "c")) {
             Peer self = new Peer(name, peer(name).host(), peer(name).port(), "rack-" + name);
             Position last = new Position(1, 5);
-            answer(name, new Standing(self, OWN, OWN.group(), null, List.of(), 1, last, last, true, false));
+            answer(name, new MemberStanding(self, OWN, OWN.group(), null, List.of(), 1, last, last, true, false));
         }
 
         assertThat(look().majorityCounts()).isTrue();
@@ -164,7 +164,9 @@ class CensusTest {
         Position last = new Position(1, 5);
         for (Peer self : moved) {
             boolean leads = oneLeads && self.equals(moved.getFirst());
-            answer(self.name(), new Standing(self, OWN, OWN.group(), null, List.of(), 1, last, last, true, leads));
+            answer(
+                    self.name(),
+                    new MemberStanding(self, OWN, OWN.group(), null, List.of(), 1, last, last, true, leads));
         }
         Transport link = network.join("operator");
         return Census.take(
@@ -182,13 +184,13 @@ class CensusTest {
     }
 
     /** Gives one answer to each look, and the last to all further ones. Null is a failure. */
-    private void answer(String node, @Nullable Standing... answers) {
+    private void answer(String node, @Nullable MemberStanding... answers) {
         AtomicInteger looks = new AtomicInteger();
         network.join(node).serve(Topic.CATALOG, _ -> {
-            Standing standing = answers[Math.min(looks.getAndIncrement(), answers.length - 1)];
+            MemberStanding standing = answers[Math.min(looks.getAndIncrement(), answers.length - 1)];
             return standing == null
                     ? CompletableFuture.failedFuture(new IOException("busy"))
-                    : CompletableFuture.completedFuture(Cbor.write(Request.Look.Reply.of(standing, false)));
+                    : CompletableFuture.completedFuture(Cbor.write(CatalogRequest.Look.Reply.of(standing, false)));
         });
     }
 
@@ -196,16 +198,17 @@ class CensusTest {
         return Roster.first(new Group(Group.FIRST_GENERATION, members), new Listing(certificate, members));
     }
 
-    private static Standing waiting(String node, Roster roster, long lastIndex) {
+    private static MemberStanding waiting(String node, Roster roster, long lastIndex) {
         return standing(node, roster, new Position(1, lastIndex), false);
     }
 
-    private static Standing leading(String node) {
+    private static MemberStanding leading(String node) {
         return standing(node, OWN, new Position(2, 6), true);
     }
 
-    private static Standing standing(String node, Roster roster, Position last, boolean leads) {
+    private static MemberStanding standing(String node, Roster roster, Position last, boolean leads) {
         List<Peer> strangers = roster.strangers(LISTING);
-        return new Standing(peer(node), roster, roster.group(), null, strangers, last.term(), last, last, leads, leads);
+        return new MemberStanding(
+                peer(node), roster, roster.group(), null, strangers, last.term(), last, last, leads, leads);
     }
 }

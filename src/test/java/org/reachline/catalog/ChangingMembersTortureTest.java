@@ -22,7 +22,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.reachline.catalog.FaultyDisks.Operation;
-import org.reachline.catalog.protocol.Standing;
+import org.reachline.catalog.protocol.MemberStanding;
 import org.reachline.platform.transport.Peer;
 import org.reachline.testing.MemoryNetwork;
 import org.slf4j.LoggerFactory;
@@ -171,7 +171,7 @@ class ChangingMembersTortureTest {
         History kept = history;
         history = new History(random.split());
         settle(group);
-        Standing lost = await(() -> group.standing(group.leader()));
+        MemberStanding lost = await(() -> group.standing(group.leader()));
         stop(group, names());
         for (String name : names()) {
             if (!name.equals(source)) {

@@ -14,8 +14,8 @@ import org.apache.ratis.protocol.RaftGroupId;
 import org.apache.ratis.protocol.RaftPeerId;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.reachline.catalog.protocol.Request;
-import org.reachline.catalog.protocol.Standing;
+import org.reachline.catalog.protocol.CatalogRequest;
+import org.reachline.catalog.protocol.MemberStanding;
 
 class DeposedLeaderTest {
     @TempDir
@@ -26,9 +26,9 @@ class DeposedLeaderTest {
         try (TestGroup group = new TestGroup(root, 3)) {
             // The leader's floor lies before its own term, and so does not stop the snapshot.
             String leader = group.leader();
-            Standing before = await(() -> group.standing(leader));
+            MemberStanding before = await(() -> group.standing(leader));
 
-            byte[] reply = new Request.Raft(before, Request.Raft.Kind.SNAPSHOT, 0, lateSnapshot(before))
+            byte[] reply = new CatalogRequest.Raft(before, CatalogRequest.Raft.Kind.SNAPSHOT, 0, lateSnapshot(before))
                     .send(group.network.join("deposed"), before.member(), Duration.ofMinutes(1))
                     .join()
                     .message();
@@ -39,7 +39,7 @@ class DeposedLeaderTest {
         }
     }
 
-    private static byte[] lateSnapshot(Standing receiver) {
+    private static byte[] lateSnapshot(MemberStanding receiver) {
         InstallSnapshotRequestProto.Builder request =
                 InstallSnapshotRequestProto.newBuilder().setLeaderTerm(receiver.term() - 1);
         request.getSnapshotChunkBuilder().setRequestIndex(1);

@@ -27,7 +27,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.reachline.catalog.disk.CatalogFolder;
 import org.reachline.catalog.guard.Survey;
-import org.reachline.catalog.raft.Tuning;
+import org.reachline.catalog.raft.MemberTuning;
 import org.reachline.platform.store.Folders;
 
 class DiskFaultTest {
@@ -164,7 +164,8 @@ class DiskFaultTest {
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void aMemberThatCannotWriteAcknowledgesNothingAndRecoversByItself(boolean onLeader) throws IOException {
-        Tuning steady = new Tuning(Tuning.DEFAULT.electionTimeout().dividedBy(2), TestGroup.QUICK.snapshotAfterBytes());
+        MemberTuning steady = new MemberTuning(
+                MemberTuning.DEFAULT.electionTimeout().dividedBy(2), TestGroup.QUICK.snapshotAfterBytes());
         try (TestGroup group = new TestGroup(root, 2, steady, Survey::floor)) {
             group.put("job", "first");
             String leader = group.leader();

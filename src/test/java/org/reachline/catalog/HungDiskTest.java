@@ -23,12 +23,12 @@ import org.junit.jupiter.api.io.TempDir;
 import org.reachline.catalog.FaultyDisks.Operation;
 import org.reachline.catalog.guard.Survey;
 import org.reachline.catalog.protocol.Position;
-import org.reachline.catalog.raft.Tuning;
+import org.reachline.catalog.raft.MemberTuning;
 import org.reachline.platform.transport.Peer;
 
 /** One member of three has a disk that neither works nor fails. */
 class HungDiskTest {
-    private static final Tuning IMPATIENT = new Tuning(
+    private static final MemberTuning IMPATIENT = new MemberTuning(
             TestGroup.QUICK.electionTimeout(),
             TestGroup.QUICK.snapshotAfterBytes(),
             TestGroup.QUICK.checkEvery(),

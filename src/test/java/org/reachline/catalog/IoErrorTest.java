@@ -23,13 +23,13 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import org.reachline.catalog.guard.Survey;
-import org.reachline.catalog.raft.Tuning;
+import org.reachline.catalog.raft.MemberTuning;
 import org.reachline.platform.store.Folders;
 
 /** Reads and writes that fail, on copies whose bytes are sound. */
 class IoErrorTest {
-    static final Tuning WATCHFUL =
-            new Tuning(TestGroup.QUICK.electionTimeout(), TestGroup.QUICK.snapshotAfterBytes(), Duration.ofMillis(200));
+    static final MemberTuning WATCHFUL = new MemberTuning(
+            TestGroup.QUICK.electionTimeout(), TestGroup.QUICK.snapshotAfterBytes(), Duration.ofMillis(200));
 
     @TempDir
     Path root;

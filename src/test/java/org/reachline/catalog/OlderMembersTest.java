@@ -13,15 +13,15 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.reachline.catalog.guard.Survey;
+import org.reachline.catalog.protocol.MemberStanding;
 import org.reachline.catalog.protocol.Roster;
-import org.reachline.catalog.protocol.Standing;
-import org.reachline.catalog.raft.Tuning;
+import org.reachline.catalog.raft.MemberTuning;
 import org.reachline.platform.transport.Peer;
 
 /** A log or a disk that names earlier members must neither serve, nor make the present ones give up their copies. */
 class OlderMembersTest {
     private static final int LONG_LOG_WRITES = 24;
-    private static final Tuning NO_SNAPSHOTS = new Tuning(TestGroup.QUICK.electionTimeout(), 64 << 20);
+    private static final MemberTuning NO_SNAPSHOTS = new MemberTuning(TestGroup.QUICK.electionTimeout(), 64 << 20);
 
     @TempDir
     Path root;
@@ -270,7 +270,7 @@ class OlderMembersTest {
             group.stop(name);
             group.wipe(name);
             group.start(name);
-            await(() -> group.standing(name).filter(Standing::holdsLog));
+            await(() -> group.standing(name).filter(MemberStanding::holdsLog));
             others.forEach(other -> group.network.cut(other, name));
         } while (await(() -> group.standing(name)).last().index() > LONG_LOG_WRITES - 6);
     }

@@ -32,9 +32,9 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import org.reachline.catalog.FaultyDisks.Operation;
+import org.reachline.catalog.protocol.CatalogRequest;
 import org.reachline.catalog.protocol.Group;
-import org.reachline.catalog.protocol.Request;
-import org.reachline.catalog.protocol.Standing;
+import org.reachline.catalog.protocol.MemberStanding;
 import org.reachline.platform.store.Cbor;
 import org.reachline.platform.transport.Peer;
 import org.reachline.platform.transport.Transport;
@@ -254,7 +254,7 @@ class RecoveryDiskTest {
             Transport withTightDisk = Reflection.newProxy(
                     Transport.class,
                     (_, method, arguments) ->
-                            isCall(Request.Probe.class, method, arguments) && arguments[0].equals(peer(tight))
+                            isCall(CatalogRequest.Probe.class, method, arguments) && arguments[0].equals(peer(tight))
                                     ? CompletableFuture.completedFuture(Cbor.write(10_000L))
                                     : method.invoke(link, arguments));
 
@@ -280,7 +280,7 @@ class RecoveryDiskTest {
                 Transport withoutEntriesForY = Reflection.newProxy(
                         Transport.class,
                         (_, method, arguments) ->
-                                isCall(Request.Raft.class, method, arguments) && arguments[0].equals(peer("y"))
+                                isCall(CatalogRequest.Raft.class, method, arguments) && arguments[0].equals(peer("y"))
                                         ? CompletableFuture.failedFuture(new IOException("No space left on device"))
                                         : method.invoke(link, arguments));
                 group.start(withoutEntriesForY, listing(group.peers()));
@@ -291,14 +291,14 @@ class RecoveryDiskTest {
 
             assertThat(recovery.members())
                     .allMatch(member -> group.standing(member.name())
-                            .filter(Standing::holdsLog)
+                            .filter(MemberStanding::holdsLog)
                             .isPresent());
         }
     }
 
     /** The other recovery runs while this one probes, while its request is on its way, or while the copy is fetched. */
     @ParameterizedTest
-    @ValueSource(classes = {Request.Probe.class, Request.Restart.class, Request.ListFiles.class})
+    @ValueSource(classes = {CatalogRequest.Probe.class, CatalogRequest.Restart.class, CatalogRequest.ListFiles.class})
     void aRecoveryThatAnotherHasOvertakenChangesNothing(Class<?> heldCall) throws Exception {
         try (TestGroup group = new TestGroup(root, 1);
                 ExecutorService threads = Executors.newCachedThreadPool()) {
@@ -309,7 +309,7 @@ class RecoveryDiskTest {
             CompletableFuture<Void> released = new CompletableFuture<>();
             group.start("x");
             group.start(holding(group.network.join("y"), heldCall, reached, released), listing(group.peers()));
-            Peer winner = peer(heldCall == Request.Restart.class ? "y" : "x");
+            Peer winner = peer(heldCall == CatalogRequest.Restart.class ? "y" : "x");
             Transport link = holding(group.network.join("slow"), heldCall, reached, released);
             CatalogAdmin slow = new CatalogAdmin(link, List.of(peer("a"), peer("x")));
             Future<?> overtaken = threads.submit(() -> slow.recover(List.of(peer("y")), false));
@@ -335,12 +335,12 @@ class RecoveryDiskTest {
             if (isCall(type, method, arguments)) {
                 reached.complete(null);
                 released.join();
-                if (Cbor.read((byte[]) arguments[2], Request.class) instanceof Request.Restart early) {
+                if (Cbor.read((byte[]) arguments[2], CatalogRequest.class) instanceof CatalogRequest.Restart early) {
                     // A lower generation than the other recovery's would be refused for that alone.
                     Group later = new Group(
                             early.successors().generation() + 5000,
                             early.successors().members());
-                    arguments[2] = Cbor.write(new Request.Restart(
+                    arguments[2] = Cbor.write(new CatalogRequest.Restart(
                             later, early.absent(), early.certificates(), early.copies(), early.seen(), early.lender()));
                 }
             }
@@ -349,7 +349,8 @@ class RecoveryDiskTest {
     }
 
     private static boolean isCall(Class<?> type, Method method, Object[] arguments) {
-        return method.getName().equals("call") && type.isInstance(Cbor.read((byte[]) arguments[2], Request.class));
+        return method.getName().equals("call")
+                && type.isInstance(Cbor.read((byte[]) arguments[2], CatalogRequest.class));
     }
 
     private void startUnwritable(TestGroup group, String name) throws IOException {

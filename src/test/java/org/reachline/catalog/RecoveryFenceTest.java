@@ -30,7 +30,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import org.reachline.catalog.FaultyDisks.Operation;
-import org.reachline.catalog.protocol.Request;
+import org.reachline.catalog.protocol.CatalogRequest;
 import org.reachline.platform.store.Cbor;
 import org.reachline.platform.transport.Peer;
 import org.reachline.platform.transport.Transport;
@@ -149,7 +149,7 @@ class RecoveryFenceTest {
     void aLenderServesAgainIfTheRecoveryIsGivenUp() throws Exception {
         try (TestGroup group = soleMemberWithFullDisk()) {
             AtomicBoolean fenced = new AtomicBoolean();
-            startFounder(group, call -> fenced.getAndSet(fenced.get() || call instanceof Request.Fence));
+            startFounder(group, call -> fenced.getAndSet(fenced.get() || call instanceof CatalogRequest.Fence));
 
             assertThatThrownBy(() -> group.admin().recover(List.of(peer("new")), false))
                     .hasMessageContaining("[a] no longer told what they hold");
@@ -199,19 +199,19 @@ class RecoveryFenceTest {
 
     /** Leaves the generation on the disk of a stopped node, which has called nobody as its member. */
     private static void recoverOnAFounderThatDies(TestGroup group) throws Exception {
-        startFounder(group, call -> call instanceof Request.Ask);
+        startFounder(group, call -> call instanceof CatalogRequest.Ask);
         List<Peer> members = group.admin().recover(List.of(peer("new")), false).members();
         assertThat(members).containsExactly(peer("new"));
         group.stop("new");
     }
 
-    private static void startFounder(TestGroup group, Predicate<Request<?>> isLost) throws IOException {
+    private static void startFounder(TestGroup group, Predicate<CatalogRequest<?>> isLost) throws IOException {
         Transport link = group.network.join("new");
         group.start(
                 Reflection.newProxy(
                         Transport.class,
                         (_, method, arguments) -> method.getName().equals("call")
-                                        && isLost.test(Cbor.read((byte[]) arguments[2], Request.class))
+                                        && isLost.test(Cbor.read((byte[]) arguments[2], CatalogRequest.class))
                                 ? CompletableFuture.failedFuture(new IOException("the call is lost"))
                                 : method.invoke(link, arguments)),
                 listing(group.peers()));

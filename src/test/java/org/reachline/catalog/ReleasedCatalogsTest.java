@@ -20,14 +20,15 @@ import org.reachline.catalog.disk.CatalogFolder;
 import org.reachline.catalog.disk.Copy;
 import org.reachline.catalog.guard.Survey;
 import org.reachline.catalog.protocol.Group;
+import org.reachline.catalog.raft.MemberTuning;
 import org.reachline.catalog.raft.StoredRoster;
-import org.reachline.catalog.raft.Tuning;
 import org.reachline.testing.MemoryNetwork;
 import org.reachline.testing.ReleasedFiles;
 
 /** The first start on the catalog of a released version, which converts it. */
 class ReleasedCatalogsTest {
-    private static final Tuning HASTY = new Tuning(Duration.ofMillis(50), Tuning.DEFAULT.snapshotAfterBytes());
+    private static final MemberTuning HASTY =
+            new MemberTuning(Duration.ofMillis(50), MemberTuning.DEFAULT.snapshotAfterBytes());
 
     @TempDir
     Path root;

@@ -24,9 +24,9 @@ import java.util.function.Function;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.reachline.catalog.protocol.CatalogRequest;
 import org.reachline.catalog.protocol.Group;
-import org.reachline.catalog.protocol.Request;
-import org.reachline.catalog.protocol.Standing;
+import org.reachline.catalog.protocol.MemberStanding;
 import org.reachline.platform.store.Cbor;
 import org.reachline.platform.transport.Peer;
 import org.reachline.platform.transport.Topic;
@@ -144,7 +144,7 @@ class RepeatedChangeTest {
                     slowlyServing(group.network.join("spare"), eachPart),
                     group.folder("spare"),
                     TestGroup.listing(group.peers()))) {
-                var _ = new Request.Regroup(new Group(1, List.of(peer("a"), peer("spare"))))
+                var _ = new CatalogRequest.Regroup(new Group(1, List.of(peer("a"), peer("spare"))))
                         .send(group.network.join("interrupted"), peer("a"), Duration.ofMinutes(5));
                 await(() -> group.standing("a").filter(leader -> leader.joining() != null));
 
@@ -161,7 +161,7 @@ class RepeatedChangeTest {
             AtomicInteger parts = new AtomicInteger();
             startRefusing(group, "small", call -> isPartOfSnapshot(call) && parts.incrementAndGet() % 2 == 0);
 
-            assertThatThrownBy(new Request.Regroup(new Group(1, List.of(peer("a"), peer("small"))))
+            assertThatThrownBy(new CatalogRequest.Regroup(new Group(1, List.of(peer("a"), peer("small"))))
                             .send(group.network.join("first"), peer(group.leader()), Duration.ofMinutes(2))::join)
                     .hasMessageContaining("keeps breaking off: small: java.io.IOException: refused");
 
@@ -178,17 +178,17 @@ class RepeatedChangeTest {
                 startRefusing(
                         group,
                         name,
-                        call -> call instanceof Request.Raft raft
+                        call -> call instanceof CatalogRequest.Raft raft
                                 && raft.caller().standsOutside());
             }
             awaitTrue(() -> {
                 group.leads().keySet().forEach(leader -> {
-                    var _ = new Request.Regroup(new Group(1, group.peers()).without(leader))
+                    var _ = new CatalogRequest.Regroup(new Group(1, group.peers()).without(leader))
                             .send(group.network.join("operator"), peer(leader), Duration.ofSeconds(1));
                 });
                 return group.names.stream()
                         .anyMatch(name -> group.standing(name)
-                                .filter(Standing::standsOutside)
+                                .filter(MemberStanding::standsOutside)
                                 .isPresent());
             });
             // The entry is written just after it takes effect.
@@ -212,7 +212,7 @@ class RepeatedChangeTest {
             group.stop(group.names);
             group.start("a");
             AtomicBoolean busy = new AtomicBoolean();
-            startRefusing(group, "b", call -> call instanceof Request.Look && busy.getAndSet(false));
+            startRefusing(group, "b", call -> call instanceof CatalogRequest.Look && busy.getAndSet(false));
             for (String name : List.of("a", "b")) {
                 awaitTrue(() -> !group.member(name).members().isEmpty());
             }
@@ -224,11 +224,12 @@ class RepeatedChangeTest {
         }
     }
 
-    private static boolean isPartOfSnapshot(Request<?> call) {
-        return call instanceof Request.Raft raft && raft.kind() == Request.Raft.Kind.SNAPSHOT;
+    private static boolean isPartOfSnapshot(CatalogRequest<?> call) {
+        return call instanceof CatalogRequest.Raft raft && raft.kind() == CatalogRequest.Raft.Kind.SNAPSHOT;
     }
 
-    private static void startRefusing(TestGroup group, String name, Predicate<Request<?>> refused) throws IOException {
+    private static void startRefusing(TestGroup group, String name, Predicate<CatalogRequest<?>> refused)
+            throws IOException {
         Transport transport = holdingUp(
                 group.network.join(name),
                 call -> refused.test(call)
@@ -247,7 +248,7 @@ class RepeatedChangeTest {
     }
 
     /** Returns a transport that serves each call only once a future has completed. */
-    private static Transport holdingUp(Transport transport, Function<Request<?>, CompletableFuture<Void>> gate) {
+    private static Transport holdingUp(Transport transport, Function<CatalogRequest<?>, CompletableFuture<Void>> gate) {
         return Reflection.newProxy(Transport.class, (_, method, arguments) -> {
             if (!method.getName().equals("serve")) {
                 return method.invoke(transport, arguments);
@@ -256,7 +257,8 @@ class RepeatedChangeTest {
             var service = (Function<byte[], CompletableFuture<byte[]>>) arguments[1];
             transport.serve(
                     (Topic) arguments[0],
-                    request -> gate.apply(Cbor.read(request, Request.class)).thenCompose(_ -> service.apply(request)));
+                    request -> gate.apply(Cbor.read(request, CatalogRequest.class))
+                            .thenCompose(_ -> service.apply(request)));
             return null;
         });
     }

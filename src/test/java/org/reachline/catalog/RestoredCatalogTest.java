@@ -13,7 +13,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.reachline.catalog.protocol.Standing;
+import org.reachline.catalog.protocol.MemberStanding;
 import org.reachline.platform.transport.Peer;
 
 /** A restore cuts a history off, and no disk of that history may be merged with the one that follows. */
@@ -93,7 +93,7 @@ class RestoredCatalogTest {
             for (String name : nodes) {
                 group.start(name, members);
             }
-            group.names.forEach(name -> await(() -> group.standing(name).filter(Standing::admitted)));
+            group.names.forEach(name -> await(() -> group.standing(name).filter(MemberStanding::admitted)));
 
             group.admin(members).recover(List.of(), false);
 

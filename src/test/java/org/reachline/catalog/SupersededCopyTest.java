@@ -17,10 +17,10 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.reachline.catalog.disk.CatalogFolder;
+import org.reachline.catalog.protocol.CatalogRequest;
 import org.reachline.catalog.protocol.Generations;
 import org.reachline.catalog.protocol.Group;
-import org.reachline.catalog.protocol.Request;
-import org.reachline.catalog.protocol.Standing;
+import org.reachline.catalog.protocol.MemberStanding;
 import org.reachline.platform.transport.Peer;
 
 /** A copy that was set aside may still be the only one that holds a write. */
@@ -79,8 +79,8 @@ class SupersededCopyTest {
             long generation = await(() -> group.standing("b")).term() + 5000;
             // The source is not admitted, so it tells b of the new generation and never sends it.
             List<Peer> successors = List.of(peer("a"), peer(successor), peer("e"));
-            Standing seen = await(() -> group.standing("a"));
-            new Request.Restart(new Group(generation, successors), List.of(), Set.of(), List.of(), seen, null)
+            MemberStanding seen = await(() -> group.standing("a"));
+            new CatalogRequest.Restart(new Group(generation, successors), List.of(), Set.of(), List.of(), seen, null)
                     .send(group.network.join("operator"), peer("a"), Duration.ofMinutes(1))
                     .join();
             awaitTrue(() -> Files.exists(CopyFiles.aside(group, "b").resolve("1/1")));
@@ -212,7 +212,7 @@ class SupersededCopyTest {
         group.start(names);
         names.forEach(name -> TestGroup.await(() -> group.standing(name)));
         new CatalogAdmin(group.network.join("operator"), group.peers(), note).recover(List.of(), false);
-        Standing recovered = TestGroup.await(() -> group.standing(names.getFirst()));
+        MemberStanding recovered = TestGroup.await(() -> group.standing(names.getFirst()));
         group.add("spare-of-" + names.getFirst() + recovered.group().generation());
         long term = TestGroup.await(() -> group.standing(names.getFirst())).term();
         group.stop(group.runningNames());

@@ -30,13 +30,13 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.reachline.catalog.guard.Floor;
 import org.reachline.catalog.guard.Survey;
+import org.reachline.catalog.protocol.CatalogRequest;
 import org.reachline.catalog.protocol.Group;
 import org.reachline.catalog.protocol.Listing;
+import org.reachline.catalog.protocol.MemberStanding;
 import org.reachline.catalog.protocol.Position;
-import org.reachline.catalog.protocol.Request;
 import org.reachline.catalog.protocol.Roster;
-import org.reachline.catalog.protocol.Standing;
-import org.reachline.catalog.raft.Tuning;
+import org.reachline.catalog.raft.MemberTuning;
 import org.reachline.platform.store.Folders;
 import org.reachline.platform.transport.Peer;
 import org.reachline.platform.transport.Transport;
@@ -44,7 +44,7 @@ import org.reachline.testing.MemoryNetwork;
 
 /** Catalog members in one process, whose network and disks a test can tamper with. Thread-safe. */
 final class TestGroup implements AutoCloseable {
-    static final Tuning QUICK = new Tuning(Duration.ofMillis(250), 64 << 10);
+    static final MemberTuning QUICK = new MemberTuning(Duration.ofMillis(250), 64 << 10);
 
     private static final Duration PATIENCE = Duration.ofSeconds(60);
 
@@ -52,7 +52,7 @@ final class TestGroup implements AutoCloseable {
     final List<String> names;
 
     private final Path root;
-    private final Tuning tuning;
+    private final MemberTuning tuning;
     private final Function<Survey, Optional<Floor>> admission;
     private final Map<String, CatalogMember> running = new ConcurrentHashMap<>();
 
@@ -61,7 +61,8 @@ final class TestGroup implements AutoCloseable {
         this(root, size, QUICK, Survey::floor);
     }
 
-    TestGroup(Path root, int size, Tuning tuning, Function<Survey, Optional<Floor>> admission) throws IOException {
+    TestGroup(Path root, int size, MemberTuning tuning, Function<Survey, Optional<Floor>> admission)
+            throws IOException {
         this.root = root;
         this.tuning = tuning;
         this.admission = admission;
@@ -259,10 +260,10 @@ final class TestGroup implements AutoCloseable {
         runningNames().forEach(this::awaitCaughtUp);
     }
 
-    Optional<Standing> standing(String name) {
-        return new Request.Look()
+    Optional<MemberStanding> standing(String name) {
+        return new CatalogRequest.Look()
                 .send(network.join("observer"), MemoryNetwork.peer(name), PATIENCE)
-                .handle((reply, _) -> Optional.ofNullable(reply).map(Request.Look.Reply::standing))
+                .handle((reply, _) -> Optional.ofNullable(reply).map(CatalogRequest.Look.Reply::standing))
                 .join();
     }
 

@@ -19,10 +19,10 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
-import org.reachline.check.Against;
 import org.reachline.check.Counterexample;
 import org.reachline.check.Finding;
 import org.reachline.check.Result;
+import org.reachline.check.RevisionComparison;
 import org.reachline.check.report.Json;
 import org.reachline.cluster.local.LocalChecker;
 import org.reachline.model.language.ModelReader;
@@ -75,7 +75,7 @@ final class ComparisonTest {
     void aFindingThatIsNoLongerLookedForIsUncheckedAndNotFixed(String from, String to) throws IOException {
         String revised = BROKEN_IN_B.replaceAll("\\b" + from + "\\b", to);
 
-        Against against = compare(BROKEN_IN_B, revised);
+        RevisionComparison against = compare(BROKEN_IN_B, revised);
 
         assertThat(against.fixed()).isEmpty();
         assertThat(against.unchecked()).containsExactly("B.stays");
@@ -100,7 +100,7 @@ final class ComparisonTest {
     void aKnownStandstillHidesNoNewOne(String method) throws IOException {
         String both = STANDS_IN_B.replace("C { instance m : Belt", "C { instance m : Jam");
 
-        Against against = compare(STANDS_IN_B, both, method);
+        RevisionComparison against = compare(STANDS_IN_B, both, method);
 
         assertThat(against.fresh()).containsExactly("no_standstill in C");
         assertThat(against.known()).containsExactly("no_standstill in B");
@@ -128,7 +128,7 @@ final class ComparisonTest {
     @ParameterizedTest
     @ValueSource(strings = {"allow no_standstill", "allow no_standstill in B"})
     void aWaiverFixesNothing(String waiver) throws IOException {
-        Against against = compare(STANDS_IN_B, STANDS_IN_B + waiver);
+        RevisionComparison against = compare(STANDS_IN_B, STANDS_IN_B + waiver);
 
         assertThat(against.fixed()).isEmpty();
         assertThat(against.unchecked()).containsExactly("no_standstill in B");
@@ -507,7 +507,7 @@ final class ComparisonTest {
         String stored = """
                 {"modules": [], "edits": [], "new": ["no_standstill"], "known": ["deadlock in A"], "fixed": []}""";
 
-        Against against = Json.read(stored.getBytes(StandardCharsets.UTF_8), Against.class);
+        RevisionComparison against = Json.read(stored.getBytes(StandardCharsets.UTF_8), RevisionComparison.class);
 
         assertThat(against.unchecked()).isEmpty();
         assertThat(against.isNew(new Finding(Counterexample.Kind.PROPERTY, "no_standstill", null, "B")))
@@ -590,7 +590,7 @@ final class ComparisonTest {
     @Test
     void aFailingPropertyThatIsRewrittenIsNotFixed() throws IOException {
         String old = PARTS + "configuration A { instance m : Belt }  property home : AG m.a";
-        Against against = compare(old, old.replace("AG", "EF"));
+        RevisionComparison against = compare(old, old.replace("AG", "EF"));
 
         assertThat(against.fixed()).isEmpty();
         assertThat(against.unchecked()).containsExactly("home");
@@ -607,7 +607,7 @@ final class ComparisonTest {
                             .join())
                     .toList();
 
-            assertThat(Against.add(results.getFirst(), results.getLast(), revised)
+            assertThat(RevisionComparison.add(results.getFirst(), results.getLast(), revised)
                             .against()
                             .weakened())
                     .containsExactly("property few is changed");
@@ -649,7 +649,7 @@ final class ComparisonTest {
         assertThat(compare(text, text.replace("idle5099", "other")).fresh()).hasSize(1);
     }
 
-    private Against compare(String old, String revised, String... options) throws IOException {
+    private RevisionComparison compare(String old, String revised, String... options) throws IOException {
         return check(old, revised, ObjectArrays.concat("--json", options))
                 .results()
                 .getFirst()

@@ -22,8 +22,8 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.reachline.check.Against;
 import org.reachline.check.Result;
+import org.reachline.check.RevisionComparison;
 import org.reachline.cluster.ClusterFile;
 import org.reachline.cluster.node.Node;
 import org.reachline.cluster.node.NodeConfig;
@@ -98,14 +98,14 @@ class MorningTest {
                 .expect(1)
                 .results();
 
-        Against against = results.getFirst().against();
+        RevisionComparison against = results.getFirst().against();
         assertThat(against.modules()).containsExactly("B", "C");
         assertThat(against.fresh()).containsExactly("deadlock in C");
         assertThat(against.known()).containsExactly("A.dark");
         assertThat(against.fixed()).isEmpty();
         assertThat(against.unchecked()).containsExactly("B.bright");
         assertThat(results.getLast().against())
-                .isEqualTo(new Against(
+                .isEqualTo(new RevisionComparison(
                         List.of(),
                         List.of(),
                         List.of(),
@@ -141,7 +141,7 @@ class MorningTest {
 
     @Test
     void aCheckThatStopsEarlyClaimsNoFix() {
-        Against against = run("check", "--data", "--json", "--fail-fast", "--against", old, old)
+        RevisionComparison against = run("check", "--data", "--json", "--fail-fast", "--against", old, old)
                 .expect(1)
                 .results()
                 .getFirst()
@@ -172,7 +172,8 @@ class MorningTest {
         Path endless =
                 write("endless.tnces", "module M { place p  transition t : -> p } configuration C { instance m : M }");
 
-        Against against = run("check", "--data", "--json", "--max-states=1000", "--against", endless, revised)
+        RevisionComparison against = run(
+                        "check", "--data", "--json", "--max-states=1000", "--against", endless, revised)
                 .expect(1)
                 .results()
                 .getFirst()

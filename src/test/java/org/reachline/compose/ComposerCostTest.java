@@ -40,7 +40,8 @@ class ComposerCostTest {
     })
     void answersPlantsWithShortCounterexamples(Family family, double states, long maxPolls) {
         Model model = plant(family, states);
-        assertThat(compose(model, Tuning.DEFAULT, PLENTY_BYTES, maxPolls).witnesses())
+        assertThat(compose(model, CompositionTuning.DEFAULT, PLENTY_BYTES, maxPolls)
+                        .witnesses())
                 .isNotEmpty()
                 .allMatch(witness -> witness.moves().size() <= READABLE_MOVES);
     }
@@ -48,13 +49,13 @@ class ComposerCostTest {
     /** Ticking whole sets takes twice as many polls. */
     @Test
     void ticksOnlyWhatIsNewOnAPalletLoop() {
-        compose(plant(Family.PALLETS, 1e7), Tuning.DEFAULT, PLENTY_BYTES, 1_100);
+        compose(plant(Family.PALLETS, 1e7), CompositionTuning.DEFAULT, PLENTY_BYTES, 1_100);
     }
 
     /** Ticking only new parts takes seven times as many polls. */
     @Test
     void ticksWholeSetsWherePhasesMixFreely() {
-        compose(Models.parse(Lines.endless(7, 20, "")), Tuning.DEFAULT, PLENTY_BYTES, 250);
+        compose(Models.parse(Lines.endless(7, 20, "")), CompositionTuning.DEFAULT, PLENTY_BYTES, 250);
     }
 
     @Test
@@ -66,7 +67,7 @@ class ComposerCostTest {
                 transition e%1$d : eat%1$d -> think%1$d + fork%1$d + fork%2$d
                 """);
         Model model = Models.parse("module Table {" + table + "} configuration C { instance t : Table }");
-        assertThat(compose(model, Tuning.DEFAULT, PLENTY_BYTES, 600).witnesses())
+        assertThat(compose(model, CompositionTuning.DEFAULT, PLENTY_BYTES, 600).witnesses())
                 .singleElement()
                 .matches(witness -> witness.moves().size() == 100);
     }
@@ -82,14 +83,15 @@ class ComposerCostTest {
                 transition boom : ok + 175 * b0 + 200 * b1 + 225 * b2 -> 175 * a0 + 200 * a1 + 225 * a2
                   when b0 < 176 and b1 < 201 and b2 < 226 }
                 configuration C { instance m : M }""");
-        assertThat(compose(model, Tuning.DEFAULT, PLENTY_BYTES, 600).witnesses())
+        assertThat(compose(model, CompositionTuning.DEFAULT, PLENTY_BYTES, 600).witnesses())
                 .singleElement()
                 .matches(witness -> witness.moves().size() < 1_000);
     }
 
     @Test
     void aSearchOnSetsThatIsGivenUpHalfwayLeavesTheDiagramsSound() {
-        Tuning shortTurns = new Tuning(Tuning.DEFAULT.grain(), 0, Long.MAX_VALUE, 0, 0);
+        CompositionTuning shortTurns =
+                new CompositionTuning(CompositionTuning.DEFAULT.grain(), 0, Long.MAX_VALUE, 0, 0);
         assertThat(compose(plant(Family.SAFETY, 1e7), shortTurns, PLENTY_BYTES, Long.MAX_VALUE)
                         .witnesses())
                 .isNotEmpty();
@@ -100,7 +102,7 @@ class ComposerCostTest {
         String idling = repeat(10, "transition idle%1$d : ->\n");
         Model model = Models.parse("module M { place left = 2999 transition use : left ->\n" + idling
                 + "} configuration C { instance m : M } firing concurrent");
-        Outcome outcome = compose(model, Tuning.DEFAULT, 150 << 20, Long.MAX_VALUE);
+        Outcome outcome = compose(model, CompositionTuning.DEFAULT, 150 << 20, Long.MAX_VALUE);
         assertThat(outcome.shares().getFirst().states()).isEqualTo(3_000);
         assertThat(outcome.shares().getFirst().edges()).isEqualTo(2_999 * 2_047 + 1_023);
     }
@@ -145,7 +147,7 @@ class ComposerCostTest {
                         repeat(sizes.size(), "b%1$d.load + "),
                         sizes.stream().mapToInt(size -> size).sum()));
 
-        compose(model, Tuning.DEFAULT, PLENTY_BYTES, 300);
+        compose(model, CompositionTuning.DEFAULT, PLENTY_BYTES, 300);
     }
 
     /** All that a composition has built hangs on what polls its budget. The pool has had that memory back. */
@@ -199,7 +201,7 @@ class ComposerCostTest {
     }
 
     /** Also asserts that every witness replays, and that all memory is given back. */
-    private static Outcome compose(Model model, Tuning tuning, long bytes, long maxPolls) {
+    private static Outcome compose(Model model, CompositionTuning tuning, long bytes, long maxPolls) {
         MemoryPool memory = new MemoryPool(bytes);
         AtomicLong polls = new AtomicLong();
         Outcome outcome = new Composer(Store.NONE, memory, tuning)

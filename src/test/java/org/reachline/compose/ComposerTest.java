@@ -222,7 +222,10 @@ class ComposerTest {
 
     private Composer challengedAfter(long work) {
         return new Composer(
-                Store.NONE, memory, new Tuning(Tuning.DEFAULT.grain(), Tuning.DEFAULT.tidyBytes(), work, 0, 0));
+                Store.NONE,
+                memory,
+                new CompositionTuning(
+                        CompositionTuning.DEFAULT.grain(), CompositionTuning.DEFAULT.tidyBytes(), work, 0, 0));
     }
 
     private Composition compose(String text) {

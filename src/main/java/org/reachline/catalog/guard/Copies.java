@@ -6,8 +6,8 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
 import org.reachline.catalog.protocol.Generations;
+import org.reachline.catalog.protocol.MemberStanding;
 import org.reachline.catalog.protocol.Roster;
-import org.reachline.catalog.protocol.Standing;
 
 /**
  * Ranks copies of one catalog. Their logs' ends are not enough for that: old disks that have missed a change of members
@@ -15,32 +15,32 @@ import org.reachline.catalog.protocol.Standing;
  *
  * @param withoutCopy the names of the nodes that answered that they have none
  */
-public record Copies(List<Standing> standings, Set<String> withoutCopy) {
+public record Copies(List<MemberStanding> standings, Set<String> withoutCopy) {
     /** Returns the copy to go on from. It has an empty log only if all have. */
-    public Optional<Standing> best() {
+    public Optional<MemberStanding> best() {
         return best(_ -> true);
     }
 
     /** Of equally good copies, returns one that is preferred. */
-    public Optional<Standing> best(Predicate<Standing> preferred) {
+    public Optional<MemberStanding> best(Predicate<MemberStanding> preferred) {
         return standings.stream()
-                .max(Comparator.comparing(Standing::holdsLog)
+                .max(Comparator.comparing(MemberStanding::holdsLog)
                         .thenComparing(standing -> standing.group().generation(), Generations::compare)
                         .thenComparing(standing -> !isStale(standing))
-                        .thenComparing(Standing::last)
+                        .thenComparing(MemberStanding::last)
                         .thenComparing(preferred::test));
     }
 
     /** Tells whether a copy lacks a change of members that another one holds. */
-    public boolean isStale(Standing copy) {
+    public boolean isStale(MemberStanding copy) {
         return missedBy(copy).isPresent();
     }
 
     /** Returns the newest members that a copy lacks and another one holds. */
-    public Optional<Roster> missedBy(Standing copy) {
+    public Optional<Roster> missedBy(MemberStanding copy) {
         return standings.stream()
-                .filter(Standing::reachesRoster)
-                .map(Standing::roster)
+                .filter(MemberStanding::reachesRoster)
+                .map(MemberStanding::roster)
                 .filter(roster -> copy.lacks(roster) && !isUndone(roster))
                 .max(Comparator.comparing(Roster::since));
     }
@@ -50,7 +50,7 @@ public record Copies(List<Standing> standings, Set<String> withoutCopy) {
      * together with those that hold nothing they are most of its members. A minority of bad disks cannot cause that.
      */
     public boolean isUndone(Roster roster) {
-        List<Standing> members = standings.stream()
+        List<MemberStanding> members = standings.stream()
                 .filter(standing -> roster.group().contains(standing.member()))
                 .toList();
         long without = roster.group().names().stream()

@@ -6,8 +6,8 @@ import java.util.Set;
 import java.util.stream.Stream;
 import org.reachline.catalog.protocol.Departure;
 import org.reachline.catalog.protocol.Group;
+import org.reachline.catalog.protocol.MemberStanding;
 import org.reachline.catalog.protocol.Roster;
-import org.reachline.catalog.protocol.Standing;
 import org.reachline.platform.transport.Peer;
 
 /**
@@ -15,7 +15,7 @@ import org.reachline.platform.transport.Peer;
  *
  * @param withoutCopy the names of the nodes that answered that they have no copy
  */
-public record Survey(Standing own, List<Standing> others, Set<String> withoutCopy) {
+public record Survey(MemberStanding own, List<MemberStanding> others, Set<String> withoutCopy) {
     /** Is more terms than a catalog can have gone through beyond its backup, if the clock is too slow to tell. */
     private static final long RESTORE_LEAP = 1000;
 
@@ -45,8 +45,8 @@ public record Survey(Standing own, List<Standing> others, Set<String> withoutCop
      * those that a connection file names and no copy has heard of.
      */
     public List<String> silent() {
-        Standing best = best();
-        Stream<Peer> newer = all().map(Standing::roster)
+        MemberStanding best = best();
+        Stream<Peer> newer = all().map(MemberStanding::roster)
                 .filter(roster -> best.lacks(roster) && !copies().isUndone(roster))
                 .flatMap(roster -> roster.group().members().stream());
         Stream<Peer> strangers = all().flatMap(standing -> standing.strangers().stream())
@@ -81,7 +81,7 @@ public record Survey(Standing own, List<Standing> others, Set<String> withoutCop
                 .or(this::bestOfAll)
                 .filter(better -> better.invited().contains(own.member()))
                 .filter(better -> missed().isPresent() || better.wentOnWithout(own.roster()))
-                .map(Standing::roster);
+                .map(MemberStanding::roster);
     }
 
     /** Returns the members that another copy holds, and without which this one has gone on or still leads. */
@@ -102,7 +102,7 @@ public record Survey(Standing own, List<Standing> others, Set<String> withoutCop
     }
 
     /** Returns the best of all copies, if this admitted member needs its log, and no member that counts has that. */
-    public Optional<Standing> absentBetter() {
+    public Optional<MemberStanding> absentBetter() {
         return bestOfAll()
                 .filter(best -> own.admitted()
                         && own.holdsLog()
@@ -117,7 +117,7 @@ public record Survey(Standing own, List<Standing> others, Set<String> withoutCop
                 || others.stream().anyMatch(other -> other.group().isLaterThan(own.group()))) {
             return Optional.empty();
         }
-        Optional<Standing> leader = confirmedLeader();
+        Optional<MemberStanding> leader = confirmedLeader();
         return leader.or(this::bestOfAll)
                 .filter(better -> better.invited().contains(own.member()))
                 .filter(better -> missed().isEmpty() && !better.lacks(own.roster()))
@@ -129,14 +129,14 @@ public record Survey(Standing own, List<Standing> others, Set<String> withoutCop
      * Returns a leader beyond whose term a majority of the whole group, not counting this member, has not moved. No
      * later leader was elected, then, and this one holds all that this member ever acknowledged.
      */
-    private Optional<Standing> confirmedLeader() {
+    private Optional<MemberStanding> confirmedLeader() {
         return others.stream()
                 .filter(leader -> leader.leads() && leader.admitted() && !copies().isStale(leader))
                 .filter(this::isConfirmed)
                 .findFirst();
     }
 
-    private boolean isConfirmed(Standing leader) {
+    private boolean isConfirmed(MemberStanding leader) {
         long confirmations = others.stream()
                 .filter(other -> other.admitted()
                         && other.term() <= leader.term()
@@ -153,7 +153,7 @@ public record Survey(Standing own, List<Standing> others, Set<String> withoutCop
      * Once all have answered, whatever survives anywhere is in the most complete log. If that is empty, everything is
      * lost. Only the operator may accept that, or the loss of a part.
      */
-    private Optional<Standing> bestOfAll() {
+    private Optional<MemberStanding> bestOfAll() {
         return Optional.of(best()).filter(best -> silent().isEmpty() && best.holdsLog() && !showsLoss());
     }
 
@@ -162,24 +162,24 @@ public record Survey(Standing own, List<Standing> others, Set<String> withoutCop
      * Raft takes two entries of one term and index for the same. Attempts are numbered by their term too.
      */
     private long termOfAll() {
-        long highest = all().mapToLong(Standing::term).max().orElseThrow();
-        if (all().anyMatch(Standing::admitted)) {
+        long highest = all().mapToLong(MemberStanding::term).max().orElseThrow();
+        if (all().anyMatch(MemberStanding::admitted)) {
             return highest;
         }
         long clock = best().roster().origin().termClock();
         if (highest <= clock) {
             return clock;
         }
-        boolean restored =
-                all().filter(Standing::holdsLog).count() <= group().members().size() / 2;
+        boolean restored = all().filter(MemberStanding::holdsLog).count()
+                <= group().members().size() / 2;
         return highest + (restored ? RESTORE_LEAP : 0);
     }
 
-    private Standing best() {
+    private MemberStanding best() {
         return copies().best().orElseThrow();
     }
 
-    private Stream<Standing> all() {
+    private Stream<MemberStanding> all() {
         return Stream.concat(Stream.of(own), others.stream());
     }
 }

@@ -10,7 +10,7 @@ public record Departure(long generation, Position log) {
         return new Departure(successors.generation(), Position.NONE);
     }
 
-    public boolean isKnownTo(Standing member) {
+    public boolean isKnownTo(MemberStanding member) {
         long itsGeneration = member.group().generation();
         return Generations.isLater(itsGeneration, generation)
                 || (itsGeneration == generation && member.last().compareTo(log) >= 0);

@@ -15,7 +15,7 @@ public record Listing(String certificate, List<Peer> members) {
     }
 
     /** Tells whether a node without a copy may take one from a caller, which may hold another cluster's. */
-    public boolean welcomes(Standing caller, Peer self) {
+    public boolean welcomes(MemberStanding caller, Peer self) {
         return caller.roster().certificates().contains(certificate)
                 || caller.invited().meets(members)
                 || caller.invited().meets(List.of(self));

@@ -8,9 +8,9 @@ import org.apache.ratis.server.RaftServer;
 import org.reachline.catalog.guard.Floor;
 import org.reachline.catalog.guard.Guard;
 import org.reachline.catalog.protocol.Group;
+import org.reachline.catalog.protocol.MemberStanding;
 import org.reachline.catalog.protocol.Position;
 import org.reachline.catalog.protocol.Roster;
-import org.reachline.catalog.protocol.Standing;
 
 /**
  * Who the members are for one run. Ratis knows only those of its log, which are old while that is cut short or still
@@ -67,13 +67,13 @@ final class Membership {
      * Stores another member's newer roster, unless this log has gone on without it. A floor that no leader has borne
      * out may have come from other old disks alone, and is dropped.
      */
-    synchronized void learn(Standing other, Supplier<Standing> own) throws IOException {
+    synchronized void learn(MemberStanding other, Supplier<MemberStanding> own) throws IOException {
         Roster newer = other.roster();
         if (!other.reachesRoster() || !newer.outdates(stored.get())) {
             return;
         }
         if (!own.get().wentOnWithout(newer) && elections.pauseIfIdle()) {
-            Standing still = own.get();
+            MemberStanding still = own.get();
             if (!still.wentOnWithout(newer)) {
                 stored.update(old -> newer.outdates(old) ? old.followedBy(newer) : old);
                 if (still.lacks(newer) && !hasHadLeader) {

@@ -22,9 +22,9 @@ import org.apache.ratis.util.TimeDuration;
 import org.jspecify.annotations.Nullable;
 import org.reachline.catalog.guard.Floor;
 import org.reachline.catalog.guard.Guard;
+import org.reachline.catalog.protocol.CatalogRequest;
+import org.reachline.catalog.protocol.MemberStanding;
 import org.reachline.catalog.protocol.Position;
-import org.reachline.catalog.protocol.Request;
-import org.reachline.catalog.protocol.Standing;
 
 /** Lets other members' calls reach this member's Ratis, as far as the guard allows. For one thread at a time. */
 final class RaftGate {
@@ -47,7 +47,7 @@ final class RaftGate {
         this.replica = replica;
     }
 
-    byte[] answer(Request.Raft call) throws IOException {
+    byte[] answer(CatalogRequest.Raft call) throws IOException {
         Floor floor = Votes.floor(guard);
         MessageLite reply = switch (call.kind()) {
             case VOTE -> vote(floor, call.ticket(), RequestVoteRequestProto.parseFrom(call.message()));
@@ -80,7 +80,7 @@ final class RaftGate {
 
     /** Ratis refuses a candidate that its log does not name yet, and only a leader can send it the rest of that log. */
     private RequestVoteReplyProto voteInPlaceOfRatis(Floor floor, RequestVoteRequestProto request) {
-        Standing own = replica.glance();
+        MemberStanding own = replica.glance();
         boolean granted = Votes.allowed(new Floor(own.term(), own.last()), request)
                 && (request.getPreVote() || guard.promise(request.getCandidateTerm()));
         return granted ? Votes.grant(request) : Votes.refusal(new Floor(own.term(), floor.log()), request);

@@ -32,8 +32,8 @@ import org.apache.ratis.util.IOUtils;
 import org.reachline.catalog.guard.Floor;
 import org.reachline.catalog.guard.Guard;
 import org.reachline.catalog.guard.Tickets;
-import org.reachline.catalog.protocol.Request;
-import org.reachline.catalog.protocol.Standing;
+import org.reachline.catalog.protocol.CatalogRequest;
+import org.reachline.catalog.protocol.MemberStanding;
 import org.reachline.platform.transport.Peer;
 import org.reachline.platform.transport.Transport;
 
@@ -93,7 +93,7 @@ final class RaftLinks implements RaftServerRpc {
         long ticket = request.getPreVote() ? 0 : tickets.forElection(request.getCandidateTerm(), voter);
         // Ratis ignores the votes of members with an empty log. The voter's floor has already made up for that log.
         return RequestVoteReplyProto.parseFrom(
-                        call(request.getServerRequest(), Request.Raft.Kind.VOTE, ticket, request))
+                        call(request.getServerRequest(), CatalogRequest.Raft.Kind.VOTE, ticket, request))
                 .toBuilder()
                 .clearLastEntry()
                 .build();
@@ -104,7 +104,7 @@ final class RaftLinks implements RaftServerRpc {
         FollowerInfo follower =
                 followers.get(RaftPeerId.valueOf(request.getServerRequest().getReplyId()));
         var reply = AppendEntriesReplyProto.parseFrom(
-                call(request.getServerRequest(), Request.Raft.Kind.APPEND, 0, request));
+                call(request.getServerRequest(), CatalogRequest.Raft.Kind.APPEND, 0, request));
         if (reply.getResult() == AppendEntriesReplyProto.AppendResult.INCONSISTENCY
                 && follower != null
                 && reply.getNextIndex() <= follower.getMatchIndex()) {
@@ -120,7 +120,7 @@ final class RaftLinks implements RaftServerRpc {
             for (Path file : machine.snapshots().filesEndingIn(request.getSnapshotChunk())) {
                 machine.verify(file);
             }
-            byte[] reply = call(request.getServerRequest(), Request.Raft.Kind.SNAPSHOT, 0, request);
+            byte[] reply = call(request.getServerRequest(), CatalogRequest.Raft.Kind.SNAPSHOT, 0, request);
             machine.snapshots().noteSending();
             return InstallSnapshotReplyProto.parseFrom(reply);
         } catch (InterruptedIOException e) {
@@ -138,7 +138,7 @@ final class RaftLinks implements RaftServerRpc {
         throw new IOException("the catalog never hands its lead to a chosen member");
     }
 
-    private byte[] call(RaftRpcRequestProto header, Request.Raft.Kind kind, long ticket, MessageLite message)
+    private byte[] call(RaftRpcRequestProto header, CatalogRequest.Raft.Kind kind, long ticket, MessageLite message)
             throws IOException {
         // Ratis may outlive its run, and the next run has the disk.
         if (replica.hasFailed()) {
@@ -147,13 +147,13 @@ final class RaftLinks implements RaftServerRpc {
         String name = header.getReplyId().toStringUtf8();
         Votes.floor(guard);
         replica.requireLiveDisk();
-        Standing own = replica.glance();
+        MemberStanding own = replica.glance();
         Peer peer = own.invited().member(name).orElseThrow(() -> new IOException(name + " is no member"));
         boolean isNewcomer = !own.group().contains(peer);
         if (isNewcomer) {
             setbacks.requireFew();
         }
-        CompletableFuture<byte[]> reply = new Request.Raft(own, kind, ticket, message.toByteArray())
+        CompletableFuture<byte[]> reply = new CatalogRequest.Raft(own, kind, ticket, message.toByteArray())
                 .send(transport, peer, TIMEOUT)
                 .whenComplete((_, failure) -> {
                     if (isNewcomer) {

@@ -32,7 +32,7 @@ final class RaftServers {
             Peer self,
             Copy copy,
             Group group,
-            Tuning tuning,
+            MemberTuning tuning,
             TableMachine machine,
             RaftLinks links,
             Consumer<String> onFailure)

@@ -20,7 +20,7 @@ final class RaftSettings {
 
     private RaftSettings() {}
 
-    static RaftProperties of(Copy copy, Tuning tuning) {
+    static RaftProperties of(Copy copy, MemberTuning tuning) {
         RaftProperties settings = new RaftProperties() {
             // Its only list of files is the log's folder. Ratis would split that path at commas, and expand it.
             @Override

@@ -26,12 +26,12 @@ import org.reachline.catalog.disk.DiskProbe;
 import org.reachline.catalog.disk.Table;
 import org.reachline.catalog.guard.Floor;
 import org.reachline.catalog.guard.Guard;
+import org.reachline.catalog.protocol.CatalogRequest;
 import org.reachline.catalog.protocol.Group;
 import org.reachline.catalog.protocol.Listing;
+import org.reachline.catalog.protocol.MemberStanding;
 import org.reachline.catalog.protocol.Position;
-import org.reachline.catalog.protocol.Request;
 import org.reachline.catalog.protocol.Roster;
-import org.reachline.catalog.protocol.Standing;
 import org.reachline.platform.transport.Peer;
 import org.reachline.platform.transport.Transport;
 
@@ -48,7 +48,7 @@ public final class Replica implements AutoCloseable {
     private final Peer self;
     private final Copy copy;
     private final long generation;
-    private final Tuning tuning;
+    private final MemberTuning tuning;
     private final Guard guard = new Guard();
     private final Listing listing;
     private final StoredRoster roster;
@@ -70,7 +70,7 @@ public final class Replica implements AutoCloseable {
     private volatile boolean diverged;
 
     /** Starts from a copy. Throws {@link DamageException} if that is damaged. */
-    public Replica(Transport transport, Copy copy, Listing listing, Tuning tuning) throws IOException {
+    public Replica(Transport transport, Copy copy, Listing listing, MemberTuning tuning) throws IOException {
         roster = new StoredRoster(copy, listing);
         Group group = roster.get().group();
         this.listing = listing;
@@ -137,7 +137,7 @@ public final class Replica implements AutoCloseable {
     }
 
     /** Takes over another member's roster if that is newer, and this copy can catch up with it. */
-    public void learn(Standing other) throws IOException {
+    public void learn(MemberStanding other) throws IOException {
         membership.learn(other, this::glance);
     }
 
@@ -201,7 +201,7 @@ public final class Replica implements AutoCloseable {
                 : OptionalLong.empty();
     }
 
-    public Standing standing() {
+    public MemberStanding standing() {
         synchronized (division) { // Ratis changes its role and term under this lock.
             checkState(failure().isEmpty(), "this member has stopped: %s", failure);
             return glance();
@@ -212,9 +212,9 @@ public final class Replica implements AutoCloseable {
      * Leaves out the entries that still wait for the disk. This member has acknowledged none of them. Only a claim to lead
      * waits for Ratis's lock, since a member that stores a term or a vote holds that for as long as its disk hangs.
      */
-    public Standing syncedStanding() {
-        Standing seen = glance();
-        Standing own = seen.leads() ? standing() : seen;
+    public MemberStanding syncedStanding() {
+        MemberStanding seen = glance();
+        MemberStanding own = seen.leads() ? standing() : seen;
         checkState(failure().isEmpty(), "this member has stopped: %s", failure);
         long synced = gate.lastSyncedIndex();
         if (synced >= own.last().index()) {
@@ -223,7 +223,7 @@ public final class Replica implements AutoCloseable {
         return own.endingAt(endAt(division.getRaftLog().getTermIndex(synced)));
     }
 
-    public Standing answer(Request.Ask survey) throws IOException {
+    public MemberStanding answer(CatalogRequest.Ask survey) throws IOException {
         synchronized (calls) {
             hearFrom(survey.asker());
             guard.noteSurvey(survey.asker().member().name(), survey.run());
@@ -231,9 +231,9 @@ public final class Replica implements AutoCloseable {
         }
     }
 
-    public Request.Raft.Reply answer(Request.Raft call) throws IOException {
+    public CatalogRequest.Raft.Reply answer(CatalogRequest.Raft call) throws IOException {
         synchronized (calls) {
-            Standing caller = call.caller();
+            MemberStanding caller = call.caller();
             hearFrom(caller);
             checkState(caller.group().generation() == generation, "the catalog has been recovered since");
             checkState(
@@ -244,7 +244,7 @@ public final class Replica implements AutoCloseable {
             byte[] reply = gate.answer(call);
             requireNoFence();
             learn(caller);
-            return new Request.Raft.Reply(guard.ticket(), copy.freeBytes(), reply);
+            return new CatalogRequest.Raft.Reply(guard.ticket(), copy.freeBytes(), reply);
         }
     }
 
@@ -323,7 +323,7 @@ public final class Replica implements AutoCloseable {
     }
 
     /** Returns the standing without waiting for Ratis, so its term and its role may not be of one moment. */
-    Standing glance() {
+    MemberStanding glance() {
         Optional<Floor> floor = guard.floor();
         DivisionInfo info = division.getInfo();
         long term = Math.max(info.getCurrentTerm(), floor.map(Floor::term).orElse(0L));
@@ -333,7 +333,7 @@ public final class Replica implements AutoCloseable {
         Position last = last();
         Group group = group();
         Roster stored = roster();
-        return new Standing(
+        return new MemberStanding(
                 self,
                 stored,
                 group,
@@ -380,7 +380,7 @@ public final class Replica implements AutoCloseable {
         }
     }
 
-    private void hearFrom(Standing caller) throws IOException {
+    private void hearFrom(MemberStanding caller) throws IOException {
         checkState(failure().isEmpty(), "this member has stopped: %s", failure);
         if (caller.roster().outdates(roster())) {
             news.set(caller.roster().group());

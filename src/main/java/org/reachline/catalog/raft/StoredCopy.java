@@ -9,28 +9,28 @@ import org.reachline.catalog.disk.Copy;
 import org.reachline.catalog.disk.Table;
 import org.reachline.catalog.protocol.Group;
 import org.reachline.catalog.protocol.Listing;
+import org.reachline.catalog.protocol.MemberStanding;
 import org.reachline.catalog.protocol.Position;
 import org.reachline.catalog.protocol.Roster;
-import org.reachline.catalog.protocol.Standing;
 import org.reachline.platform.store.Folders;
 import org.reachline.platform.transport.Peer;
 
 /** Reads a copy without Ratis. */
 public record StoredCopy(Peer self, Copy copy, Roster roster, Listing listing) {
     /** Returns what a run that started from this copy would answer before it is admitted. Writes nothing. */
-    public Standing standing() throws IOException {
+    public MemberStanding standing() throws IOException {
         return standing(copy.snapshots().position(), SegmentFile::read);
     }
 
     /** Returns how far {@link #salvage} would get. Throws unless the snapshot is whole, or its spare mends it. */
-    public Standing salvageable() throws IOException {
+    public MemberStanding salvageable() throws IOException {
         SpareKeeper spare = new SpareKeeper(copy, () -> roster.group().names().equals(List.of(self.name())));
         return standing(spare.open(copy.snapshots()::open).table().position(), SegmentFile::salvage);
     }
 
     /** Returns the table after all entries that lie before the first that is damaged or cannot be read. */
     public Table salvage() throws IOException {
-        Replay replay = new Replay(copy.snapshots().open().table());
+        LogReplay replay = new LogReplay(copy.snapshots().open().table());
         Position snapshot = replay.table().position();
         for (LogFiles.Kept kept :
                 LogFiles.read(files(), snapshot, SegmentFile::salvage).kept()) {
@@ -51,7 +51,7 @@ public record StoredCopy(Peer self, Copy copy, Roster roster, Listing listing) {
                 .toList();
     }
 
-    private Standing standing(Position snapshot, LogFiles.Reader reader) throws IOException {
+    private MemberStanding standing(Position snapshot, LogFiles.Reader reader) throws IOException {
         LogFiles log = LogFiles.read(files(), snapshot, reader);
         Group group = roster.group();
         for (MemberEntry entry : log.memberEntries(group.generation(), reader)) {
@@ -61,7 +61,7 @@ public record StoredCopy(Peer self, Copy copy, Roster roster, Listing listing) {
         }
         long term = MetaFiles.term(files(), log.end().term());
         Position acknowledged = copy.readWatermark().position();
-        return new Standing(
+        return new MemberStanding(
                 self, roster, group, null, roster.strangers(listing), term, log.end(), acknowledged, false, false);
     }
 

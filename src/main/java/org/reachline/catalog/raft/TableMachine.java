@@ -53,7 +53,7 @@ final class TableMachine extends BaseStateMachine {
     private final SnapshotStorage snapshots;
     private final SpareKeeper spare;
     private final AtomicLong bytesSinceSnapshot = new AtomicLong();
-    private volatile Replay replay;
+    private volatile LogReplay replay;
     private volatile boolean installing;
     private boolean frozen;
     private List<SegmentFile> syncedLogFiles = List.of();
@@ -92,7 +92,7 @@ final class TableMachine extends BaseStateMachine {
     /** Freezes, and returns a copy of the table after all entries of the log, committed or not. */
     Table freezeWithWholeLog(RaftLog log) throws IOException {
         freeze();
-        Replay rest = new Replay(copyTable());
+        LogReplay rest = new LogReplay(copyTable());
         for (long index = rest.table().position().index() + 1; index < log.getNextIndex(); index++) {
             rest.apply(requireNonNull(log.get(index), "an entry of the log is missing"));
         }
@@ -285,12 +285,12 @@ final class TableMachine extends BaseStateMachine {
         return !installing && !frozen;
     }
 
-    private Replay load() throws IOException {
+    private LogReplay load() throws IOException {
         Snapshots.Opened opened = copy.snapshots().open();
         opened.snapshot().ifPresent(snapshots::publish);
         Table table = opened.table();
         setLastAppliedTermIndex(RaftTypes.termIndex(table.position()));
         bytesSinceSnapshot.set(0);
-        return new Replay(table);
+        return new LogReplay(table);
     }
 }

@@ -47,13 +47,13 @@ final class BlockMaker {
     }
 
     /** Returns the one block of some states, or nothing if they need several. */
-    Optional<Block> make(int firstState, Codes states) {
+    Optional<GraphBlock> make(int firstState, Codes states) {
         Series series = new Series(firstState, _ -> false);
         return series.addAll(states) ? Optional.of(series.take()) : Optional.empty();
     }
 
     /** Gives the blocks of some states one by one. */
-    void makeEach(int firstState, Codes states, Consumer<Block> then) {
+    void makeEach(int firstState, Codes states, Consumer<GraphBlock> then) {
         Series series = new Series(firstState, block -> {
             then.accept(block);
             return true;
@@ -64,7 +64,7 @@ final class BlockMaker {
 
     /** The blocks of some states. */
     private final class Series {
-        private final Predicate<Block> onFull;
+        private final Predicate<GraphBlock> onFull;
         private final List<String> stateTexts = new ArrayList<>();
         private final IntArrayList edgeEnds = new IntArrayList();
         private List<String> labels = new ArrayList<>();
@@ -75,7 +75,7 @@ final class BlockMaker {
         private boolean goesOn = true;
 
         /** {@code onFull} gets every block but the last, and returns whether to go on. */
-        Series(int firstState, Predicate<Block> onFull) {
+        Series(int firstState, Predicate<GraphBlock> onFull) {
             this.onFull = onFull;
             number = firstState - 1;
         }
@@ -149,8 +149,8 @@ final class BlockMaker {
             return goesOn;
         }
 
-        Block take() {
-            Block block = new Block(
+        GraphBlock take() {
+            GraphBlock block = new GraphBlock(
                     number + 1 - stateTexts.size(),
                     List.copyOf(stateTexts),
                     edgeEnds.toIntArray(),

@@ -10,7 +10,7 @@ import java.math.BigInteger;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
-import org.reachline.check.report.Words;
+import org.reachline.check.report.Wording;
 import org.reachline.model.Model;
 import org.reachline.model.task.Progress;
 import org.reachline.platform.failure.NoVerdictException;
@@ -72,8 +72,8 @@ public record GraphExport(Model model, Marks marks, int threads, MemoryPool memo
         if (states.compareTo(BigInteger.valueOf(MOST_STATES)) > 0) {
             throw new NoVerdictException(
                     NoVerdictException.Reason.STATE_LIMIT,
-                    "the graph has " + Words.count(states, "state") + ", and export writes at most "
-                            + Words.number(MOST_STATES));
+                    "the graph has " + Wording.count(states, "state") + ", and export writes at most "
+                            + Wording.number(MOST_STATES));
         }
         return states.intValueExact();
     }

@@ -38,7 +38,7 @@ final class GraphWalk {
     private long bytes;
 
     /** Some states, and their block unless they have too many edges for one. */
-    private record Expansion(int firstState, Codes states, CompletableFuture<Optional<Block>> block) {}
+    private record Expansion(int firstState, Codes states, CompletableFuture<Optional<GraphBlock>> block) {}
 
     GraphWalk(StateNumbers numbers, GraphWriter writer, OutputStream output) {
         this.numbers = numbers;
@@ -67,7 +67,7 @@ final class GraphWalk {
                                     Interruption.shared(() -> makers.get().make(first, states)), pool)));
                 }
                 Expansion next = blocks.remove();
-                Consumer<Block> taker = block -> take(block, pool, inFlight);
+                Consumer<GraphBlock> taker = block -> take(block, pool, inFlight);
                 next.block()
                         .join()
                         .ifPresentOrElse(taker, () -> makers.get().makeEach(next.firstState(), next.states(), taker));
@@ -81,7 +81,7 @@ final class GraphWalk {
         return edges;
     }
 
-    private void take(Block block, Executor pool, int inFlight) {
+    private void take(GraphBlock block, Executor pool, int inFlight) {
         Interruption.poll();
         int[] targets = numbers.number(block.targets());
         texts.add(CompletableFuture.supplyAsync(Interruption.shared(() -> block.spell(writer, targets)), pool));

@@ -38,7 +38,7 @@ import org.reachline.semantics.warning.ZeroTimeCycles;
 final class Conclusion {
     private final ParsedModel parsed;
     private final BuiltInProperties properties;
-    private final Agenda agenda;
+    private final TaskPlan agenda;
     private final List<PartAnswer> answers;
     /** They are sought first, so that the result can be given in the little time that a job has past its limit. */
     private final Map<Integer, List<Integer>> sampledCycles = new HashMap<>();
@@ -46,11 +46,11 @@ final class Conclusion {
     private final OpenFaults faults;
     private final CrowdedPaths crowded;
     private final List<Witness> reported = new ArrayList<>();
-    private final List<Doubt> doubts = new ArrayList<>();
+    private final List<UndecidedProperty> doubts = new ArrayList<>();
     private final @Nullable DroppedClaims dropped;
 
     /** The answers cover the model's graph. An interruption ends its searches, and leaves their questions in doubt. */
-    Conclusion(ParsedModel parsed, BuiltInProperties properties, Agenda agenda, List<PartAnswer> answers) {
+    Conclusion(ParsedModel parsed, BuiltInProperties properties, TaskPlan agenda, List<PartAnswer> answers) {
         this.parsed = parsed;
         this.properties = properties;
         this.agenda = agenda;
@@ -69,11 +69,11 @@ final class Conclusion {
         PlannedEnds.Standstills standstills = properties.reported(
                 answers.stream().flatMap(PartAnswer::findings).toList(), agenda.withUnknownStandstills(answers));
         reported.addAll(standstills.witnesses());
-        standstills.undecided().forEach(index -> doubts.add(new Doubt(Allowance.NO_STANDSTILL, index)));
+        standstills.undecided().forEach(index -> doubts.add(new UndecidedProperty(Allowance.NO_STANDSTILL, index)));
 
         TimeLocks timeLocks = TimeLocks.in(parsed.model(), properties, answers);
         reported.addAll(timeLocks.witnesses());
-        timeLocks.undecided().forEach(index -> doubts.add(new Doubt(Allowance.NO_TIME_LOCK, index)));
+        timeLocks.undecided().forEach(index -> doubts.add(new UndecidedProperty(Allowance.NO_TIME_LOCK, index)));
 
         sampleCycles();
     }
@@ -93,7 +93,7 @@ final class Conclusion {
                         })
                         .orElse(false);
                 if (rules.denied().contains(Allowance.ZERO_TIME_CYCLE) && !settled) {
-                    doubts.add(new Doubt(Allowance.ZERO_TIME_CYCLE, index));
+                    doubts.add(new UndecidedProperty(Allowance.ZERO_TIME_CYCLE, index));
                 }
             }
         }));

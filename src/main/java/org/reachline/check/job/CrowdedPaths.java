@@ -29,14 +29,14 @@ import org.reachline.model.task.Witness;
  * Not thread-safe.
  */
 final class CrowdedPaths {
-    private final Agenda agenda;
+    private final TaskPlan agenda;
     /** By each of their configurations. */
     private final Map<Integer, PartAnswer> answers = new HashMap<>();
 
     private final List<Witness> findings = new ArrayList<>();
 
     /** The answers cover the model's graph. */
-    CrowdedPaths(Agenda agenda, List<PartAnswer> cover) {
+    CrowdedPaths(TaskPlan agenda, List<PartAnswer> cover) {
         this.agenda = agenda;
         cover.forEach(answer -> answer.part().configurations().forEach(index -> answers.put(index, answer)));
     }

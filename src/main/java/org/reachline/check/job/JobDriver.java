@@ -47,7 +47,7 @@ import org.reachline.platform.concurrent.Interruption;
 import org.reachline.platform.failure.NoVerdictException;
 
 /**
- * Takes one model to its result. It keeps the tasks on its {@link Agenda} under way, side by side, and cancels those
+ * Takes one model to its result. It keeps the tasks on its {@link TaskPlan} under way, side by side, and cancels those
  * that drop off it. Its steps run one at a time on an executor, and it holds no thread while it waits.
  */
 final class JobDriver implements Job {
@@ -74,7 +74,7 @@ final class JobDriver implements Job {
     /** By their entries. Only steps change these two. */
     private final Map<Set<Integer>, UnderWay> underWay = new ConcurrentHashMap<>();
 
-    private Agenda agenda;
+    private TaskPlan agenda;
 
     /** Both are null until all states are counted. */
     private @Nullable Conclusion conclusion;
@@ -113,7 +113,7 @@ final class JobDriver implements Job {
         properties = new BuiltInProperties(parsed);
         failFast = options.failFast();
         this.options = options.forTasks();
-        agenda = new Agenda(properties, Lists.transform(parsed.properties(), Property::claim), traces);
+        agenda = new TaskPlan(properties, Lists.transform(parsed.properties(), Property::claim), traces);
     }
 
     static JobDriver start(
@@ -177,7 +177,7 @@ final class JobDriver implements Job {
 
     /** The last answer may have been taken in without a plan, if it waited behind a long step. */
     private void concludeIfCounted() {
-        if (followUps == null && !givingUp && agenda.plan().stream().noneMatch(Agenda.Item::needed)) {
+        if (followUps == null && !givingUp && agenda.plan().stream().noneMatch(TaskPlan.Item::needed)) {
             proceed();
         }
     }
@@ -220,8 +220,8 @@ final class JobDriver implements Job {
             }
             return;
         }
-        List<Agenda.Item> items = agenda.plan();
-        boolean stuck = items.stream().noneMatch(Agenda.Item::needed);
+        List<TaskPlan.Item> items = agenda.plan();
+        boolean stuck = items.stream().noneMatch(TaskPlan.Item::needed);
         List<Witness> findings = failFast ? properties.findingsAmong(agenda.findings()) : List.of();
         Optional<String> error = agenda.error(stuck);
         Optional<List<PartAnswer>> cover = stuck ? agenda.cover() : Optional.empty();
@@ -357,18 +357,18 @@ final class JobDriver implements Job {
         if (Failures.hasReason(failure, NoVerdictException.Reason.TOO_MANY_PATHS)) {
             return agenda.dropStandstills(part);
         }
-        Optional<Agenda> plain =
+        Optional<TaskPlan> plain =
                 Failures.isOutOfMemory(failure) ? agenda.withoutClaims(describe(part, failure)) : Optional.empty();
         agenda = plain.orElse(agenda);
         return plain.isPresent();
     }
 
-    private void pursue(List<Agenda.Item> items) {
-        checkState(items.stream().anyMatch(Agenda.Item::needed), "the job can neither end nor go on");
+    private void pursue(List<TaskPlan.Item> items) {
+        checkState(items.stream().anyMatch(TaskPlan.Item::needed), "the job can neither end nor go on");
         Set<Set<Integer>> unwanted = new HashSet<>(underWay.keySet());
         items.forEach(item -> unwanted.remove(item.entries()));
         unwanted.forEach(this::drop);
-        for (Agenda.Item item : items) {
+        for (TaskPlan.Item item : items) {
             UnderWay task = underWay.get(item.entries());
             TaskRun run = task == null ? launch(agenda.cut(item.entries())) : task.run();
             if (item.needed() && confirmed.add(run)) {

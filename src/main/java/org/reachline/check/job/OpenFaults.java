@@ -45,10 +45,10 @@ final class OpenFaults {
     private final ParsedModel parsed;
     private final Model model;
     private final TraceBudget traces;
-    private final Map<Doubt, Witness> witnesses = new LinkedHashMap<>();
+    private final Map<UndecidedProperty, Witness> witnesses = new LinkedHashMap<>();
     private final Map<Integer, List<Integer>> cycles = new HashMap<>();
-    private final Map<Doubt, String> unanswered =
-            new TreeMap<>(Comparator.comparing(Doubt::what).thenComparingInt(Doubt::configuration));
+    private final Map<UndecidedProperty, String> unanswered = new TreeMap<>(
+            Comparator.comparing(UndecidedProperty::what).thenComparingInt(UndecidedProperty::configuration));
 
     OpenFaults(ParsedModel parsed, TraceBudget traces) {
         this.parsed = parsed;
@@ -57,8 +57,8 @@ final class OpenFaults {
     }
 
     /** Takes the groups by which the model was counted, and all their entries. */
-    List<FollowUps.Question> questions(List<Doubt> doubts, KeepGroups groups, List<Integer> entries) {
-        ListMultimap<Boolean, Doubt> byReach =
+    List<FollowUps.Question> questions(List<UndecidedProperty> doubts, KeepGroups groups, List<Integer> entries) {
+        ListMultimap<Boolean, UndecidedProperty> byReach =
                 Multimaps.index(doubts, doubt -> doubt.fault() == Claim.Fault.STANDSTILL);
         return Stream.concat(
                         entries.stream().flatMap(entry -> question(byReach.get(false), groups, entry).stream()),
@@ -77,7 +77,7 @@ final class OpenFaults {
     }
 
     /** Returns the doubts that remain, each with its cause. */
-    Map<Doubt, String> remaining() {
+    Map<UndecidedProperty, String> remaining() {
         return Maps.filterKeys(
                 unanswered,
                 doubt -> doubt.fault() == Claim.Fault.ZERO_TIME_CYCLE
@@ -85,9 +85,9 @@ final class OpenFaults {
                         : !witnesses.containsKey(doubt));
     }
 
-    private Optional<FollowUps.Question> question(List<Doubt> doubts, KeepGroups groups, int entry) {
+    private Optional<FollowUps.Question> question(List<UndecidedProperty> doubts, KeepGroups groups, int entry) {
         Set<Integer> reached = Set.copyOf(groups.closureWithinGroup(Set.of(entry)));
-        List<Doubt> asked = doubts.stream()
+        List<UndecidedProperty> asked = doubts.stream()
                 .filter(doubt -> reached.contains(doubt.configuration()))
                 .toList();
         if (asked.isEmpty()) {
@@ -101,7 +101,7 @@ final class OpenFaults {
                 cause -> asked.forEach(doubt -> unanswered.putIfAbsent(doubt, cause))));
     }
 
-    private Claim claim(Doubt doubt) {
+    private Claim claim(UndecidedProperty doubt) {
         return new Claim.Free(
                 doubt.fault(),
                 in(index -> index == doubt.configuration()),
@@ -119,7 +119,7 @@ final class OpenFaults {
                 .toList());
     }
 
-    private void take(Doubt doubt, int entry, Verdict verdict) {
+    private void take(UndecidedProperty doubt, int entry, Verdict verdict) {
         if (verdict.holds()) {
             return;
         }

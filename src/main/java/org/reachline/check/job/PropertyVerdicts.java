@@ -37,7 +37,7 @@ record PropertyVerdicts(
             "time can stop for good in %s: steps without a delay go on for ever, so no timer runs out and what would follow is not checked";
 
     /** Leaves out a property that is not known to hold or to fail. */
-    List<PropertyResult> judge(List<Warning> warnings, List<Doubt> doubts) {
+    List<PropertyResult> judge(List<Warning> warnings, List<UndecidedProperty> doubts) {
         Map<Allowance, List<PropertyResult>> failures = new LinkedHashMap<>();
         failures.put(Allowance.NO_STANDSTILL, failuresAt(Goal.Kind.STANDSTILL, Allowance.NO_STANDSTILL, STANDSTILL));
         failures.put(Allowance.KEEP_ALL_LOSES_NOTHING, keepLosses());

@@ -75,7 +75,7 @@ final class Verdicts {
             Work work,
             BuiltInProperties properties,
             CycleSample cycles,
-            List<Doubt> doubts,
+            List<UndecidedProperty> doubts,
             List<Undecided> undecided) {
         // The replays may have used up the time, and the verdicts cannot be given without the warnings.
         List<Warning> warnings = Interruption.shielded(() -> Warnings.of(
@@ -84,7 +84,7 @@ final class Verdicts {
                 cycles,
                 doubts.stream()
                         .filter(doubt -> doubt.what() == Allowance.NO_TIME_LOCK)
-                        .map(Doubt::configuration)
+                        .map(UndecidedProperty::configuration)
                         .toList()));
         boolean edgesKnown = shares.stream().allMatch(share -> share.edges() != null);
         return new Result.Complete(

@@ -18,8 +18,8 @@ import java.util.stream.IntStream;
 import org.reachline.explore.shard.Sighting;
 import org.reachline.explore.shard.SightingLog;
 import org.reachline.model.Model;
+import org.reachline.model.canonical.CanonicalNumbering;
 import org.reachline.model.canonical.CanonicalTask;
-import org.reachline.model.canonical.Numbering;
 import org.reachline.model.task.Goal;
 import org.reachline.model.task.Share;
 import org.reachline.model.task.Task;
@@ -30,7 +30,7 @@ import org.reachline.property.ClaimJudge;
 import org.reachline.states.markings.MarkingDiagram;
 
 /**
- * A task's counts and goals, from the kept graph of another with the same {@link Dynamics}. What both ask keeps its
+ * A task's counts and goals, from the kept graph of another with the same {@link TaskDynamics}. What both ask keeps its
  * answer and its path. One thread uses it.
  */
 final class GraphQuery {
@@ -53,7 +53,7 @@ final class GraphQuery {
     private final SightingLog sightings = new SightingLog();
 
     /** Throws {@link NoVerdictException} if the kept graph does not settle the task. */
-    GraphQuery(Task task, Numbering own, KeptGraph kept, UnpackedDiagrams unpacked) {
+    GraphQuery(Task task, CanonicalNumbering own, KeptGraph kept, UnpackedDiagrams unpacked) {
         this.task = task;
         this.kept = kept;
         keptModel = CanonicalTask.decode(kept.task()).model();

@@ -46,7 +46,7 @@ final class GraphReuse {
      * which makes the next task with the same dynamics want its own.
      */
     void keep(byte[] task, Answer answer, long cpuMillis, List<MarkingDiagram> diagrams) {
-        Dynamics dynamics = Dynamics.of(CanonicalTask.decode(task));
+        TaskDynamics dynamics = TaskDynamics.of(CanonicalTask.decode(task));
         if (diagrams.isEmpty()) {
             results.noteUnkept(dynamics);
         } else {
@@ -65,12 +65,12 @@ final class GraphReuse {
     }
 
     boolean isKept(Task task) {
-        return results.graph(Dynamics.of(task)).isPresent();
+        return results.graph(TaskDynamics.of(task)).isPresent();
     }
 
     /** Returns nothing if no graph is kept, or it does not settle the task, or does not fit. An answer may lack traces. */
     Optional<Answer> answer(Task task, PlannedRun run) {
-        Dynamics dynamics = Dynamics.of(task);
+        TaskDynamics dynamics = TaskDynamics.of(task);
         try {
             Optional<KeptGraph> graph = results.graph(dynamics);
             if (graph.isEmpty() && results.wasUnkept(dynamics)) {
@@ -82,7 +82,7 @@ final class GraphReuse {
         }
     }
 
-    private Optional<Answer> answer(Task task, Dynamics dynamics, KeptGraph kept, PlannedRun run) {
+    private Optional<Answer> answer(Task task, TaskDynamics dynamics, KeptGraph kept, PlannedRun run) {
         Tracing tracing = new Tracing(kept, run);
         try (MemoryAccount packed = new MemoryAccount(memory)) {
             long packedBytes = kept.diagrams().stream()

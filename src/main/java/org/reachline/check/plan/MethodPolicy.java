@@ -3,7 +3,7 @@ package org.reachline.check.plan;
 import java.util.Optional;
 
 /**
- * Decides which of composition and search may work on a task at a given {@link Standing}. Immutable, and free of clocks.
+ * Decides which of composition and search may work on a task at a given {@link RaceStanding}. Immutable, and free of clocks.
  *
  * <p>The method that answered a similar task works alone, until it has taken far longer than it did then. Otherwise
  * composition gets a trial, and goes on only while it finds states much faster than the search. A policy is for one
@@ -90,7 +90,7 @@ record MethodPolicy(boolean timed, long startMillis, long headStartMillis, long 
     }
 
     /** Returns the policy for the trial after one that was dropped at this standing. */
-    MethodPolicy next(Standing standing) {
+    MethodPolicy next(RaceStanding standing) {
         if (timed && !seeksOrder && !standing.allKnown() && isFaster(standing, NEAR_MISS)) {
             long soonMillis = Math.max(standing.searchedMillis(), LONG_MILLIS);
             return new MethodPolicy(timed, soonMillis, 0, TIMED_TRIAL_MILLIS, true);
@@ -101,7 +101,7 @@ record MethodPolicy(boolean timed, long startMillis, long headStartMillis, long 
     }
 
     /** Whether composition promises to answer before a search on one core. One that soon has all states soon ends. */
-    boolean compositionLeads(Standing standing) {
+    boolean compositionLeads(RaceStanding standing) {
         return standing.allKnown()
                 ? standing.composedMillis() < trialMillis || isFaster(standing, LEAD_WITH_ALL_KNOWN)
                 : standing.composedMillis() < headStartMillis || isFaster(standing, lead(standing));
@@ -111,20 +111,20 @@ record MethodPolicy(boolean timed, long startMillis, long headStartMillis, long 
      * Whether it promises to answer before a search on many cores too, so that the task has no use for them. A search that
      * had begun before the trial is not given up on a promise: its group would have to shrink, and mostly to grow again.
      */
-    boolean compositionLeadsGroups(Standing standing) {
+    boolean compositionLeadsGroups(RaceStanding standing) {
         return standing.composedMillis() < millisAlone() || (startMillis == 0 && isFaster(standing, LEAD_OVER_GROUPS));
     }
 
-    boolean compositionLeadsRetry(Standing standing) {
+    boolean compositionLeadsRetry(RaceStanding standing) {
         return standing.composedMillis() < millisAlone() || isFaster(standing, LEAD_OVER_RETRY);
     }
 
-    boolean dropsComposition(Standing standing) {
+    boolean dropsComposition(RaceStanding standing) {
         return standing.composedMillis() >= trialMillis && !compositionLeads(standing);
     }
 
     /** In a group composition has a core to itself, since every owner would wait for one that shared its core. */
-    boolean mayCompose(Standing standing, int cores) {
+    boolean mayCompose(RaceStanding standing, int cores) {
         double shareMillis = QUICK_MILLIS + COMPOSITION_SHARE * (standing.searchedMillis() - startMillis);
         return cores > 1 || compositionLeads(standing) || standing.composedMillis() < shareMillis;
     }
@@ -133,7 +133,7 @@ record MethodPolicy(boolean timed, long startMillis, long headStartMillis, long 
      * A search also runs behind a leading composition, since only it can tell its own speed, or prove a net unbounded. Once all
      * states are known, starting it would cost more than the rest of most compositions.
      */
-    boolean maySearch(Standing standing, int cores) {
+    boolean maySearch(RaceStanding standing, int cores) {
         boolean behind = cores > 1 ? compositionLeadsGroups(standing) : compositionLeads(standing);
         double shareMillis = SEARCH_SHARE * (standing.composedMillis() - millisAlone());
         long leastMillis = standing.allKnown() ? LEAST_SEARCH_MILLIS_WITH_ALL_KNOWN : LEAST_SEARCH_MILLIS;
@@ -145,7 +145,7 @@ record MethodPolicy(boolean timed, long startMillis, long headStartMillis, long 
         return seeksOrder ? PREPARATION_WITH_ORDERS_MILLIS : PREPARATION_MILLIS;
     }
 
-    private double lead(Standing standing) {
+    private double lead(RaceStanding standing) {
         return Math.clamp(LEAD * trialMillis / (standing.composedMillis() + 1), LATE_LEAD, LEAD);
     }
 
@@ -154,7 +154,7 @@ record MethodPolicy(boolean timed, long startMillis, long headStartMillis, long 
     }
 
     /** Whether a search on one core needs over {@code factor} times composition's time for the states that it knows of. */
-    private boolean isFaster(Standing standing, double factor) {
+    private boolean isFaster(RaceStanding standing, double factor) {
         double typicalStatesPerMilli = timed ? TIMED_STATES_PER_MILLI : UNTIMED_STATES_PER_MILLI;
         double priorMillis = PRIOR_MILLIS * Math.exp(-standing.searchedMillis() / PRIOR_FADING_MILLIS);
         double statesPerMilli = (standing.searchedStates() + typicalStatesPerMilli * priorMillis + 1)

@@ -159,7 +159,7 @@ final class MethodRace {
             while (true) {
                 run.throwIfCancelled();
                 boolean searchEnded = searchEnded();
-                Standing standing = standing();
+                RaceStanding standing = standing();
                 if (searchEnded) {
                     requireLastChance(standing);
                     return;
@@ -228,10 +228,10 @@ final class MethodRace {
         }
 
         /** A composition that has long found no more states promises nothing. */
-        private Standing standing() {
+        private RaceStanding standing() {
             Progress search = observeSearch();
             boolean stalled = nanos - grownAtNanos > Math.max(LEAST_STALL_NANOS, STALL_FACTOR * grownAtNanos);
-            return new Standing(
+            return new RaceStanding(
                     millis() - preparationMillis,
                     stalled ? 0 : knownStates,
                     allKnown,
@@ -240,7 +240,7 @@ final class MethodRace {
         }
 
         /** Ends the composition, unless the search has ended for lack of room and the composition still has time. */
-        private void requireLastChance(Standing standing) {
+        private void requireLastChance(RaceStanding standing) {
             Optional<NoVerdictException> lack = lackOfRoom();
             if (lack.isPresent()) {
                 showComposition(true);
@@ -258,7 +258,7 @@ final class MethodRace {
             throw end(Ending.OUTRUN);
         }
 
-        private boolean hasLastChance(Standing standing) {
+        private boolean hasLastChance(RaceStanding standing) {
             long lastChanceMillis = Math.clamp(
                     LAST_CHANCE_FACTOR * standing.searchedMillis(), LEAST_LAST_CHANCE_MILLIS, MOST_LAST_CHANCE_MILLIS);
             return policy.compositionLeads(standing) || standing.composedMillis() < lastChanceMillis;

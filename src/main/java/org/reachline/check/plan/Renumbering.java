@@ -8,7 +8,7 @@ import java.util.function.IntUnaryOperator;
 import org.reachline.model.Formula;
 import org.reachline.model.Model;
 import org.reachline.model.Move;
-import org.reachline.model.canonical.Numbering;
+import org.reachline.model.canonical.CanonicalNumbering;
 import org.reachline.model.task.Goal;
 import org.reachline.model.task.Share;
 import org.reachline.model.task.Witness;
@@ -20,7 +20,7 @@ final class Renumbering {
     private final int[][] transitions;
     private final int[] switches;
 
-    Renumbering(Numbering from, Numbering to) {
+    Renumbering(CanonicalNumbering from, CanonicalNumbering to) {
         configurations = translation(from.configurations(), to.configurations());
         switches = translation(from.switches(), to.switches());
         places = new int[configurations.length][];

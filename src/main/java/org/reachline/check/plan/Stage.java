@@ -14,8 +14,8 @@ import java.util.Map;
 import java.util.Set;
 import org.reachline.model.Model;
 import org.reachline.model.Switch;
+import org.reachline.model.canonical.CanonicalNumbering;
 import org.reachline.model.canonical.CanonicalTask;
-import org.reachline.model.canonical.Numbering;
 import org.reachline.model.task.Task;
 import org.reachline.model.task.TimeScale;
 
@@ -26,7 +26,7 @@ import org.reachline.model.task.TimeScale;
  * @param key the canonical form of just that, and the task's unit of time
  * @param numbering the task's indexes of that form's parts, but for the switches
  */
-record Stage(List<Integer> configurations, byte[] key, Numbering numbering) {
+record Stage(List<Integer> configurations, byte[] key, CanonicalNumbering numbering) {
     /** Each key holds all that is upstream, so a long chain has keys only for its first stages. */
     private static final int MOST_CONFIGURATIONS_IN_KEYS = 128;
 
@@ -64,13 +64,13 @@ record Stage(List<Integer> configurations, byte[] key, Numbering numbering) {
     private static Stage of(Task task, List<Integer> own, List<Integer> upstream) {
         Model model = task.model();
         List<Switch> switches = model.switches().stream()
-                .filter(change -> upstream.contains(change.source()) && Dynamics.includes(change))
+                .filter(change -> upstream.contains(change.source()) && TaskDynamics.includes(change))
                 .map(change -> within(upstream, change))
                 .toList();
         Model cut = new Model(
                 upstream.stream()
                         .map(model.configurations()::get)
-                        .map(Dynamics::withoutInvariants)
+                        .map(TaskDynamics::withoutInvariants)
                         .toList(),
                 switches,
                 model.rules(),
@@ -81,11 +81,11 @@ record Stage(List<Integer> configurations, byte[] key, Numbering numbering) {
                         .filter(upstream::contains)
                         .map(upstream::indexOf)
                         .toList()));
-        Numbering numbering = canonical.numbering();
+        CanonicalNumbering numbering = canonical.numbering();
         return new Stage(
                 own,
                 Bytes.concat(Longs.toByteArray(TimeScale.of(model).unit()), canonical.bytes()),
-                new Numbering(
+                new CanonicalNumbering(
                         Arrays.stream(numbering.configurations())
                                 .map(upstream::get)
                                 .toArray(),

@@ -9,7 +9,7 @@ import java.util.concurrent.Executor;
 import java.util.function.Supplier;
 import org.reachline.compose.ComposedGraph;
 import org.reachline.compose.KeptStates;
-import org.reachline.model.canonical.Numbering;
+import org.reachline.model.canonical.CanonicalNumbering;
 import org.reachline.model.task.Share;
 import org.reachline.model.task.Task;
 import org.reachline.platform.failure.OptionalWork;
@@ -19,7 +19,7 @@ final class StageReuse {
     private final StoredResults results;
 
     /** A stage's stored value, in the indexes of the task that it was found in. */
-    record KeptStage(Numbering numbering, Map<Integer, KeptStates> states) {}
+    record KeptStage(CanonicalNumbering numbering, Map<Integer, KeptStates> states) {}
 
     StageReuse(StoredResults results) {
         this.results = results;

@@ -44,7 +44,7 @@ final class StoredResults implements AutoCloseable {
     }
 
     /** The graph of a later task with these dynamics replaces an earlier one. */
-    Optional<KeptGraph> graph(Dynamics dynamics) {
+    Optional<KeptGraph> graph(TaskDynamics dynamics) {
         return pieces.getLatest(Bytes.concat(GRAPH, dynamics.bytes())).map(bytes -> Cbor.read(bytes, KeptGraph.class));
     }
 
@@ -54,17 +54,17 @@ final class StoredResults implements AutoCloseable {
     }
 
     /** Blocks until it is stored. */
-    void storeGraph(Dynamics dynamics, KeptGraph graph) {
+    void storeGraph(TaskDynamics dynamics, KeptGraph graph) {
         pieces.put(Bytes.concat(GRAPH, dynamics.bytes()), Cbor.write(graph));
     }
 
     /** Tells whether a task with these dynamics has ended without its graph. */
-    boolean wasUnkept(Dynamics dynamics) {
+    boolean wasUnkept(TaskDynamics dynamics) {
         return pieces.get(Bytes.concat(UNKEPT, dynamics.bytes())).isPresent();
     }
 
     /** The note has a key of its own, so that it never replaces a graph. Blocks until it is stored. */
-    void noteUnkept(Dynamics dynamics) {
+    void noteUnkept(TaskDynamics dynamics) {
         pieces.put(Bytes.concat(UNKEPT, dynamics.bytes()), new byte[0]);
     }
 

@@ -5,11 +5,11 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
-import org.reachline.check.Against;
 import org.reachline.check.Counterexample;
 import org.reachline.check.Finding;
 import org.reachline.check.Findings;
 import org.reachline.check.Result;
+import org.reachline.check.RevisionComparison;
 import org.reachline.check.Status;
 
 /** Puts into words how a revision compares with an old model. */
@@ -19,28 +19,28 @@ public final class AgainstText {
     /** Returns a line for the summary of many results, unless this one has nothing new at all. */
     public static Optional<String> news(Result result) {
         return Optional.ofNullable(result.against())
-                .filter(against -> against.verdict(result.status()) != Against.Verdict.NOTHING_NEW
+                .filter(against -> against.verdict(result.status()) != RevisionComparison.Verdict.NOTHING_NEW
                         || remarks(against).isPresent())
                 .map(against -> Printable.line(result.model() + ": " + verdict(against, result.status())));
     }
 
-    public static String verdict(Against against, Status status) {
+    public static String verdict(RevisionComparison against, Status status) {
         return switch (against.verdict(status)) {
-            case NEW -> "NEW: " + Words.some(against.fresh());
+            case NEW -> "NEW: " + Wording.some(against.fresh());
             case UNSURE -> "UNSURE: " + doubt(against, status);
             case NOTHING_NEW -> withoutNewFindings(against);
         };
     }
 
-    private static String withoutNewFindings(Against against) {
+    private static String withoutNewFindings(RevisionComparison against) {
         return remarks(against).map("no new finding, but "::concat).orElse("nothing new");
     }
 
     /** Returns what is worth a look although it is no finding. */
-    private static Optional<String> remarks(Against against) {
+    private static Optional<String> remarks(RevisionComparison against) {
         List<String> remarks = new ArrayList<>();
         if (!against.newWarnings().isEmpty()) {
-            remarks.add(Words.count(against.newWarnings().size(), "NEW warning"));
+            remarks.add(Wording.count(against.newWarnings().size(), "NEW warning"));
         }
         if (!against.weakened().isEmpty()) {
             remarks.add("it CHECKS LESS");
@@ -48,9 +48,9 @@ public final class AgainstText {
         return remarks.stream().reduce((first, second) -> first + ", and " + second);
     }
 
-    private static String doubt(Against against, Status status) {
+    private static String doubt(RevisionComparison against, Status status) {
         if (!against.fresh().isEmpty()) {
-            return "the old model has no verdict, so these may be old: " + Words.some(against.fresh());
+            return "the old model has no verdict, so these may be old: " + Wording.some(against.fresh());
         }
         if (against.hasInvalidOld()) {
             return "the old model is invalid, so nothing is compared";
@@ -58,11 +58,11 @@ public final class AgainstText {
         return switch (status) {
             case COMPLETE -> {
                 if (!against.undecided().isEmpty()) {
-                    yield "undecided: " + Words.some(against.undecided());
+                    yield "undecided: " + Wording.some(against.undecided());
                 }
                 yield against.unchecked().isEmpty()
                         ? withoutNewFindings(against)
-                        : "no longer checked: " + Words.some(against.unchecked());
+                        : "no longer checked: " + Wording.some(against.unchecked());
             }
             case STOPPED -> "stopped at a known finding, so the rest is not checked";
             default -> "the check did not finish";
@@ -70,7 +70,7 @@ public final class AgainstText {
     }
 
     /** Returns what was edited, fixed, left unchecked and weakened, and the new warnings. */
-    static List<String> details(Against against) {
+    static List<String> details(RevisionComparison against) {
         List<String> lines = new ArrayList<>();
         if (against.error() != null) {
             lines.add("The old model has no verdict, so a finding or warning may be older than it looks. It is "
@@ -83,10 +83,10 @@ public final class AgainstText {
         }
         against.edits().forEach(edit -> lines.add("  " + edit));
         if (!against.fixed().isEmpty()) {
-            lines.add("Fixed: " + Words.some(against.fixed()));
+            lines.add("Fixed: " + Wording.some(against.fixed()));
         }
         if (!against.unchecked().isEmpty()) {
-            lines.add("Unchecked, so not known to be fixed: " + Words.some(against.unchecked()));
+            lines.add("Unchecked, so not known to be fixed: " + Wording.some(against.unchecked()));
         }
         if (!against.weakened().isEmpty()) {
             lines.add("Checks less:");
@@ -95,12 +95,12 @@ public final class AgainstText {
         if (!against.newWarnings().isEmpty()) {
             lines.add("New warnings:");
         }
-        Words.someLines(against.newWarnings()).forEach(line -> lines.add("  " + line));
+        Wording.someLines(against.newWarnings()).forEach(line -> lines.add("  " + line));
         return lines;
     }
 
     /** Returns the word that goes before a finding: is it new, or known? */
-    static String age(@Nullable Against against, Finding finding) {
+    static String age(@Nullable RevisionComparison against, Finding finding) {
         if (against == null) {
             return "";
         }
@@ -110,7 +110,7 @@ public final class AgainstText {
 
     /** Returns the counterexamples of the new findings. Without an old model every finding counts as new. */
     static List<Counterexample> newCounterexamples(Result result) {
-        Against against = result.against();
+        RevisionComparison against = result.against();
         Set<Finding> findings = Set.copyOf(Findings.of(result));
         return Findings.counterexamples(result).stream()
                 .filter(one ->

@@ -30,7 +30,7 @@ final class CounterexampleText {
                 });
         if (counterexamples.size() > most) {
             lines.add("");
-            lines.add(Words.count(counterexamples.size() - most, "more counterexample")
+            lines.add(Wording.count(counterexamples.size() - most, "more counterexample")
                     + ": write them with --traces DIR and read them with replay.");
         }
         return lines;
@@ -48,7 +48,7 @@ final class CounterexampleText {
                 .mapToLong(Counterexample.Entry::delay)
                 .sum();
         return "%s, after %s, at time %s"
-                .formatted(title, Words.count(counterexample.trace().size(), "step"), Words.number(time));
+                .formatted(title, Wording.count(counterexample.trace().size(), "step"), Wording.number(time));
     }
 
     static List<String> lines(Supplier<Playback> playback, Counterexample counterexample) {
@@ -70,7 +70,7 @@ final class CounterexampleText {
                 table.add(
                         "...",
                         "",
-                        Words.count(resumeAt - FIRST_STEPS, "step") + " left out",
+                        Wording.count(resumeAt - FIRST_STEPS, "step") + " left out",
                         "--traces writes them all");
             }
         });
@@ -87,14 +87,14 @@ final class CounterexampleText {
 
     private static void addRows(TextTable table, Model model, Step step) {
         List<String> changes = step.number() == 0
-                ? List.of(Words.some(Markings.describe(model, step.after())))
+                ? List.of(Wording.some(Markings.describe(model, step.after())))
                 : step.changes(model).stream().map(Markings::describe).toList();
         List<String> fired = wrap(step.action(), FIRED_WIDTH);
         List<String> changed = wrap(String.join(" ", changes), CHANGES_WIDTH);
         for (int row = 0; row < Math.max(fired.size(), changed.size()); row++) {
             table.add(
-                    row == 0 ? Words.number(step.number()) : "",
-                    row == 0 ? Words.number(step.time()) : "",
+                    row == 0 ? Wording.number(step.number()) : "",
+                    row == 0 ? Wording.number(step.time()) : "",
                     row < fired.size() ? fired.get(row) : "",
                     row < changed.size() ? changed.get(row) : "");
         }

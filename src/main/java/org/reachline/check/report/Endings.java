@@ -74,11 +74,11 @@ public final class Endings {
         List<String> lines = new ArrayList<>();
         Interpreter interpreter = new Interpreter(model);
         if (counterexample.loop() != null) {
-            lines.add("the steps from " + Words.number(counterexample.loop() + 1L) + " on repeat for ever");
+            lines.add("the steps from " + Wording.number(counterexample.loop() + 1L) + " on repeat for ever");
         } else if (interpreter.longestWait(end) == Long.MAX_VALUE) {
             lines.add("nothing falls due any more");
         }
-        lines.add(counterexample.configuration() + ": " + Words.some(Markings.describe(model, end)));
+        lines.add(counterexample.configuration() + ": " + Wording.some(Markings.describe(model, end)));
         if (interpreter.isDeadlock(end)) {
             lines.addAll(waits(model, end));
         }
@@ -104,7 +104,8 @@ public final class Endings {
                 .formatted(
                         loss.change().location(),
                         loss.change().name(),
-                        Words.some(loss.restarted().stream().map(Instance::path).toList()),
+                        Wording.some(
+                                loss.restarted().stream().map(Instance::path).toList()),
                         tokens(moved, source, end));
     }
 

@@ -13,12 +13,12 @@ import java.util.stream.Stream;
 import javax.xml.stream.XMLStreamException;
 import javax.xml.stream.XMLStreamWriter;
 import org.jspecify.annotations.Nullable;
-import org.reachline.check.Against;
 import org.reachline.check.ConfigurationResult;
 import org.reachline.check.Counterexample;
 import org.reachline.check.Findings;
 import org.reachline.check.PropertyResult;
 import org.reachline.check.Result;
+import org.reachline.check.RevisionComparison;
 import org.reachline.check.Undecided;
 import org.reachline.model.Model;
 import org.reachline.semantics.warning.Warning;
@@ -73,7 +73,7 @@ public final class JUnitReport {
             case Result.Pending _ -> withoutVerdict(result, "no verdict yet", playback);
             case Result.Unanswered unanswered -> withoutVerdict(result, unanswered.error(), playback);
         };
-        Against against = result.against();
+        RevisionComparison against = result.against();
         if (against != null) {
             List<Case> cases = new ArrayList<>(suite.cases());
             cases.addFirst(caseOf(against, result, playback));
@@ -117,7 +117,7 @@ public final class JUnitReport {
         return new Suite(result.model(), 0, cases, List.of());
     }
 
-    private static Case caseOf(Against against, Result result, Supplier<Playback> playback) {
+    private static Case caseOf(RevisionComparison against, Result result, Supplier<Playback> playback) {
         String detail = String.join("\n", AgainstText.details(against)) + "\n\n"
                 + tell(AgainstText.newCounterexamples(result), playback);
         Mark mark = switch (against.verdict(result.status())) {
@@ -128,14 +128,16 @@ public final class JUnitReport {
         return new Case("new findings", mark, AgainstText.verdict(against, result.status()), detail);
     }
 
-    private static Case caseOf(ConfigurationResult row, @Nullable Against against, Supplier<Playback> playback) {
+    private static Case caseOf(
+            ConfigurationResult row, @Nullable RevisionComparison against, Supplier<Playback> playback) {
         Mark unlessFailed = row.states().signum() == 0 ? Mark.SKIPPED : Mark.PASSED;
         Mark mark = row.findings().isEmpty() ? unlessFailed : Mark.FAILURE;
         return new Case(
                 row.name(), mark, VerdictText.of(row, List.of(), List.of(), against), tell(row.findings(), playback));
     }
 
-    private static Case caseOf(PropertyResult property, @Nullable Against against, Supplier<Playback> playback) {
+    private static Case caseOf(
+            PropertyResult property, @Nullable RevisionComparison against, Supplier<Playback> playback) {
         List<String> failures = VerdictText.failures(property, against);
         String name = "property " + property.name();
         if (failures.isEmpty()) {

@@ -51,7 +51,7 @@ public record QueryReport(
     /** The model is asked for only if there is a trace to tell. */
     public String text(Supplier<Model> checked) {
         List<String> lines = new ArrayList<>();
-        lines.add("%s: %s of %s".formatted(model, Words.number(states), Words.count(reachableStates, "state")));
+        lines.add("%s: %s of %s".formatted(model, Wording.number(states), Wording.count(reachableStates, "state")));
         if (witness != null) {
             lines.add("");
             lines.add("  " + CounterexampleText.heading("One in " + witness.configuration(), witness) + ":");

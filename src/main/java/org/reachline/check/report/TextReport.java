@@ -9,13 +9,13 @@ import java.util.Locale;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
-import org.reachline.check.Against;
 import org.reachline.check.ConfigurationResult;
 import org.reachline.check.Finding;
 import org.reachline.check.JobWork;
 import org.reachline.check.PropertyResult;
 import org.reachline.check.Result;
 import org.reachline.check.Reuse;
+import org.reachline.check.RevisionComparison;
 import org.reachline.model.Model;
 import org.reachline.model.language.text.Allowance;
 import org.reachline.semantics.warning.Warning;
@@ -27,9 +27,9 @@ public final class TextReport {
     private final List<String> lines = new ArrayList<>();
     private final Supplier<Playback> playback;
 
-    private final @Nullable Against against;
+    private final @Nullable RevisionComparison against;
 
-    private TextReport(Supplier<Model> model, @Nullable Against against) {
+    private TextReport(Supplier<Model> model, @Nullable RevisionComparison against) {
         this.against = against;
         playback = Suppliers.memoize(() -> new Playback(model.get()));
     }
@@ -49,7 +49,7 @@ public final class TextReport {
                         .formatted(
                                 pending.model(),
                                 pending.status().word(),
-                                Words.count(pending.progress().states(), "state")));
+                                Wording.count(pending.progress().states(), "state")));
             case Result.Unanswered unanswered -> {
                 report.lines.addAll(of(unanswered).lines().toList());
                 report.addCounterexamples(unanswered);
@@ -74,8 +74,8 @@ public final class TextReport {
 
     private void addComplete(Result.Complete result) {
         lines.add((against == null ? result.model() + ": " : "  In all: ") + VerdictText.of(result));
-        String edges = result.edges() == null ? "" : ", " + Words.count(result.edges(), "edge");
-        lines.add("  " + Words.count(result.states(), "state") + edges + ", " + work(result.work()));
+        String edges = result.edges() == null ? "" : ", " + Wording.count(result.edges(), "edge");
+        lines.add("  " + Wording.count(result.states(), "state") + edges + ", " + work(result.work()));
         lines.add("");
         TextTable table = new TextTable("Configuration", ">States", ">Edges", "Verdict", "Answer");
         ListMultimap<String, Finding> failures = ArrayListMultimap.create();
@@ -85,8 +85,8 @@ public final class TextReport {
         for (ConfigurationResult row : result.configurations()) {
             table.add(
                     row.name(),
-                    Words.number(row.states()),
-                    row.edges() == null ? "-" : Words.number(row.edges()),
+                    Wording.number(row.states()),
+                    row.edges() == null ? "-" : Wording.number(row.edges()),
                     VerdictText.of(row, failures.get(row.name()), undecided.get(row.name()), against),
                     origin(row.reuse()));
         }
@@ -98,7 +98,7 @@ public final class TextReport {
         }
         if (!result.undecided().isEmpty()) {
             lines.add("");
-            Words.someLines(result.undecided()).forEach(line -> lines.add("  " + line));
+            Wording.someLines(result.undecided()).forEach(line -> lines.add("  " + line));
         }
         addCounterexamples(result);
         addWarnings(result.warnings());
@@ -113,7 +113,7 @@ public final class TextReport {
             own.forEach(property -> table.add(
                     property.name(),
                     property.holds() ? "holds" : "FAILS",
-                    property.value() == null ? "" : Words.number(property.value())));
+                    property.value() == null ? "" : Wording.number(property.value())));
             lines.add("");
             table.lines().forEach(line -> lines.add("  " + line));
         }
@@ -129,13 +129,13 @@ public final class TextReport {
             lines.add("");
             lines.add("  Warnings:");
         }
-        Words.someLines(warnings).forEach(line -> lines.add("    " + line));
+        Wording.someLines(warnings).forEach(line -> lines.add("    " + line));
     }
 
     private static String work(JobWork work) {
         String resumed = work.resumedStates() == 0
                 ? ""
-                : ", " + Words.count(work.resumedStates(), "state") + " from a checkpoint";
+                : ", " + Wording.count(work.resumedStates(), "state") + " from a checkpoint";
         String saved = work.savedCpuSeconds() < 1
                 ? ""
                 : String.format(Locale.ROOT, ", reuse saved %,.0f s of processor time", work.savedCpuSeconds());
@@ -152,6 +152,6 @@ public final class TextReport {
     }
 
     private static String changes(Reuse reuse) {
-        return reuse.changed().isEmpty() ? "" : " (not checked before: " + Words.some(reuse.changed()) + ")";
+        return reuse.changed().isEmpty() ? "" : " (not checked before: " + Wording.some(reuse.changed()) + ")";
     }
 }

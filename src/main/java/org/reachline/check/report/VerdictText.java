@@ -9,13 +9,13 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
-import org.reachline.check.Against;
 import org.reachline.check.ConfigurationResult;
 import org.reachline.check.Counterexample.Kind;
 import org.reachline.check.Finding;
 import org.reachline.check.Findings;
 import org.reachline.check.PropertyResult;
 import org.reachline.check.Result;
+import org.reachline.check.RevisionComparison;
 import org.reachline.model.language.text.Allowance;
 
 /** Puts what was found into a few words. */
@@ -32,8 +32,8 @@ public final class VerdictText {
     }
 
     /** Returns a line for each failure of a property, the new ones first. */
-    static List<String> failures(PropertyResult property, @Nullable Against against) {
-        return Words.someLines(property.failures()
+    static List<String> failures(PropertyResult property, @Nullable RevisionComparison against) {
+        return Wording.someLines(property.failures()
                 .sorted(Comparator.comparing(failure -> against != null && !against.isNew(Finding.of(failure))))
                 .map(failure -> AgainstText.age(against, Finding.of(failure)) + failure.location() + ": "
                         + failure.name() + " fails: " + failure.message())
@@ -49,7 +49,7 @@ public final class VerdictText {
             ConfigurationResult configuration,
             List<Finding> failing,
             List<String> undecided,
-            @Nullable Against against) {
+            @Nullable RevisionComparison against) {
         List<Finding> all = new ArrayList<>();
         if (isDeadlocked(configuration)) {
             all.add(new Finding(Kind.DEADLOCK, Allowance.DEADLOCK.word(), null, configuration.name()));
@@ -64,7 +64,7 @@ public final class VerdictText {
                 .asMap()
                 .forEach((age, ofAge) -> findings.add(age + describe(ofAge)));
         if (!undecided.isEmpty()) {
-            findings.add("UNDECIDED " + Words.some(undecided));
+            findings.add("UNDECIDED " + Wording.some(undecided));
         }
         if (configuration.states().signum() == 0) {
             findings.addFirst("never entered");
@@ -80,8 +80,8 @@ public final class VerdictText {
         return rules.keySet().stream()
                 .map(kind -> switch (kind) {
                     case DEADLOCK -> "DEADLOCK";
-                    case INVARIANT -> "VIOLATES " + Words.some(rules.get(kind));
-                    case PROPERTY -> "FAILS " + Words.some(rules.get(kind));
+                    case INVARIANT -> "VIOLATES " + Wording.some(rules.get(kind));
+                    case PROPERTY -> "FAILS " + Wording.some(rules.get(kind));
                 })
                 .collect(Collectors.joining(", "));
     }
@@ -94,7 +94,7 @@ public final class VerdictText {
                 .filter(configuration -> !configuration.violated().isEmpty())
                 .count();
         List<String> findings = new ArrayList<>();
-        String ofAll = " of " + Words.count(result.configurations().size(), "configuration");
+        String ofAll = " of " + Wording.count(result.configurations().size(), "configuration");
         if (deadlocks > 0) {
             findings.add("DEADLOCK in " + deadlocks + ofAll);
         }
@@ -120,7 +120,7 @@ public final class VerdictText {
     }
 
     public static String undecided(List<String> names) {
-        return "UNDECIDED: " + Words.some(names);
+        return "UNDECIDED: " + Wording.some(names);
     }
 
     private static boolean isDeadlocked(ConfigurationResult configuration) {

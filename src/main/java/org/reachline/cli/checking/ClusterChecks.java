@@ -7,8 +7,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.reachline.check.Result;
-import org.reachline.cli.exit.Failures;
-import org.reachline.cli.option.Connection;
+import org.reachline.cli.exit.CommandFailures;
+import org.reachline.cli.option.ConnectionOption;
 import org.reachline.cluster.web.ClusterClient;
 import org.reachline.model.language.ModelReader;
 import org.reachline.model.language.Sources;
@@ -24,7 +24,7 @@ final class ClusterChecks implements Checks {
     private final JobWatcher watcher;
     private final OpenJobs openJobs;
 
-    ClusterChecks(Connection connection, CheckOptions options, @Nullable Sources old) throws IOException {
+    ClusterChecks(ConnectionOption connection, CheckOptions options, @Nullable Sources old) throws IOException {
         client = connection.open();
         openJobs = new OpenJobs(connection.file(), () -> client.stopSubmitting(LAST_UPLOAD));
         submitter = new Submitter(client, options, old);
@@ -43,8 +43,8 @@ final class ClusterChecks implements Checks {
         Ticket ticket = watcher.await(job);
         openJobs.track(job, ticket.result());
         CompletableFuture<Result> result = ticket.result()
-                .exceptionally(failure ->
-                        Failures.asResult(model, job.exceptionally(_ -> "").join(), failure));
+                .exceptionally(failure -> CommandFailures.asResult(
+                        model, job.exceptionally(_ -> "").join(), failure));
         return new Ticket(
                 result,
                 ticket.progress(),

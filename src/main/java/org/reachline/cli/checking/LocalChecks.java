@@ -7,10 +7,10 @@ import java.nio.file.Path;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
-import org.reachline.check.Against;
 import org.reachline.check.Job;
 import org.reachline.check.Result;
-import org.reachline.cli.exit.Failures;
+import org.reachline.check.RevisionComparison;
+import org.reachline.cli.exit.CommandFailures;
 import org.reachline.cluster.local.LocalChecker;
 import org.reachline.model.language.ModelReader;
 import org.reachline.model.language.Sources;
@@ -46,10 +46,11 @@ final class LocalChecks implements Checks {
                 : job.result()
                         .thenCombineAsync(
                                 oldResult.get(),
-                                (own, earlier) ->
-                                        Against.appliesTo(own) ? Against.add(own, earlier, sources.get()) : own);
+                                (own, earlier) -> RevisionComparison.appliesTo(own)
+                                        ? RevisionComparison.add(own, earlier, sources.get())
+                                        : own);
         return new Ticket(
-                result.exceptionally(failure -> Failures.asResult(name, "", failure)),
+                result.exceptionally(failure -> CommandFailures.asResult(name, "", failure)),
                 job::progress,
                 () -> ModelReader.read(sources.get()));
     }

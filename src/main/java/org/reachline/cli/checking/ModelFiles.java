@@ -13,7 +13,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
 import org.reachline.check.report.Printable;
-import org.reachline.check.report.Words;
+import org.reachline.check.report.Wording;
 import org.reachline.model.language.ModelReader;
 import org.reachline.model.language.Sources;
 import org.reachline.model.language.diagnostic.ModelException;
@@ -80,13 +80,13 @@ public final class ModelFiles {
 
     private static void note(PrintWriter err, List<Path> leftOut, String noun) {
         if (!leftOut.isEmpty()) {
-            err.println(
-                    Printable.line("reachline: left out " + Words.count(leftOut.size(), noun) + ": " + some(leftOut)));
+            err.println(Printable.line(
+                    "reachline: left out " + Wording.count(leftOut.size(), noun) + ": " + some(leftOut)));
         }
     }
 
     private static String some(List<Path> files) {
-        return Words.some(files.stream().map(Path::toString).toList());
+        return Wording.some(files.stream().map(Path::toString).toList());
     }
 
     private static Inspection inspect(Candidate candidate) {

@@ -7,7 +7,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
 import org.reachline.check.report.Printable;
-import org.reachline.check.report.Words;
+import org.reachline.check.report.Wording;
 
 /** The jobs that this process has submitted and not seen end. It names them if it is interrupted. Thread-safe. */
 public final class OpenJobs implements AutoCloseable {
@@ -35,7 +35,9 @@ public final class OpenJobs implements AutoCloseable {
                 : Printable.lines(
                         "\nInterrupted. The cluster goes on with %s. To stop:\n  reachline cancel --cluster %s %s\n"
                                 .formatted(
-                                        Words.count(open.size(), "job"), quoted(clusterFile), String.join(" ", open)));
+                                        Wording.count(open.size(), "job"),
+                                        quoted(clusterFile),
+                                        String.join(" ", open)));
     }
 
     @Override

@@ -7,8 +7,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
-import org.reachline.cli.option.Connection;
-import org.reachline.cli.option.Limits;
+import org.reachline.cli.option.ConnectionOption;
+import org.reachline.cli.option.ResourceLimits;
 import org.reachline.cli.option.SizeConverter;
 import org.reachline.cluster.local.LocalChecker;
 import org.reachline.model.language.Sources;
@@ -20,10 +20,10 @@ import picocli.CommandLine.Option;
 /** Where models are checked: on a cluster if one is named, and else on this machine. */
 public final class Venue {
     @Mixin
-    private Connection connection;
+    private ConnectionOption connection;
 
     @Mixin
-    private Limits limits;
+    private ResourceLimits limits;
 
     @Option(
             names = "--data",
@@ -39,11 +39,11 @@ public final class Venue {
             description = "Without a cluster: the most disk for reusable results. Default: 2g.")
     private long storeBytes = FolderStore.DEFAULT_LIMIT_BYTES;
 
-    public Connection connection() {
+    public ConnectionOption connection() {
         return connection;
     }
 
-    public Limits limits() {
+    public ResourceLimits limits() {
         return limits;
     }
 

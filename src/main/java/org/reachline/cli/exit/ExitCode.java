@@ -1,8 +1,8 @@
 package org.reachline.cli.exit;
 
-import org.reachline.check.Against;
 import org.reachline.check.Findings;
 import org.reachline.check.Result;
+import org.reachline.check.RevisionComparison;
 import org.reachline.check.report.VerdictText;
 
 /** The exit codes that scripts rely on. With several models, the highest counts. */
@@ -16,7 +16,7 @@ public final class ExitCode {
 
     /** Counts only the findings that the old model lacks, if the result was compared with one. */
     public static int ofNewFindings(Result result) {
-        Against against = result.against();
+        RevisionComparison against = result.against();
         if (against == null || of(result) > FOUND) {
             return of(result);
         }

@@ -9,7 +9,7 @@ import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.reachline.check.Status;
-import org.reachline.check.report.Words;
+import org.reachline.check.report.Wording;
 import org.reachline.cluster.JobQuery;
 import org.reachline.cluster.JobSummary;
 import org.reachline.cluster.web.ClusterClient;
@@ -64,9 +64,10 @@ public final class JobSelection {
         List<JobSummary> selected = selected(client);
         List<String> queries =
                 ids(selected.stream().filter(JobSummary::answersQuery).toList());
-        checkArgument(queries.size() < selected.size(), "no job matches, but for queries: %s", Words.some(queries));
+        checkArgument(queries.size() < selected.size(), "no job matches, but for queries: %s", Wording.some(queries));
         if (!queries.isEmpty()) {
-            err.println("reachline: left out " + Words.count(queries.size(), "query job") + ": " + Words.some(queries));
+            err.println(
+                    "reachline: left out " + Wording.count(queries.size(), "query job") + ": " + Wording.some(queries));
         }
         return ids(selected.stream().filter(job -> !job.answersQuery()).toList());
     }

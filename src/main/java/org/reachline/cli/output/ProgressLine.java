@@ -10,7 +10,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.reachline.check.Result;
 import org.reachline.check.report.Printable;
-import org.reachline.check.report.Words;
+import org.reachline.check.report.Wording;
 import org.reachline.cli.checking.Ticket;
 import org.reachline.model.task.Progress;
 import org.reachline.platform.concurrent.SchedulingThread;
@@ -49,7 +49,7 @@ public final class ProgressLine implements AutoCloseable {
                 () -> tickets.stream().map(ProgressLine::progressOf).reduce(Progress.NONE, Progress::plus),
                 () -> tickets.stream()
                                 .filter(ticket -> ticket.result().isDone())
-                                .count() + " of " + Words.count(tickets.size(), "revision") + " done");
+                                .count() + " of " + Wording.count(tickets.size(), "revision") + " done");
     }
 
     /** Prints where the line stood. It is drawn again below. */
@@ -83,9 +83,9 @@ public final class ProgressLine implements AutoCloseable {
         long rate = sampleRate(now.states());
         String line = "%s, frontier %s, %s%s%s"
                 .formatted(
-                        Words.count(now.states(), "state"),
-                        Words.number(now.frontier()),
-                        rate == 0 ? "" : Words.number(rate) + " states/s, ",
+                        Wording.count(now.states(), "state"),
+                        Wording.number(now.frontier()),
+                        rate == 0 ? "" : Wording.number(rate) + " states/s, ",
                         now.cpuMillis() > 0 ? now.phase().word() + ", " : "",
                         remark.get());
         err.print(terminal ? ERASE + WRAPPING_OFF + line + WRAPPING_ON : line + "\n");

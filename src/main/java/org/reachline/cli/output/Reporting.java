@@ -23,10 +23,10 @@ import org.reachline.check.report.JUnitReport;
 import org.reachline.check.report.Json;
 import org.reachline.check.report.TextReport;
 import org.reachline.check.report.UntoldStepsException;
-import org.reachline.check.report.Words;
+import org.reachline.check.report.Wording;
 import org.reachline.cli.checking.Ticket;
+import org.reachline.cli.exit.CommandFailures;
 import org.reachline.cli.exit.ExitCode;
-import org.reachline.cli.exit.Failures;
 import org.reachline.model.Model;
 import org.reachline.platform.concurrent.ThreadPools;
 import picocli.CommandLine;
@@ -95,7 +95,7 @@ public final class Reporting {
                         try {
                             traceFolder.write(report.result());
                         } catch (IOException e) {
-                            exitCode = Math.max(exitCode, Failures.report(e, command.getErr()));
+                            exitCode = Math.max(exitCode, CommandFailures.report(e, command.getErr()));
                         }
                     }
                     report.suite().ifPresent(suites::add);
@@ -143,14 +143,14 @@ public final class Reporting {
             List<String> findings =
                     Findings.of(result).stream().map(Finding::name).toList();
             String error = "the result, with %s, cannot be put into words: %s"
-                    .formatted(findings.isEmpty() ? "no finding" : Words.some(findings), causeOf(failure, result));
+                    .formatted(findings.isEmpty() ? "no finding" : Wording.some(findings), causeOf(failure, result));
             Result failed = new Result.Unanswered(result.model(), result.job(), Status.FAILED, error);
             return write(failed, NO_MODEL, oneOfSeveral);
         }
     }
 
     private static String causeOf(Throwable failure, Result result) {
-        return Failures.asResult(result.model(), result.job(), failure).error();
+        return CommandFailures.asResult(result.model(), result.job(), failure).error();
     }
 
     private Report write(Result result, Supplier<Model> model, boolean oneOfSeveral) {

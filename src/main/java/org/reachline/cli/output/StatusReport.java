@@ -13,7 +13,7 @@ import org.reachline.check.Status;
 import org.reachline.check.report.AgainstText;
 import org.reachline.check.report.TextTable;
 import org.reachline.check.report.VerdictText;
-import org.reachline.check.report.Words;
+import org.reachline.check.report.Wording;
 import org.reachline.cluster.ClusterStatus;
 import org.reachline.cluster.JobSummary;
 import org.reachline.model.task.OwnerTime;
@@ -37,8 +37,8 @@ public final class StatusReport {
                 .formatted(
                         backlog.runningTasks(),
                         backlog.queuedTasks(),
-                        Words.count(status.progress().states(), "state"),
-                        Words.number(status.progress().frontier())));
+                        Wording.count(status.progress().states(), "state"),
+                        Wording.number(status.progress().frontier())));
         OwnerTime time = status.progress().time();
         if (time.totalMillis() > 0) {
             lines.add("Time:  " + shares(time));
@@ -73,8 +73,8 @@ public final class StatusReport {
                     node.release(),
                     peer.name().equals(status.leader()) ? "leader" : role,
                     node.busyThreads() + " of " + node.threads(),
-                    Words.number(node.usedMemoryBytes() >> 20) + " of " + Words.number(node.memoryBytes() >> 20),
-                    Words.number(node.freeDiskBytes() >> 20));
+                    Wording.number(node.usedMemoryBytes() >> 20) + " of " + Wording.number(node.memoryBytes() >> 20),
+                    Wording.number(node.freeDiskBytes() >> 20));
         }
         for (ClusterStatus.LostNode node : status.lost()) {
             Peer peer = node.peer();
@@ -100,7 +100,7 @@ public final class StatusReport {
                     job.owner(),
                     DATE.format(Instant.ofEpochMilli(job.submittedMillis())),
                     job.status().word() + phase(job.progress()) + verdict(job),
-                    Words.number(states));
+                    Wording.number(states));
         }
         return table.lines();
     }
@@ -121,10 +121,10 @@ public final class StatusReport {
                 .filter(verdict -> verdict.deadlock() || !verdict.violated().isEmpty())
                 .count();
         if (failing > 0) {
-            return ", FINDINGS in " + Words.count(failing, "configuration") + undecided;
+            return ", FINDINGS in " + Wording.count(failing, "configuration") + undecided;
         }
         if (!job.findings().isEmpty()) {
-            return ", FINDINGS: " + Words.some(job.findings()) + undecided;
+            return ", FINDINGS: " + Wording.some(job.findings()) + undecided;
         }
         return job.status() == Status.COMPLETE && undecided.isEmpty() ? ", ok" : undecided;
     }

@@ -8,8 +8,8 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Supplier;
-import org.reachline.check.Against;
 import org.reachline.check.Result;
+import org.reachline.check.RevisionComparison;
 import org.reachline.check.Status;
 import org.reachline.check.TaskRunner;
 import org.reachline.check.job.DriverThreads;
@@ -62,10 +62,10 @@ final class ClusterJob {
     }
 
     private CompletableFuture<Result> compare(Result own) {
-        Sources old = Against.appliesTo(own) ? sources.get().against() : null;
+        Sources old = RevisionComparison.appliesTo(own) ? sources.get().against() : null;
         return old == null
                 ? CompletableFuture.completedFuture(own)
-                : oldResult.get().thenApply(earlier -> Against.add(own, earlier, sources.get()));
+                : oldResult.get().thenApply(earlier -> RevisionComparison.add(own, earlier, sources.get()));
     }
 
     private CompletableFuture<Result> checkOld() {

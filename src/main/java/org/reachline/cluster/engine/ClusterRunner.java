@@ -15,7 +15,7 @@ import org.reachline.check.TaskRun;
 import org.reachline.check.TaskRunner;
 import org.reachline.check.plan.Estimates;
 import org.reachline.check.plan.Planner;
-import org.reachline.cluster.protocol.Order;
+import org.reachline.cluster.protocol.LeaderOrder;
 import org.reachline.cluster.protocol.TaskEnding;
 import org.reachline.cluster.protocol.TaskSpec;
 import org.reachline.cluster.worker.Engine;
@@ -81,7 +81,7 @@ final class ClusterRunner implements TaskRunner {
         return ranOutOfHeap;
     }
 
-    private static Answer answerOf(Order.Reply reply) {
+    private static Answer answerOf(LeaderOrder.Reply reply) {
         return switch (reply.ending()) {
             case TaskEnding.Answered answered -> {
                 Answer answer = answered.answer().unpack(Answer.class);
@@ -94,7 +94,7 @@ final class ClusterRunner implements TaskRunner {
     }
 
     /** A run has the options of the job that asked first, even if that one has left it. */
-    private static boolean wasAskedForGraph(Order.Reply reply) {
+    private static boolean wasAskedForGraph(LeaderOrder.Reply reply) {
         return reply.ending() instanceof TaskEnding.Answered answered && answered.askedForGraph();
     }
 
@@ -120,7 +120,7 @@ final class ClusterRunner implements TaskRunner {
             });
         }
 
-        private synchronized void ask(TaskSpec task, Consumer<Order.Reply> onReply) {
+        private synchronized void ask(TaskSpec task, Consumer<LeaderOrder.Reply> onReply) {
             if (!answer.isDone()) {
                 asked = Optional.of(task.run());
                 var _ = open.join(task, confirmed, this)

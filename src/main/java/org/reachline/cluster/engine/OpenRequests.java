@@ -6,7 +6,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import org.reachline.check.TaskRun;
-import org.reachline.cluster.protocol.Order;
+import org.reachline.cluster.protocol.LeaderOrder;
 import org.reachline.cluster.protocol.TaskSpec;
 import org.reachline.cluster.worker.Engine;
 
@@ -15,7 +15,7 @@ import org.reachline.cluster.worker.Engine;
  * they differ only in an option that changes no answer, or if one starts while the other is being cancelled. Thread-safe.
  */
 final class OpenRequests {
-    private record Request(CompletableFuture<Order.Reply> reply, Set<TaskRun> askers) {}
+    private record Request(CompletableFuture<LeaderOrder.Reply> reply, Set<TaskRun> askers) {}
 
     private final Engine.TaskRequests requests;
 
@@ -27,7 +27,7 @@ final class OpenRequests {
     }
 
     /** Asks for a run, unless its reply is already awaited. */
-    synchronized CompletableFuture<Order.Reply> join(TaskSpec task, boolean needed, TaskRun asker) {
+    synchronized CompletableFuture<LeaderOrder.Reply> join(TaskSpec task, boolean needed, TaskRun asker) {
         Request request = open.get(task.run());
         if (request == null || request.reply().isDone()) {
             request = ask(task, needed);

@@ -10,8 +10,8 @@ import org.reachline.check.TaskRun;
 import org.reachline.check.TaskStarter;
 import org.reachline.cluster.protocol.AttemptSpec;
 import org.reachline.cluster.protocol.LongTraces;
-import org.reachline.cluster.protocol.Message;
 import org.reachline.cluster.protocol.Packed;
+import org.reachline.cluster.protocol.SessionMessage;
 import org.reachline.cluster.protocol.TaskEnding;
 import org.reachline.cluster.protocol.TaskSpec;
 import org.reachline.cluster.worker.Engine;
@@ -120,7 +120,7 @@ final class PlannedAttempt implements Engine.Coordinator {
 
     private TaskEnding answered(Answer answer) {
         Packed packed = Packed.ofCargo(attempt.afterFailure() ? answer : withoutResumption(answer));
-        if (packed.size() > Message.MAX_CARGO_BYTES) {
+        if (packed.size() > SessionMessage.MAX_CARGO_BYTES) {
             return LongTraces.fewer(answer)
                     .map(this::answered)
                     .orElseGet(() -> new TaskEnding.NoVerdict(

@@ -22,7 +22,7 @@ import org.reachline.check.Status;
 import org.reachline.cluster.ConflictException;
 import org.reachline.cluster.MissingPartsException;
 import org.reachline.cluster.RefusedException;
-import org.reachline.cluster.protocol.Environment;
+import org.reachline.cluster.protocol.ClusterEnvironment;
 import org.reachline.cluster.protocol.JobEnding;
 import org.reachline.cluster.protocol.JobSpec;
 import org.reachline.cluster.protocol.Packed;
@@ -49,9 +49,9 @@ public final class JobLedger {
     private record OwnersKey(String owner, String key) {}
 
     private final Catalog.Lead lead;
-    private final Environment environment;
-    private final Footprint footprint = new Footprint();
-    private final Admission admission;
+    private final ClusterEnvironment environment;
+    private final CatalogFootprint footprint = new CatalogFootprint();
+    private final JobAdmission admission;
     private final SourceParts parts;
     private final UptimeClock uptime;
     private final LinkedHashMap<String, LedgerEntry> entries = new LinkedHashMap<>();
@@ -62,10 +62,10 @@ public final class JobLedger {
     private Consumer<String> onEnd = _ -> {};
     private long nextSequence;
 
-    public JobLedger(Catalog.Lead lead, Environment environment, LedgerLimits limits) {
+    public JobLedger(Catalog.Lead lead, ClusterEnvironment environment, LedgerLimits limits) {
         this.lead = lead;
         this.environment = environment;
-        admission = new Admission(lead, limits, footprint);
+        admission = new JobAdmission(lead, limits, footprint);
         parts = new SourceParts(lead, footprint);
         uptime = new UptimeClock(lead, environment);
         lead.sizes(JOB).keySet().stream()

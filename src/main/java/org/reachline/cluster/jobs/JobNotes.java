@@ -9,7 +9,7 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.reachline.catalog.Catalog;
-import org.reachline.cluster.protocol.Order;
+import org.reachline.cluster.protocol.LeaderOrder;
 import org.reachline.platform.store.Cbor;
 import org.reachline.platform.store.Release;
 
@@ -27,7 +27,7 @@ public final class JobNotes {
      * One note, which is filed under {@link #BEGUN} or the name of a run.
      *
      * @param release only the build that wrote an answer uses it
-     * @param answer an {@link Order.Reply}, or null while the job waits for the run
+     * @param answer an {@link LeaderOrder.Reply}, or null while the job waits for the run
      */
     record Note(long begunAtAgeMillis, String release, byte @Nullable [] answer) {}
 
@@ -79,20 +79,20 @@ public final class JobNotes {
     }
 
     /** Keeps an answer in place of the job's claim, if it has one and the members' disks have room. */
-    public void answer(Order.Reply reply) {
+    public void answer(LeaderOrder.Reply reply) {
         if (notes.contains(reply.job(), reply.run())
-                && lead.freeBytes() >= Admission.RESERVED_DISK_BYTES + reply.cargoBytes()) {
+                && lead.freeBytes() >= JobAdmission.RESERVED_DISK_BYTES + reply.cargoBytes()) {
             put(reply.job(), reply.run(), new Note(0, Release.version(), Cbor.write(reply)));
         } else {
             withdraw(reply.job(), reply.run());
         }
     }
 
-    public List<Order.Reply> answers(String job) {
+    public List<LeaderOrder.Reply> answers(String job) {
         return notes.row(job).values().stream()
                 .filter(note -> note.release().equals(Release.version()))
                 .flatMap(note -> Stream.ofNullable(note.answer()))
-                .map(bytes -> Cbor.read(bytes, Order.Reply.class))
+                .map(bytes -> Cbor.read(bytes, LeaderOrder.Reply.class))
                 .toList();
     }
 

@@ -14,8 +14,8 @@ import java.util.Objects;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.Predicate;
-import org.reachline.check.Against;
 import org.reachline.check.Result;
+import org.reachline.check.RevisionComparison;
 import org.reachline.check.Undecided;
 import org.reachline.cluster.protocol.JobOutline;
 import org.reachline.cluster.protocol.Packed;
@@ -69,7 +69,7 @@ final class ReleasedResults {
             return end;
         }
         JobOutline outline = end.verdicts().unpack(JobOutline.class);
-        Against against = outline.against();
+        RevisionComparison against = outline.against();
         Packed verdicts = Packed.ofValue(new JobOutline(
                 outline.verdicts(),
                 outline.findings(),
@@ -91,7 +91,7 @@ final class ReleasedResults {
             throw new UncheckedIOException(e);
         }
         List<String> names = names(undecided);
-        Against against = old.against();
+        RevisionComparison against = old.against();
         return Packed.ofCargo(new Result.Complete(
                 old.model(),
                 old.job(),

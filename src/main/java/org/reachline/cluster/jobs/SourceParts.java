@@ -19,13 +19,13 @@ final class SourceParts {
     private static final String PREFIX = "file/";
 
     private final Catalog.Lead lead;
-    private final Footprint footprint;
+    private final CatalogFootprint footprint;
     private final Multiset<String> references = HashMultiset.create();
 
     /** The bytes that each part takes in the catalog. */
     private final Map<String, Integer> sizes = new HashMap<>();
 
-    SourceParts(Catalog.Lead lead, Footprint footprint) {
+    SourceParts(Catalog.Lead lead, CatalogFootprint footprint) {
         this.lead = lead;
         this.footprint = footprint;
         lead.sizes(PREFIX).forEach((key, size) -> add(key.substring(PREFIX.length()), size));

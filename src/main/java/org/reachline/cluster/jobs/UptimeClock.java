@@ -4,7 +4,7 @@ import java.time.Duration;
 import java.util.Map;
 import java.util.Set;
 import org.reachline.catalog.Catalog;
-import org.reachline.cluster.protocol.Environment;
+import org.reachline.cluster.protocol.ClusterEnvironment;
 
 /**
  * How long the catalog has had a leader, over all its leads. Retention and the ages of jobs go by this clock, never by
@@ -21,14 +21,14 @@ final class UptimeClock {
     private static final int LEAST_STORES_IN_RETENTION = 20;
 
     private final Catalog.Lead lead;
-    private final Environment environment;
+    private final ClusterEnvironment environment;
     private long uptimeMillis;
     private long storedMillis;
     private long latestMillis;
     private long monotonicMillis;
     private long wallMillis;
 
-    UptimeClock(Catalog.Lead lead, Environment environment) {
+    UptimeClock(Catalog.Lead lead, ClusterEnvironment environment) {
         this.lead = lead;
         this.environment = environment;
         storedMillis =

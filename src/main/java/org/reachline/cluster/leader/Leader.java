@@ -13,12 +13,12 @@ import org.reachline.catalog.Catalog;
 import org.reachline.cluster.jobs.CheckpointLedger;
 import org.reachline.cluster.jobs.JobLedger;
 import org.reachline.cluster.jobs.JobNotes;
+import org.reachline.cluster.jobs.LeadNumbering;
 import org.reachline.cluster.jobs.LedgerLimits;
 import org.reachline.cluster.jobs.NodeLedger;
-import org.reachline.cluster.jobs.Numbering;
 import org.reachline.cluster.jobs.RetentionLedger;
-import org.reachline.cluster.protocol.Environment;
-import org.reachline.cluster.protocol.Order;
+import org.reachline.cluster.protocol.ClusterEnvironment;
+import org.reachline.cluster.protocol.LeaderOrder;
 import org.reachline.cluster.protocol.Packet;
 import org.reachline.cluster.protocol.Sender;
 import org.reachline.cluster.schedule.Lead;
@@ -42,8 +42,8 @@ public final class Leader {
     private final RetentionLedger retention;
     private final Scheduler scheduler;
     private final LostNodes lost;
-    private final Sessions sessions;
-    private final Desk desk;
+    private final WorkerSessions sessions;
+    private final ClientRequestHandler desk;
     private long housekeepingAtMillis;
     private boolean changed;
 
@@ -52,14 +52,14 @@ public final class Leader {
             String release,
             Catalog.Lead catalog,
             Supplier<List<Peer>> catalogMembers,
-            Environment environment,
+            ClusterEnvironment environment,
             LedgerLimits limits,
             MeterRegistry meters) {
         JobLedger jobs = new JobLedger(catalog, environment, limits);
         CheckpointLedger checkpoints = new CheckpointLedger(catalog);
         this.lead = new Lead(
                 self,
-                new Numbering(catalog, environment, checkpoints),
+                new LeadNumbering(catalog, environment, checkpoints),
                 catalogMembers,
                 environment,
                 jobs,
@@ -71,13 +71,13 @@ public final class Leader {
         this.scheduler = new Scheduler(lead, nodes.read());
         this.lost = new LostNodes(environment, nodes);
         this.retention = new RetentionLedger(catalog, self, limits.retention());
-        this.sessions = new Sessions(lead, release, scheduler, lost, retention);
-        this.desk = new Desk(lead, catalog, scheduler, lost, () -> changed = true);
+        this.sessions = new WorkerSessions(lead, release, scheduler, lost, retention);
+        this.desk = new ClientRequestHandler(lead, catalog, scheduler, lost, () -> changed = true);
         this.housekeepingAtMillis = environment.nowMillis();
         Metrics.register(scheduler, meters);
     }
 
-    public Desk desk() {
+    public ClientRequestHandler desk() {
         return desk;
     }
 
@@ -116,7 +116,7 @@ public final class Leader {
             }
             // Store nodes that were chosen from the first workers to return would hold little of the store.
             if (scheduler.settled() || sessions.metNewProcess()) {
-                sessions.publish(new Order.Directory(lead.catalogMembers().get(), storeNodes()));
+                sessions.publish(new LeaderOrder.Directory(lead.catalogMembers().get(), storeNodes()));
             }
         }
     }

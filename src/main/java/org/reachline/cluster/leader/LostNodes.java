@@ -8,7 +8,7 @@ import java.util.SequencedMap;
 import java.util.TreeMap;
 import org.reachline.cluster.ClusterStatus;
 import org.reachline.cluster.jobs.NodeLedger;
-import org.reachline.cluster.protocol.Environment;
+import org.reachline.cluster.protocol.ClusterEnvironment;
 import org.reachline.platform.transport.Peer;
 
 /**
@@ -24,7 +24,7 @@ final class LostNodes {
 
     private record Loss(ClusterStatus.LostNode node, long atMillis) {}
 
-    private final Environment environment;
+    private final ClusterEnvironment environment;
     private final NodeLedger ledger;
     private final SequencedMap<String, Loss> byName = new LinkedHashMap<>();
     private final Map<String, Peer> up = new TreeMap<>();
@@ -35,7 +35,7 @@ final class LostNodes {
     private NodeLedger.Nodes saved;
     private long saveAtMillis;
 
-    LostNodes(Environment environment, NodeLedger ledger) {
+    LostNodes(ClusterEnvironment environment, NodeLedger ledger) {
         this.environment = environment;
         this.ledger = ledger;
         saved = ledger.read();

@@ -9,7 +9,7 @@ import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
-import org.reachline.cluster.protocol.Environment;
+import org.reachline.cluster.protocol.ClusterEnvironment;
 import org.reachline.cluster.protocol.Packet;
 import org.reachline.cluster.protocol.Sender;
 import org.reachline.platform.store.Cbor;
@@ -27,7 +27,7 @@ import org.slf4j.LoggerFactory;
  *
  * <p>An event that throws may have left the roles half changed. It ends the thread, and with it the node.
  */
-final class EventLoop implements Environment, AutoCloseable {
+final class EventLoop implements ClusterEnvironment, AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(EventLoop.class);
     private static final long TICK_MILLIS = 100;
 

@@ -29,7 +29,7 @@ import org.reachline.cluster.jobs.LedgerLimits;
 import org.reachline.cluster.jobs.RetentionLedger;
 import org.reachline.cluster.protocol.JobService;
 import org.reachline.cluster.protocol.Report;
-import org.reachline.cluster.worker.Worker;
+import org.reachline.cluster.worker.NodeWorker;
 import org.reachline.platform.store.Release;
 import org.reachline.platform.transport.NettyTransport;
 import org.reachline.platform.transport.Peer;
@@ -49,7 +49,7 @@ public final class Node implements AutoCloseable {
     private final Closer parts;
     private final CatalogMember catalog;
     private final EventLoop loop;
-    private final Worker worker;
+    private final NodeWorker worker;
     private final JobService jobs;
     private volatile boolean closed;
 
@@ -69,7 +69,7 @@ public final class Node implements AutoCloseable {
         long retentionMillis = retention == null ? RetentionLedger.NOT_GIVEN : retention.toMillis();
         Report.Hello hello =
                 new Report.Hello(self, config.threads(), config.memoryBytes(), Release.version(), retentionMillis);
-        worker = new Worker(hello, config.cluster().catalog(), new SecureRandom().nextLong(), engine, loop);
+        worker = new NodeWorker(hello, config.cluster().catalog(), new SecureRandom().nextLong(), engine, loop);
         Roles roles = new Roles(self, catalog, worker, loop, LedgerLimits.DEFAULT);
         transport.serve(Topic.SCHEDULE, new RequestServer(loop, roles, catalog::caughtUp)::serve);
         jobs = new RemoteJobService(transport, catalog::leader);

@@ -51,19 +51,19 @@ final class RemoteJobService implements JobService {
         } catch (TooLargeException | IllegalArgumentException objection) {
             return CompletableFuture.failedFuture(objection);
         }
-        return call(new Request.Submit(job), String.class);
+        return call(new ClientRequest.Submit(job), String.class);
     }
 
     @Override
     public CompletableFuture<JobUpdates> updates(List<String> jobs, Duration wait, boolean withProgress) {
         Duration now = Collections.min(List.of(wait, LONGEST_WAIT));
-        return call(new Request.GetUpdates(jobs, now.toMillis(), withProgress), now, JobUpdates.class);
+        return call(new ClientRequest.GetUpdates(jobs, now.toMillis(), withProgress), now, JobUpdates.class);
     }
 
     @Override
     public CompletableFuture<EncodedResult> encodedResult(String job, Duration wait) {
         Duration now = Collections.min(List.of(wait, LONGEST_WAIT));
-        return call(new Request.GetResult(job, now.toMillis()), now, Request.GetResult.Answer.class)
+        return call(new ClientRequest.GetResult(job, now.toMillis()), now, ClientRequest.GetResult.Answer.class)
                 .thenCompose(answer -> answer.ended() || now.equals(wait)
                         ? CompletableFuture.<EncodedResult>completedFuture(new PackedResult(answer.result()))
                         : encodedResult(job, wait.minus(now)));
@@ -71,38 +71,38 @@ final class RemoteJobService implements JobService {
 
     @Override
     public CompletableFuture<EncodedResult> cancel(String job) {
-        return call(new Request.Cancel(job), Packed.class).thenApply(PackedResult::new);
+        return call(new ClientRequest.Cancel(job), Packed.class).thenApply(PackedResult::new);
     }
 
     @Override
     public CompletableFuture<JobPage> jobs(JobQuery query) {
-        return call(new Request.ListJobs(query), JobListing.class).thenApply(JobListing::page);
+        return call(new ClientRequest.ListJobs(query), JobListing.class).thenApply(JobListing::page);
     }
 
     @Override
     public CompletableFuture<JobSpec> spec(String job) {
-        return call(new Request.GetSpec(job), JobSpec.class);
+        return call(new ClientRequest.GetSpec(job), JobSpec.class);
     }
 
     @Override
     public CompletableFuture<ClusterStatus> status() {
-        return call(new Request.GetStatus(), ClusterStatus.class);
+        return call(new ClientRequest.GetStatus(), ClusterStatus.class);
     }
 
     @Override
     public CompletableFuture<String> metrics() {
-        return call(new Request.GetMetrics(), String.class);
+        return call(new ClientRequest.GetMetrics(), String.class);
     }
 
     CompletableFuture<Boolean> ready(boolean asMember) {
-        return call(new Request.IsReady(asMember), Boolean.class);
+        return call(new ClientRequest.IsReady(asMember), Boolean.class);
     }
 
-    private <T> CompletableFuture<T> call(Request request, Class<T> type) {
+    private <T> CompletableFuture<T> call(ClientRequest request, Class<T> type) {
         return call(request, Duration.ZERO, type);
     }
 
-    private <T> CompletableFuture<T> call(Request request, Duration wait, Class<T> type) {
+    private <T> CompletableFuture<T> call(ClientRequest request, Duration wait, Class<T> type) {
         Optional<Peer> to = leader.get();
         if (to.isEmpty()) {
             return CompletableFuture.failedFuture(

@@ -11,7 +11,7 @@ import java.util.function.Function;
 import org.reachline.cluster.JobQuery;
 import org.reachline.cluster.RefusedException;
 import org.reachline.cluster.UnavailableException;
-import org.reachline.cluster.leader.Desk;
+import org.reachline.cluster.leader.ClientRequestHandler;
 import org.reachline.cluster.protocol.JobSpec;
 import org.reachline.platform.store.Cbor;
 
@@ -40,38 +40,38 @@ final class RequestServer {
         CompletableFuture<?> value = overloaded
                 ? CompletableFuture.failedFuture(new UnavailableException("the leader is overloaded"))
                 : CompletableFuture.completedFuture(payload)
-                        .thenComposeAsync(bytes -> answer(Cbor.readMessage(bytes, Request.class)), loop);
+                        .thenComposeAsync(bytes -> answer(Cbor.readMessage(bytes, ClientRequest.class)), loop);
         return value.thenApply(Response::of).exceptionally(Response::ofFailure).thenApply(response -> {
             open.decrementAndGet();
             return Cbor.write(response);
         });
     }
 
-    private CompletableFuture<?> answer(Request request) {
+    private CompletableFuture<?> answer(ClientRequest request) {
         return switch (request) {
-            case Request.Submit(JobSpec job) -> atDesk(desk -> desk.submit(job));
-            case Request.GetResult(String job, long waitMillis) ->
+            case ClientRequest.Submit(JobSpec job) -> atDesk(desk -> desk.submit(job));
+            case ClientRequest.GetResult(String job, long waitMillis) ->
                 term().leader()
                         .desk()
                         .ended(job)
                         .completeOnTimeout(false, waitMillis, TimeUnit.MILLISECONDS)
                         .thenComposeAsync(
                                 ended -> atDesk(desk -> desk.result(job))
-                                        .thenApply(result -> new Request.GetResult.Answer(result, ended)),
+                                        .thenApply(result -> new ClientRequest.GetResult.Answer(result, ended)),
                                 loop);
-            case Request.GetUpdates(List<String> jobs, long waitMillis, boolean withProgress) ->
+            case ClientRequest.GetUpdates(List<String> jobs, long waitMillis, boolean withProgress) ->
                 term().leader()
                         .desk()
                         .anyEnded(jobs)
                         .completeOnTimeout(null, waitMillis, TimeUnit.MILLISECONDS)
                         .thenComposeAsync(_ -> atDesk(desk -> desk.updates(jobs, withProgress)), loop);
-            case Request.Cancel(String job) -> atDesk(desk -> desk.cancel(job));
-            case Request.ListJobs(JobQuery query) -> atDesk(desk -> desk.jobs(query));
-            case Request.GetSpec(String job) -> atDesk(desk -> desk.spec(job));
-            case Request.GetStatus _ -> atDesk(Desk::status);
-            case Request.GetMetrics _ ->
+            case ClientRequest.Cancel(String job) -> atDesk(desk -> desk.cancel(job));
+            case ClientRequest.ListJobs(JobQuery query) -> atDesk(desk -> desk.jobs(query));
+            case ClientRequest.GetSpec(String job) -> atDesk(desk -> desk.spec(job));
+            case ClientRequest.GetStatus _ -> atDesk(ClientRequestHandler::status);
+            case ClientRequest.GetMetrics _ ->
                 CompletableFuture.completedFuture(term().meters().scrape());
-            case Request.IsReady(boolean asMember) -> CompletableFuture.completedFuture(isReady(asMember));
+            case ClientRequest.IsReady(boolean asMember) -> CompletableFuture.completedFuture(isReady(asMember));
         };
     }
 
@@ -83,7 +83,7 @@ final class RequestServer {
         return roles.leader().isPresent() && (!asMember || catalogReady.getAsBoolean());
     }
 
-    private <T> CompletableFuture<T> atDesk(Function<Desk, CompletableFuture<T>> call) {
+    private <T> CompletableFuture<T> atDesk(Function<ClientRequestHandler, CompletableFuture<T>> call) {
         return call.apply(term().leader().desk()).orTimeout(TIME_LIMIT.toMillis(), TimeUnit.MILLISECONDS);
     }
 

@@ -10,7 +10,7 @@ import org.reachline.cluster.UnavailableException;
 import org.reachline.cluster.UnknownJobException;
 import org.reachline.platform.store.Cbor;
 
-/** The answer to a {@link Request}: a value, or else what the exception that stands for it says. */
+/** The answer to a {@link ClientRequest}: a value, or else what the exception that stands for it says. */
 record Response(Kind kind, byte[] body) {
     enum Kind {
         VALUE,

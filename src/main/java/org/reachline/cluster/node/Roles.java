@@ -7,10 +7,10 @@ import org.reachline.catalog.Catalog;
 import org.reachline.catalog.UnreadableException;
 import org.reachline.cluster.jobs.LedgerLimits;
 import org.reachline.cluster.leader.Leader;
-import org.reachline.cluster.protocol.Environment;
+import org.reachline.cluster.protocol.ClusterEnvironment;
 import org.reachline.cluster.protocol.Packet;
 import org.reachline.cluster.protocol.Sender;
-import org.reachline.cluster.worker.Worker;
+import org.reachline.cluster.worker.NodeWorker;
 import org.reachline.platform.transport.Peer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -27,13 +27,13 @@ final class Roles {
 
     private final Peer self;
     private final Catalog catalog;
-    private final Worker worker;
-    private final Environment environment;
+    private final NodeWorker worker;
+    private final ClusterEnvironment environment;
     private final LedgerLimits limits;
     private final Standbys standbys = new Standbys();
     private Optional<Term> term = Optional.empty();
 
-    Roles(Peer self, Catalog catalog, Worker worker, Environment environment, LedgerLimits limits) {
+    Roles(Peer self, Catalog catalog, NodeWorker worker, ClusterEnvironment environment, LedgerLimits limits) {
         this.self = self;
         this.catalog = catalog;
         this.worker = worker;

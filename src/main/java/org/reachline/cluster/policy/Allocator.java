@@ -7,7 +7,7 @@ import java.util.List;
  * pure function, to be called on every event and several times a second.
  *
  * <ol>
- *   <li>{@link Admission} chooses the tasks that run, on the fewest cores that each can have.
+ *   <li>{@link TaskAdmission} chooses the tasks that run, on the fewest cores that each can have.
  *   <li>{@link Widening} gives the other cores to those that would end late and gain from them, as far as they can use them.
  *   <li>{@link Hysteresis} leaves out the changes of group that cost more than they gain.
  * </ol>
@@ -24,11 +24,11 @@ public final class Allocator {
     public static int[] allocate(List<Demand> demands, Capacity capacity) {
         List<Grant> grants =
                 demands.stream().map(demand -> new Grant(demand, capacity)).toList();
-        Admission.admit(grants, capacity);
+        TaskAdmission.admit(grants, capacity);
         List<Grant> admitted = grants.stream().filter(grant -> grant.cores > 0).toList();
         Widening.share(admitted, capacity);
         Hysteresis.settle(admitted, capacity);
-        Admission.startOnIdleCores(grants, capacity);
+        TaskAdmission.startOnIdleCores(grants, capacity);
         return grants.stream().mapToInt(grant -> grant.cores).toArray();
     }
 }

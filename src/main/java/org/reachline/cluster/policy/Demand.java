@@ -24,7 +24,7 @@ public record Demand(
         int lostCores,
         long stateMillis,
         long steadyMillis,
-        Turn turn) {
+        TaskTurn turn) {
     /** Returns the fewest cores that it can run on. */
     public int coresForMemory(Capacity capacity) {
         long cores = (long) Math.ceil(progress.memoryBytes() / (Progress.MEMORY_FILL * capacity.bytesPerCore()));

@@ -27,7 +27,7 @@ final class Grant {
     /** The part of that in which a member hands over all its states. */
     private final long transferMillis;
 
-    /** For how long it runs before it may be suspended, unless its {@link Turn} is longer. */
+    /** For how long it runs before it may be suspended, unless its {@link TaskTurn} is longer. */
     final long turnMillis;
 
     /** Whether it needs most of the cores for their memory. */

@@ -2,7 +2,7 @@ package org.reachline.cluster.policy;
 
 import org.reachline.model.task.Progress.Phase;
 
-/** Reads a run's {@link Turn} from the phases of its attempts. One thread uses it. */
+/** Reads a run's {@link TaskTurn} from the phases of its attempts. One thread uses it. */
 final class TurnMeter {
     /** The time of work that no checkpoint holds. As much as the former attempt had too is taken to be repeated. */
     private long unsavedMillis;
@@ -53,9 +53,9 @@ final class TurnMeter {
         lostTurns += suspended ? 1 : 0;
     }
 
-    Turn turn() {
+    TaskTurn turn() {
         long resumingMillis =
                 Math.min(restoringMillis, formerRestoringMillis) + Math.min(unsavedMillis, formerUnsavedMillis);
-        return new Turn(resumingMillis, searchedMillis, lostTurns);
+        return new TaskTurn(resumingMillis, searchedMillis, lostTurns);
     }
 }

@@ -30,10 +30,10 @@ final class Launch {
 
     private final Processes processes;
     private final ClusterFile cluster;
-    private final Layout layout;
+    private final LocalClusterLayout layout;
     private final Map<Peer, Started> started = new HashMap<>();
 
-    Launch(Processes processes, ClusterFile cluster, Layout layout) {
+    Launch(Processes processes, ClusterFile cluster, LocalClusterLayout layout) {
         this.processes = processes;
         this.cluster = cluster;
         this.layout = layout;

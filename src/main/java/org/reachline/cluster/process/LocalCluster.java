@@ -19,7 +19,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.Supplier;
 import org.reachline.catalog.CatalogAdmin;
-import org.reachline.catalog.protocol.Request;
+import org.reachline.catalog.protocol.CatalogRequest;
 import org.reachline.cluster.ClusterFile;
 import org.reachline.cluster.jobs.LedgerLimits;
 import org.reachline.cluster.jobs.RetentionLedger;
@@ -58,8 +58,8 @@ public final class LocalCluster {
                 var _ = lock.lock()) {
             Processes processes = processes();
             int formerNodes = Files.exists(layoutFile()) ? layout().nodes() : 0;
-            Layout before = prepare(nodes == 0 ? DEFAULT_NODES : nodes, port, processes);
-            Layout layout = before.with(nodes, threads, memoryBytes, retentionDays);
+            LocalClusterLayout before = prepare(nodes == 0 ? DEFAULT_NODES : nodes, port, processes);
+            LocalClusterLayout layout = before.with(nodes, threads, memoryBytes, retentionDays);
             checkArgument(
                     before.peers().stream()
                                     .allMatch(node -> processes.find(node).isEmpty())
@@ -99,7 +99,7 @@ public final class LocalCluster {
     }
 
     /** The layout is written first, so that {@link #down} finds all nodes. A failure takes back those that are new. */
-    private void launch(Layout layout, int formerNodes, Processes processes) throws IOException {
+    private void launch(LocalClusterLayout layout, int formerNodes, Processes processes) throws IOException {
         ClusterFile cluster = ClusterFile.read(processes.clusterFile());
         DurableFiles.write(layoutFile(), JSON.writeValueAsBytes(layout));
         try {
@@ -128,7 +128,7 @@ public final class LocalCluster {
     }
 
     /** A connection file without a layout is that of a backup. Its members get their copies from the restored one. */
-    private Layout prepare(int nodes, int port, Processes processes) throws IOException {
+    private LocalClusterLayout prepare(int nodes, int port, Processes processes) throws IOException {
         if (Files.exists(layoutFile())) {
             return layout();
         }
@@ -137,7 +137,7 @@ public final class LocalCluster {
             return layout();
         }
         List<Peer> members = ClusterFile.read(processes.clusterFile()).catalog();
-        Optional<Layout> restored = Layout.around(members);
+        Optional<LocalClusterLayout> restored = LocalClusterLayout.around(members);
         checkArgument(
                 restored.isPresent() && holdsCatalog(members, processes),
                 "%s belongs to another cluster, or none of its members has a catalog here",
@@ -147,7 +147,7 @@ public final class LocalCluster {
     }
 
     /** Nodes that were given no retention keep their catalog's, which in a restored one need not be the default. */
-    private boolean keepsRetention(Layout before, Layout after, Processes processes)
+    private boolean keepsRetention(LocalClusterLayout before, LocalClusterLayout after, Processes processes)
             throws IOException, InterruptedException {
         if (before.retentionDays() == after.retentionDays()) {
             return true;
@@ -162,7 +162,7 @@ public final class LocalCluster {
     private static boolean hasDefaultRetention(Processes processes) throws IOException, InterruptedException {
         ClusterFile cluster = ClusterFile.read(processes.clusterFile());
         try (NettyTransport transport = NettyTransport.forCaller(cluster.credentials())) {
-            Request.Get question = new Request.Get(RetentionLedger.KEY);
+            CatalogRequest.Get question = new CatalogRequest.Get(RetentionLedger.KEY);
             for (Stopwatch watch = Stopwatch.createStarted(); watch.elapsed().compareTo(LONGEST_QUESTION) < 0; ) {
                 Collection<byte[]> values = question.sendToAll(transport, cluster.catalog(), LONGEST_QUESTION)
                         .values();
@@ -187,7 +187,7 @@ public final class LocalCluster {
     }
 
     /** Nodes find the leader only through the connection file, which may name none of a restored backup's members. */
-    private static void listRestoredMembers(Layout layout, Processes processes) throws IOException {
+    private static void listRestoredMembers(LocalClusterLayout layout, Processes processes) throws IOException {
         ClusterFile cluster = ClusterFile.read(processes.clusterFile());
         List<Peer> members = layout.peers().stream().filter(cluster::lists).toList();
         if (members.size() < cluster.catalog().size() || holdsCatalog(members, processes)) {
@@ -220,7 +220,7 @@ public final class LocalCluster {
     private void form(int nodes, int port, Processes processes) throws IOException {
         Path draft = draftFile();
         if (!Files.exists(draft)) {
-            Layout layout = Layout.create(nodes, port);
+            LocalClusterLayout layout = LocalClusterLayout.create(nodes, port);
             checkArgument(
                     !holdsCatalog(layout.peers(), processes),
                     "%s already holds a catalog; put its connection file back as %s",
@@ -229,7 +229,7 @@ public final class LocalCluster {
             DurableFiles.write(draft, JSON.writeValueAsBytes(layout));
         }
         if (!Files.exists(processes.clusterFile())) {
-            Layout layout = JSON.readValue(draft.toFile(), Layout.class);
+            LocalClusterLayout layout = JSON.readValue(draft.toFile(), LocalClusterLayout.class);
             ClusterFile.create(layout.peers().subList(0, layout.members())).write(processes.clusterFile());
         }
         ClusterFile cluster = ClusterFile.read(processes.clusterFile());
@@ -244,7 +244,8 @@ public final class LocalCluster {
     }
 
     /** Makes further nodes members, until the catalog has as many as that of a new cluster of this size, and lists them. */
-    private static void growCatalog(Layout layout, Processes processes) throws IOException, InterruptedException {
+    private static void growCatalog(LocalClusterLayout layout, Processes processes)
+            throws IOException, InterruptedException {
         ClusterFile cluster = ClusterFile.read(processes.clusterFile());
         try (NettyTransport transport = NettyTransport.forCaller(cluster.credentials())) {
             CatalogAdmin admin = new CatalogAdmin(transport, cluster.catalog());
@@ -266,9 +267,9 @@ public final class LocalCluster {
         return new Processes(data.toRealPath(), command);
     }
 
-    private Layout layout() throws IOException {
+    private LocalClusterLayout layout() throws IOException {
         checkArgument(Files.exists(layoutFile()), "%s holds no cluster; start one with 'cluster up'", data);
-        return JSON.readValue(layoutFile().toFile(), Layout.class);
+        return JSON.readValue(layoutFile().toFile(), LocalClusterLayout.class);
     }
 
     private Path formedFile() {

@@ -15,7 +15,7 @@ record NodeShare(int threads, long memoryBytes) {
     private static final long LEAST_YOUNG_BYTES = 16 << 20;
     private static final long YOUNG_BYTES_PER_THREAD = 24 << 20;
 
-    static NodeShare of(Layout layout) {
+    static NodeShare of(LocalClusterLayout layout) {
         long fairBytes = Math.max(
                 LEAST_MEMORY_BYTES, (long) (USABLE_MEMORY * Machine.memoryBytes() / layout.nodes()) - OVERHEAD_BYTES);
         int fairThreads = Math.max(1, Runtime.getRuntime().availableProcessors() / layout.nodes());

@@ -53,7 +53,7 @@ final class Processes {
     }
 
     /** Starts a node that outlives this process and, where the system allows it, its terminal. */
-    Process start(Peer node, Layout layout) throws IOException {
+    Process start(Peer node, LocalClusterLayout layout) throws IOException {
         NodeShare share = NodeShare.of(layout);
         List<String> words = new ArrayList<>(Files.isExecutable(SETSID) ? List.of(SETSID.toString()) : List.of());
         words.addAll(command);

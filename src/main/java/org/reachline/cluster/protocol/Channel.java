@@ -10,7 +10,7 @@ import java.util.function.Consumer;
  *
  * <p>What it holds is bounded by the work in hand, since a session ends after a few seconds of silence.
  */
-public final class Channel<M extends Message> {
+public final class Channel<M extends SessionMessage> {
     /** The wait doubles, since the other end is more often slow than deaf. */
     private static final long FIRST_RESEND_MILLIS = 1_500;
 
@@ -43,7 +43,7 @@ public final class Channel<M extends Message> {
     }
 
     /** Takes a frame of this session, and returns those of its messages that are next in order. */
-    public <R extends Message> List<R> receive(Frame<R> frame, long nowMillis) {
+    public <R extends SessionMessage> List<R> receive(SessionFrame<R> frame, long nowMillis) {
         if (frame.received() < 0 || frame.received() > acknowledged + unacknowledged.size()) {
             return List.of(); // It acknowledges what was never sent, so it is not from the other end.
         }
@@ -68,7 +68,7 @@ public final class Channel<M extends Message> {
     }
 
     /** Emits the frames that are due, if any. */
-    public void flush(long nowMillis, long heartbeatMillis, Consumer<Frame<M>> out) {
+    public void flush(long nowMillis, long heartbeatMillis, Consumer<SessionFrame<M>> out) {
         if (inFlight > 0 && nowMillis >= resendAtMillis) {
             inFlight = 0;
             resendMillis = Math.min(LONGEST_RESEND_MILLIS, 2 * resendMillis);
@@ -85,7 +85,7 @@ public final class Channel<M extends Message> {
             spokeMillis = nowMillis;
             acknowledgeAtMillis = Long.MAX_VALUE;
             List<M> messages = List.copyOf(unacknowledged.subList(first, inFlight));
-            out.accept(new Frame<>(session, received, acknowledged + first, messages));
+            out.accept(new SessionFrame<>(session, received, acknowledged + first, messages));
         }
     }
 }

@@ -15,7 +15,7 @@ public record JobEnding(Status status, Packed verdicts, Packed result) {
 
         JobEnding ending =
                 new JobEnding(result.status(), Packed.ofValue(JobOutline.of(result)), Packed.ofCargo(result));
-        if (ending.size() > Message.MAX_CARGO_BYTES) {
+        if (ending.size() > SessionMessage.MAX_CARGO_BYTES) {
             String error = "the result is too large for the cluster to store; check this model on one machine";
             return of(LongTraces.fewer(result)
                     .orElseGet(() -> new Result.Unanswered(result.model(), result.job(), Status.FAILED, error)));

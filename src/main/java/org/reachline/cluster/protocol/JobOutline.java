@@ -4,10 +4,10 @@ import com.fasterxml.jackson.annotation.JsonCreator;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
-import org.reachline.check.Against;
 import org.reachline.check.Finding;
 import org.reachline.check.Findings;
 import org.reachline.check.Result;
+import org.reachline.check.RevisionComparison;
 import org.reachline.cluster.JobSummary;
 import org.reachline.model.language.diagnostic.Excerpts;
 
@@ -16,7 +16,7 @@ public record JobOutline(
         List<JobSummary.Verdict> verdicts,
         List<String> findings,
         List<String> undecided,
-        @Nullable Against against,
+        @Nullable RevisionComparison against,
         @Nullable String error) {
     public static final JobOutline NONE = ofVerdicts(List.of());
 

@@ -19,7 +19,7 @@ import org.reachline.model.task.Witness;
 /** Leaves out the longest traces of what is too large for the cluster to pass on or store. All else stays. */
 public final class LongTraces {
     private static final String WHY = "the trace is left out, since a result on a cluster may take "
-            + (Message.MAX_CARGO_BYTES >> 20) + " MiB when compressed; a check on one machine gives it";
+            + (SessionMessage.MAX_CARGO_BYTES >> 20) + " MiB when compressed; a check on one machine gives it";
 
     private LongTraces() {}
 

@@ -25,7 +25,7 @@ public record Packed(byte[] bytes) {
     public static Packed ofCargo(Object value) {
         byte[] plain = Cbor.write(value);
         Packed quick = of(plain);
-        if (quick.size() <= Message.MAX_CARGO_BYTES / 2) {
+        if (quick.size() <= SessionMessage.MAX_CARGO_BYTES / 2) {
             return quick;
         }
         try (ZstdCompressCtx context = new ZstdCompressCtx()) {

@@ -65,9 +65,9 @@ public record PackedSources(String fingerprint, List<SourcePart> parts) {
 
     /** Throws {@link TooLargeException} if a model's parts take this many bytes in all. */
     public static void requireFits(long compressedBytes) {
-        if (compressedBytes > Message.MAX_CARGO_BYTES) {
-            throw new TooLargeException(
-                    "the model's files take more than " + (Message.MAX_CARGO_BYTES >> 20) + " MiB when compressed");
+        if (compressedBytes > SessionMessage.MAX_CARGO_BYTES) {
+            throw new TooLargeException("the model's files take more than " + (SessionMessage.MAX_CARGO_BYTES >> 20)
+                    + " MiB when compressed");
         }
     }
 

@@ -30,11 +30,11 @@ public sealed interface Packet {
     record OtherRelease(String leadersRelease) implements Packet {}
 
     /** From a worker to the leader. With no reports it is a heartbeat. */
-    record Reports(Frame<Report> frame, Vitals vitals) implements Packet {}
+    record Reports(SessionFrame<Report> frame, Vitals vitals) implements Packet {}
 
     /** A worker's process is about to end. It was told to, unless it has {@code failed}. */
     record Farewell(long session, boolean failed) implements Packet {}
 
     /** From the leader to a worker. With no orders it is a heartbeat. */
-    record Orders(Frame<Order> frame, Heartbeats pace) implements Packet {}
+    record Orders(SessionFrame<LeaderOrder> frame, Heartbeats pace) implements Packet {}
 }

@@ -9,7 +9,7 @@ import org.reachline.platform.transport.Peer;
  * the jobs and attempts that it still holds.
  */
 @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME)
-public sealed interface Report extends Message {
+public sealed interface Report extends SessionMessage {
     /** What counts only from the job's driver. */
     sealed interface OfJob extends Report {
         String job();

@@ -34,7 +34,7 @@ public record Sightings(int count, Packed packed, @Nullable Packed interim) {
                 all.size(),
                 Packed.ofValue(kept),
                 interim.map(answer -> Packed.ofValue(LongTraces.within(answer, MOST_INTERIM_MOVES)))
-                        .filter(answer -> answer.size() <= Message.MAX_CARGO_BYTES / 2)
+                        .filter(answer -> answer.size() <= SessionMessage.MAX_CARGO_BYTES / 2)
                         .orElse(null));
     }
 

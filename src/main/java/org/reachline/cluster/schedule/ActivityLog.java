@@ -25,13 +25,13 @@ final class ActivityLog {
     }
 
     /** A core is busy if its task could use it when it last reported. */
-    void review(Collection<Attempt> running, int waiting, List<Host> usable, long nowMillis) {
+    void review(Collection<Attempt> running, int waiting, List<WorkerHost> usable, long nowMillis) {
         running.forEach(attempt -> announceIfNotable(attempt, nowMillis));
         if (nowMillis >= loadAtMillis && running.size() + waiting > 0) {
             loadAtMillis = nowMillis + PERIOD_MILLIS;
             LOG.info(
                     "Load: cores={} held={} busy={} running={} waiting={}",
-                    usable.stream().mapToInt(Host::cores).sum(),
+                    usable.stream().mapToInt(WorkerHost::cores).sum(),
                     running.stream().mapToInt(Attempt::cores).sum(),
                     running.stream()
                             .mapToInt(attempt -> Math.min(attempt.cores(), attempt.progress.usefulCores()))

@@ -5,7 +5,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
-import org.reachline.cluster.protocol.Order;
+import org.reachline.cluster.protocol.LeaderOrder;
 import org.reachline.model.task.Progress;
 
 /** A run under way on a group of nodes. Its first node is fixed, and all else of the group may change. */
@@ -15,7 +15,7 @@ final class Attempt {
 
     final Run run;
     final long number;
-    final Job payer;
+    final ScheduledJob payer;
     final long startedMillis;
 
     /** What its coordinator last said. */
@@ -27,12 +27,12 @@ final class Attempt {
     /** Whether it {@link #lacksMemoryToOthers} at any time in which it could go to disk. */
     boolean crowded;
 
-    private final Host coordinator;
+    private final WorkerHost coordinator;
 
     /** All the nodes that it has had, and that are not lost. Those that it has left may still hold its states. */
-    private final Set<Host> visited = new HashSet<>();
+    private final Set<WorkerHost> visited = new HashSet<>();
 
-    private List<Seat> seats = List.of();
+    private List<AttemptSeat> seats = List.of();
     private int cores;
     private Optional<Occupancy> beforeTracing = Optional.empty();
     private OptionalLong suspendedMillis = OptionalLong.empty();
@@ -43,9 +43,9 @@ final class Attempt {
      * @param holders those that hold memory: the first, and others unless they have said that they are empty
      * @param shared whether another attempt is on one of them
      */
-    record Occupancy(List<Host> hosts, List<Host> holders, boolean shared) {}
+    record Occupancy(List<WorkerHost> hosts, List<WorkerHost> holders, boolean shared) {}
 
-    Attempt(Run run, long number, Job payer, Host coordinator, long startedMillis) {
+    Attempt(Run run, long number, ScheduledJob payer, WorkerHost coordinator, long startedMillis) {
         this.run = run;
         this.number = number;
         this.payer = payer;
@@ -53,19 +53,19 @@ final class Attempt {
         this.startedMillis = startedMillis;
     }
 
-    List<Seat> seats() {
+    List<AttemptSeat> seats() {
         return seats;
     }
 
-    List<Host> hosts() {
-        return seats.stream().map(Seat::host).toList();
+    List<WorkerHost> hosts() {
+        return seats.stream().map(AttemptSeat::host).toList();
     }
 
     int cores() {
         return cores;
     }
 
-    Host coordinator() {
+    WorkerHost coordinator() {
         return coordinator;
     }
 
@@ -82,7 +82,7 @@ final class Attempt {
      * its group may shrink meanwhile.
      */
     Occupancy occupancy() {
-        List<Host> hosts = hosts();
+        List<WorkerHost> hosts = hosts();
         return beforeTracing
                 .filter(former -> former.hosts().size() >= hosts.size())
                 .orElseGet(() -> new Occupancy(
@@ -103,7 +103,7 @@ final class Attempt {
     }
 
     /** Takes these seats in place of those that it has. */
-    void moveTo(List<Seat> group, long nowMillis) {
+    void moveTo(List<AttemptSeat> group, long nowMillis) {
         if (run.history.progress().phase() == Progress.Phase.TRACING) {
             beforeTracing = Optional.of(occupancy());
         }
@@ -113,7 +113,7 @@ final class Attempt {
         seats.forEach(seat -> seat.host().attempts.remove(this));
         seats = List.copyOf(group);
         visited.addAll(hosts());
-        cores = Seat.coresOf(seats);
+        cores = AttemptSeat.coresOf(seats);
         run.memory.regroup(nowMillis);
         seats.forEach(seat -> seat.host().attempts.put(this, seat.threads()));
         holdCores(1);
@@ -121,9 +121,9 @@ final class Attempt {
     }
 
     /** Tells its coordinator of the loss of a node that is not in its group, if it ever was. */
-    void loseLeaver(Host host) {
+    void loseLeaver(WorkerHost host) {
         if (visited.remove(host)) {
-            coordinator.send(new Order.LeaverLost(number, host.peer()));
+            coordinator.send(new LeaderOrder.LeaverLost(number, host.peer()));
         }
     }
 
@@ -132,11 +132,11 @@ final class Attempt {
         suspendedMillis = OptionalLong.of(nowMillis);
         holdCores(-1);
         run.history.suspend();
-        coordinator().send(new Order.Suspend(number));
+        coordinator().send(new LeaderOrder.Suspend(number));
     }
 
     private void holdCores(int sign) {
-        for (Seat seat : seats) {
+        for (AttemptSeat seat : seats) {
             seat.host().heldCores += sign * seat.threads();
         }
     }

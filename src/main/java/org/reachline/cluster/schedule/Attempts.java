@@ -12,10 +12,10 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
 import org.reachline.cluster.jobs.CheckpointLedger;
-import org.reachline.cluster.jobs.Numbering;
+import org.reachline.cluster.jobs.LeadNumbering;
 import org.reachline.cluster.protocol.AttemptSpec;
-import org.reachline.cluster.protocol.Environment;
-import org.reachline.cluster.protocol.Order;
+import org.reachline.cluster.protocol.ClusterEnvironment;
+import org.reachline.cluster.protocol.LeaderOrder;
 import org.reachline.cluster.protocol.Report;
 import org.reachline.cluster.protocol.TaskEnding;
 import org.reachline.model.task.Progress;
@@ -36,13 +36,13 @@ final class Attempts {
     /** An attempt that takes longer than this to suspend is ended without its checkpoint. */
     private static final long SUSPENSION_MILLIS = 60_000;
 
-    private final Environment environment;
+    private final ClusterEnvironment environment;
     private final Fleet fleet;
     private final Runs runs;
     private final ActivityLog log;
     private final CheckpointLedger checkpoints;
     private final MeterRegistry meters;
-    private final Numbering numbering;
+    private final LeadNumbering numbering;
     private final Map<Long, Attempt> byNumber = new LinkedHashMap<>();
     private long lastNumber;
 
@@ -69,7 +69,7 @@ final class Attempts {
         return runs.find(run).map(found -> found.attempt).filter(attempt -> attempt.number == number);
     }
 
-    void start(Run run, List<Seat> seats, List<Host> usable) {
+    void start(Run run, List<AttemptSeat> seats, List<WorkerHost> usable) {
         lastNumber = Math.max(lastNumber, numbering.first()) + 1;
         Attempt attempt = seat(run, lastNumber, run.payer(), seats);
         // A run keeps its spares, so that its next attempt need not copy its checkpoint again.
@@ -85,21 +85,21 @@ final class Attempts {
                 run.payer().id(),
                 run.spec,
                 attempt.number,
-                Seat.members(seats),
+                AttemptSeat.members(seats),
                 spares,
                 mostNodes,
                 run.retries.any(),
                 run.retries.maySpill());
-        attempt.coordinator().send(new Order.Start(spec, checkpoints.entries(run.name())));
+        attempt.coordinator().send(new LeaderOrder.Start(spec, checkpoints.entries(run.name())));
         meters.counter("reachline.attempts.started").increment();
         log.announceIfNotable(attempt, environment.nowMillis());
     }
 
-    void resize(Attempt attempt, List<Seat> seats) {
+    void resize(Attempt attempt, List<AttemptSeat> seats) {
         if (!seats.equals(attempt.seats())) {
             log.announce(attempt, environment.nowMillis());
             attempt.moveTo(seats, environment.nowMillis());
-            attempt.coordinator().send(new Order.Resize(attempt.number, Seat.members(seats)));
+            attempt.coordinator().send(new LeaderOrder.Resize(attempt.number, AttemptSeat.members(seats)));
             log.resized(attempt, environment.nowMillis());
         }
     }
@@ -126,11 +126,11 @@ final class Attempts {
     }
 
     /** Takes over an attempt that an earlier leader started, unless it is stale or has lost a member. */
-    boolean adopt(AttemptSpec spec, Job payer) {
+    boolean adopt(AttemptSpec spec, ScheduledJob payer) {
         String name = spec.task().run();
-        List<Seat> seats = spec.members().stream()
+        List<AttemptSeat> seats = spec.members().stream()
                 .flatMap(member ->
-                        fleet.find(member.peer().name()).map(host -> new Seat(host, member.threads())).stream())
+                        fleet.find(member.peer().name()).map(host -> new AttemptSeat(host, member.threads())).stream())
                 .toList();
         boolean taken = runs.find(name).filter(run -> run.attempt != null).isPresent();
         if (taken || seats.size() < spec.members().size() || checkpoints.superseded(name, spec.number())) {
@@ -148,7 +148,7 @@ final class Attempts {
                 new CheckpointLedger.Mark(attempt.number, attempt.cores(), attempt.progress.states());
         environment.when(
                 runs.commit(attempt.run, mark, commit.entry()),
-                _ -> attempt.coordinator().send(new Order.Committed(attempt.number, commit.index())),
+                _ -> attempt.coordinator().send(new LeaderOrder.Committed(attempt.number, commit.index())),
                 failure -> LOG.debug("A write of a checkpoint failed", failure));
     }
 
@@ -171,12 +171,12 @@ final class Attempts {
     }
 
     /** Tells whether a node has, or has just had, a part in a run under which another was lost before. */
-    boolean ranSuspectsOn(Host host) {
+    boolean ranSuspectsOn(WorkerHost host) {
         return runs.all().stream().anyMatch(run -> run.suspicion.any() && run.formerHosts.contains(host));
     }
 
     /** Returns the jobs that pay for what runs on a node, or has just broken there. */
-    Set<Job> payersOn(Host host) {
+    Set<ScheduledJob> payersOn(WorkerHost host) {
         return runs.all().stream()
                 .filter(run -> (run.attempt != null && host.attempts.containsKey(run.attempt))
                         || run.brokeOn(host, environment.nowMillis()))
@@ -185,7 +185,7 @@ final class Attempts {
     }
 
     /** Restarts, on the other nodes, all that ran on a node that is gone. */
-    void lose(Host host, NodeLoss loss) {
+    void lose(WorkerHost host, NodeLoss loss) {
         long nowMillis = environment.nowMillis();
         String cause = "node " + host.peer().name() + " was lost";
         for (Run run : List.copyOf(runs.all())) {
@@ -211,7 +211,7 @@ final class Attempts {
     }
 
     /** Restarts, on the other nodes, all that runs on a node whose disk hangs. */
-    void relieve(Host host) {
+    void relieve(WorkerHost host) {
         String cause = "the disk of node " + host.peer().name() + " does not answer";
         for (Attempt attempt : List.copyOf(host.attempts.keySet())) {
             fail(attempt, RetryPolicy.Kind.INTERRUPTED, cause, new TaskEnding.Interrupted(cause));
@@ -251,7 +251,8 @@ final class Attempts {
     /** The next attempts do without the member that has least room, if another node has twice as much. */
     private void ranOutOfDisk(Attempt attempt, String cause, TaskEnding ending) {
         Run run = attempt.run;
-        Host fullest = Collections.min(attempt.hosts(), Comparator.comparingLong(host -> host.vitals.freeDiskBytes()));
+        WorkerHost fullest =
+                Collections.min(attempt.hosts(), Comparator.comparingLong(host -> host.vitals.freeDiskBytes()));
         boolean elsewhere = fullest.hasDisk()
                 && run.roomyAmong(fleet.largestGroup()).stream()
                         .anyMatch(host -> host.vitals.freeDiskBytes() / 2 > fullest.vitals.freeDiskBytes())
@@ -312,7 +313,7 @@ final class Attempts {
         runs.finish(attempt.run, attempt.payer, ending);
     }
 
-    private Attempt seat(Run run, long number, Job payer, List<Seat> seats) {
+    private Attempt seat(Run run, long number, ScheduledJob payer, List<AttemptSeat> seats) {
         Attempt attempt = new Attempt(run, number, payer, seats.getFirst().host(), environment.nowMillis());
         attempt.moveTo(seats, environment.nowMillis());
         run.attempt = attempt;
@@ -320,13 +321,13 @@ final class Attempts {
         return attempt;
     }
 
-    private void release(Attempt attempt, List<Seat> told, String how) {
+    private void release(Attempt attempt, List<AttemptSeat> told, String how) {
         log.ended(attempt, how, environment.nowMillis());
-        told.forEach(seat -> seat.host().send(new Order.DropAttempt(attempt.run.name(), attempt.number)));
+        told.forEach(seat -> seat.host().send(new LeaderOrder.DropAttempt(attempt.run.name(), attempt.number)));
         attempt.run.formerHosts = attempt.hosts();
         attempt.run.attempt = null;
         attempt.moveTo(List.of(), environment.nowMillis());
-        attempt.run.formerHosts.forEach(Host::noteEnded);
+        attempt.run.formerHosts.forEach(WorkerHost::noteEnded);
         byNumber.remove(attempt.number);
     }
 }

@@ -35,7 +35,7 @@ final class CoreSharing {
     }
 
     /** A run that pauses after a failure is given its cores, which stay free until it starts. */
-    void share(List<Host> usable, long nowMillis) {
+    void share(List<WorkerHost> usable, long nowMillis) {
         if (usable.isEmpty() || runs.all().isEmpty()) {
             return;
         }
@@ -53,8 +53,8 @@ final class CoreSharing {
                 sized.add(run);
             }
         }
-        Set<Host> kept = spreadRuns.start(spread, usable, nowMillis);
-        List<Host> left = kept.isEmpty()
+        Set<WorkerHost> kept = spreadRuns.start(spread, usable, nowMillis);
+        List<WorkerHost> left = kept.isEmpty()
                 ? usable
                 : usable.stream().filter(host -> !kept.contains(host)).toList();
         if (!left.isEmpty()) {
@@ -65,18 +65,18 @@ final class CoreSharing {
     }
 
     /** The allocator would give a run whatever spread runs leave, even if it has already filled that much. */
-    private static boolean waitsForSpreadRuns(Run run, List<Host> usable, Set<Host> kept) {
+    private static boolean waitsForSpreadRuns(Run run, List<WorkerHost> usable, Set<WorkerHost> kept) {
         if (run.retries.coresForMemory() == 0) {
             return false;
         }
-        List<Host> roomy = run.roomyAmong(usable);
+        List<WorkerHost> roomy = run.roomyAmong(usable);
         int left = (int) roomy.stream()
                 .filter(host -> !host.hasSpreadRuns() && !kept.contains(host))
                 .count();
         return left < roomy.size() && (left == 0 || run.retries.tooFew(left));
     }
 
-    private void allocate(List<Run> sized, List<Host> usable, long nowMillis) {
+    private void allocate(List<Run> sized, List<WorkerHost> usable, long nowMillis) {
         List<Demand> demands = sized.stream()
                 .map(run -> run.demand(mostCores(run, usable, nowMillis), nowMillis))
                 .toList();
@@ -90,19 +90,19 @@ final class CoreSharing {
                 .forEach(change -> apply(change, usable, capacity, nowMillis));
     }
 
-    private int mostCores(Run run, List<Host> usable, long nowMillis) {
-        List<Host> allowed = run.allowedAmong(usable, fleet, nowMillis);
-        return allowed.size() == usable.size() ? Integer.MAX_VALUE : Math.max(1, Host.coresOf(allowed));
+    private int mostCores(Run run, List<WorkerHost> usable, long nowMillis) {
+        List<WorkerHost> allowed = run.allowedAmong(usable, fleet, nowMillis);
+        return allowed.size() == usable.size() ? Integer.MAX_VALUE : Math.max(1, WorkerHost.coresOf(allowed));
     }
 
     /**
      * Counts what the demands hold and what usable nodes have beyond their load, so that a quiet node moves no group. Spread
      * runs take no core from a group that needs several for its memory, but share them with it.
      */
-    private static Capacity capacity(List<Host> usable, List<Demand> demands) {
+    private static Capacity capacity(List<WorkerHost> usable, List<Demand> demands) {
         int cores = demands.stream().mapToInt(Demand::heldCores).sum();
         long bytesPerCore = Long.MAX_VALUE;
-        for (Host host : usable) {
+        for (WorkerHost host : usable) {
             // What spread runs overbook on one node takes nothing from another.
             cores += Math.max(host.cores(), host.spreadCores()) - host.heldCores;
             bytesPerCore = Math.min(bytesPerCore, host.memoryBytes() / host.cores());
@@ -119,12 +119,12 @@ final class CoreSharing {
                 Math.clamp(Math.max(cores, heldForMemory), 1, whole.cores()), whole.bytesPerCore(), MOVE_MILLIS);
     }
 
-    private void apply(Change change, List<Host> usable, Capacity capacity, long nowMillis) {
+    private void apply(Change change, List<WorkerHost> usable, Capacity capacity, long nowMillis) {
         Run run = change.run();
         Attempt attempt = run.attempt;
-        List<Host> allowed = run.allowedAmong(usable, fleet, nowMillis);
+        List<WorkerHost> allowed = run.allowedAmong(usable, fleet, nowMillis);
         if (attempt == null) {
-            List<Seat> seats = allowed.isEmpty()
+            List<AttemptSeat> seats = allowed.isEmpty()
                     ? List.of()
                     : Placement.forStart(
                             run,

@@ -17,7 +17,7 @@ final class DriverFailures {
     private int all;
 
     /** Records a failure on a node that still drives the job, and tells whether it may be tried again. */
-    boolean add(Host host) {
+    boolean add(WorkerHost host) {
         nodes.add(host.peer().name());
         if (host.driven.size() == 1 && host.attempts.isEmpty()) {
             alone++;
@@ -26,8 +26,8 @@ final class DriverFailures {
     }
 
     /** Puts first the nodes that it has not failed on, then those with the most memory for each job. */
-    Comparator<Host> bestFirst() {
-        return Comparator.<Host, Boolean>comparing(
+    Comparator<WorkerHost> bestFirst() {
+        return Comparator.<WorkerHost, Boolean>comparing(
                         host -> nodes.contains(host.peer().name()))
                 .thenComparingLong(host -> -host.memoryBytes() / (1 + host.driven.size() + host.attempts.size()));
     }

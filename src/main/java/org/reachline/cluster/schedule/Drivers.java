@@ -20,8 +20,8 @@ import org.reachline.cluster.jobs.JobLedger;
 import org.reachline.cluster.jobs.JobNotes;
 import org.reachline.cluster.jobs.JobRecord;
 import org.reachline.cluster.jobs.LedgerEntry;
-import org.reachline.cluster.protocol.Environment;
-import org.reachline.cluster.protocol.Order;
+import org.reachline.cluster.protocol.ClusterEnvironment;
+import org.reachline.cluster.protocol.LeaderOrder;
 import org.reachline.model.task.CheckOptions;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -49,38 +49,39 @@ final class Drivers {
 
     private static final int TIME_LIMIT_PER_GRACE = 12;
 
-    private static final Comparator<Host> LEAST_BUSY = Comparator.<Host>comparingDouble(
+    private static final Comparator<WorkerHost> LEAST_BUSY = Comparator.<WorkerHost>comparingDouble(
                     host -> (double) host.driven.size() / host.cores())
             .thenComparingInt(host -> -host.freeCores());
 
-    private static final Comparator<Job> IN_TURN = Comparator.<Job, Boolean>comparing(job -> job.drives == 0)
+    private static final Comparator<ScheduledJob> IN_TURN = Comparator.<ScheduledJob, Boolean>comparing(
+                    job -> job.drives == 0)
             .thenComparingInt(job -> job.owner.startedJobs())
-            .thenComparingLong(Job::sequence);
+            .thenComparingLong(ScheduledJob::sequence);
 
     private final JobLedger ledger;
     private final JobNotes notes;
     private final Fleet fleet;
-    private final Parking parking;
-    private final Environment environment;
-    private final Map<String, Job> jobs = new LinkedHashMap<>();
-    private final Map<String, Owner> owners = new LinkedHashMap<>();
-    private final Map<Job, DriverFailures> failures = new HashMap<>();
-    private final Map<Host, Long> reservedUntilMillis = new HashMap<>();
+    private final WaitingJobs parking;
+    private final ClusterEnvironment environment;
+    private final Map<String, ScheduledJob> jobs = new LinkedHashMap<>();
+    private final Map<String, JobOwner> owners = new LinkedHashMap<>();
+    private final Map<ScheduledJob, DriverFailures> failures = new HashMap<>();
+    private final Map<WorkerHost, Long> reservedUntilMillis = new HashMap<>();
     private int undriven;
 
     Drivers(Lead lead, Fleet fleet, KeptReplies replies) {
         this.fleet = fleet;
-        parking = new Parking(replies, this::millisToTimeLimit);
+        parking = new WaitingJobs(replies, this::millisToTimeLimit);
         environment = lead.environment();
         ledger = lead.jobs();
         notes = lead.notes();
     }
 
-    Optional<Job> find(String id) {
+    Optional<ScheduledJob> find(String id) {
         return Optional.ofNullable(jobs.get(id));
     }
 
-    Collection<Job> all() {
+    Collection<ScheduledJob> all() {
         return jobs.values();
     }
 
@@ -93,13 +94,13 @@ final class Drivers {
     }
 
     /** Whether a job has a driver, or needs none just now. */
-    boolean underWay(Job job) {
+    boolean underWay(ScheduledJob job) {
         return job.driver != null || parking.holds(job);
     }
 
-    Job add(LedgerEntry entry) {
-        Owner owner = owners.computeIfAbsent(entry.job().owner(), _ -> new Owner());
-        Job job = new Job(entry, owner);
+    ScheduledJob add(LedgerEntry entry) {
+        JobOwner owner = owners.computeIfAbsent(entry.job().owner(), _ -> new JobOwner());
+        ScheduledJob job = new ScheduledJob(entry, owner);
         jobs.put(job.id(), job);
         owner.jobs++;
         owner.undriven.addLast(job);
@@ -107,7 +108,7 @@ final class Drivers {
         return job;
     }
 
-    void remove(Job job) {
+    void remove(ScheduledJob job) {
         if (job.driver != null) {
             drop(job);
         }
@@ -122,22 +123,22 @@ final class Drivers {
     }
 
     /** Leaves a job with the worker that an earlier leader gave it to, unless it has ended or has another driver. */
-    void adopt(Host host, String id) {
+    void adopt(WorkerHost host, String id) {
         find(id).filter(job -> job.driver == null)
-                .ifPresentOrElse(job -> assign(job, host), () -> host.send(new Order.DropJob(id)));
+                .ifPresentOrElse(job -> assign(job, host), () -> host.send(new LeaderOrder.DropJob(id)));
     }
 
-    void dispatch(Supplier<List<Host>> candidates) {
+    void dispatch(Supplier<List<WorkerHost>> candidates) {
         reservedUntilMillis.values().removeIf(untilMillis -> untilMillis <= environment.nowMillis());
         if (undriven == 0) {
             return;
         }
-        List<Host> usable = new ArrayList<>(candidates.get());
+        List<WorkerHost> usable = new ArrayList<>(candidates.get());
         reservedUntilMillis.keySet().forEach(usable::remove);
-        Set<Job> passedOver = new HashSet<>();
-        for (Job job; !usable.isEmpty() && (job = next(passedOver).orElse(null)) != null; ) {
-            List<Host> allowed = job.suspicion.mayStartOn(usable, 1, 0, fleet, environment.nowMillis());
-            Host host = allowed.isEmpty() ? null : seatFor(job, allowed).orElse(null);
+        Set<ScheduledJob> passedOver = new HashSet<>();
+        for (ScheduledJob job; !usable.isEmpty() && (job = next(passedOver).orElse(null)) != null; ) {
+            List<WorkerHost> allowed = job.suspicion.mayStartOn(usable, 1, 0, fleet, environment.nowMillis());
+            WorkerHost host = allowed.isEmpty() ? null : seatFor(job, allowed).orElse(null);
             if (host == null && allowed.size() == usable.size()) {
                 return;
             } else if (host == null) {
@@ -154,12 +155,12 @@ final class Drivers {
             }
             assign(job, host);
             JobRecord record = job.entry.job();
-            host.send(new Order.Drive(ledger.spec(record), ledger.ageMillis(record), spentMillis(job)));
+            host.send(new LeaderOrder.Drive(ledger.spec(record), ledger.ageMillis(record), spentMillis(job)));
         }
     }
 
     /** Notes that a job's model has been read. Its time limit counts from the first time, whatever becomes of its drivers. */
-    void begin(Job job) {
+    void begin(ScheduledJob job) {
         JobRecord record = job.entry.job();
         if (record.options().timeLimitMillis() > 0) {
             notes.begin(job.id(), ledger.ageMillis(record));
@@ -170,8 +171,8 @@ final class Drivers {
     void review() {
         long nowMillis = environment.nowMillis();
         parking.takeDue(nowMillis).forEach(this::requeue);
-        for (Host host : fleet.all()) {
-            for (Job job : host.driven) {
+        for (WorkerHost host : fleet.all()) {
+            for (ScheduledJob job : host.driven) {
                 job.activeAtMillis = job.hasNews ? nowMillis : job.activeAtMillis;
                 job.hasNews = false;
                 job.suspicion.survived(nowMillis - job.drivenAtMillis);
@@ -188,12 +189,12 @@ final class Drivers {
      */
     void endOverdue() {
         long nowMillis = environment.nowMillis();
-        List<Job> overdue = owners.values().stream()
+        List<ScheduledJob> overdue = owners.values().stream()
                 .flatMap(owner -> owner.undriven.stream())
                 .filter(job -> millisToTimeLimit(job) <= 0)
                 .toList();
-        List<Host> usable = overdue.isEmpty() ? List.of() : fleet.offCatalog(fleet.usable(nowMillis));
-        for (Job job : overdue) {
+        List<WorkerHost> usable = overdue.isEmpty() ? List.of() : fleet.offCatalog(fleet.usable(nowMillis));
+        for (ScheduledJob job : overdue) {
             if (!usable.isEmpty()
                     && !job.suspicion.mayStartOn(usable, 1, 0, fleet, nowMillis).isEmpty()) {
                 job.overdueSinceMillis = OptionalLong.empty();
@@ -209,8 +210,8 @@ final class Drivers {
     }
 
     /** Takes a job from a driver that has broken down, and has it driven again unless it keeps doing that. */
-    void fail(Job job, String cause) {
-        Host host = requireNonNull(job.driver);
+    void fail(ScheduledJob job, String cause) {
+        WorkerHost host = requireNonNull(job.driver);
         LOG.warn("The driver of job {} on {} failed: {}", job.id(), host.peer().name(), cause);
         if (failures.computeIfAbsent(job, _ -> new DriverFailures()).add(host)) {
             drop(job);
@@ -220,8 +221,8 @@ final class Drivers {
     }
 
     /** Puts the jobs of a node that is gone at the front of their owners' queues. */
-    void lose(Host host, NodeLoss loss) {
-        for (Job job : List.copyOf(host.driven).reversed()) {
+    void lose(WorkerHost host, NodeLoss loss) {
+        for (ScheduledJob job : List.copyOf(host.driven).reversed()) {
             unassign(job, host);
             job.suspicion.blame(loss, loss.atMillis() - job.drivenAtMillis, true);
             // Tasks that are under way may yet bring it further.
@@ -229,7 +230,7 @@ final class Drivers {
                 ledger.abandon(
                         job.entry,
                         Status.FAILED,
-                        "gave up after " + Suspicion.MOST_LOSSES + " nodes were lost while they ran this job");
+                        "gave up after " + CrashAttribution.MOST_LOSSES + " nodes were lost while they ran this job");
             } else if (job.suspicion.confined()) {
                 LOG.warn("Job {} may be what ends its nodes, and is kept from the catalog's members", job.id());
             }
@@ -237,7 +238,7 @@ final class Drivers {
     }
 
     /** Takes the jobs from a node whose disk hangs. */
-    void relieve(Host host) {
+    void relieve(WorkerHost host) {
         List.copyOf(host.driven).reversed().forEach(this::drop);
     }
 
@@ -245,8 +246,8 @@ final class Drivers {
      * Prefers the end of the list, since tasks prefer its start. It avoids the nodes of a group, since a node that reads a
      * model is slow, and the slowest member paces the whole group.
      */
-    private static Host leastBusy(List<Host> usable) {
-        List<Host> ungrouped = usable.stream()
+    private static WorkerHost leastBusy(List<WorkerHost> usable) {
+        List<WorkerHost> ungrouped = usable.stream()
                 .filter(host -> host.largestGroup() <= 1 || host.freeCores() > 0)
                 .toList();
         return ungrouped.stream()
@@ -256,34 +257,34 @@ final class Drivers {
                 .orElseGet(() -> Collections.min(usable, LEAST_BUSY));
     }
 
-    private static int mostJobs(Host host) {
+    private static int mostJobs(WorkerHost host) {
         return JOBS_PER_CORE * host.cores();
     }
 
-    private long spentMillis(Job job) {
+    private long spentMillis(ScheduledJob job) {
         return notes.spentMillis(job.id(), ledger.ageMillis(job.entry.job()));
     }
 
-    private long millisToTimeLimit(Job job) {
+    private long millisToTimeLimit(ScheduledJob job) {
         long limitMillis = job.entry.job().options().timeLimitMillis();
         return limitMillis == 0 ? Long.MAX_VALUE : limitMillis - spentMillis(job);
     }
 
-    private Optional<Job> next(Set<Job> passedOver) {
+    private Optional<ScheduledJob> next(Set<ScheduledJob> passedOver) {
         return owners.values().stream()
                 .flatMap(owner -> owner.undriven.stream().filter(job -> !passedOver.contains(job)).findFirst().stream())
                 .min(IN_TURN);
     }
 
     /** Returns the one of these nodes that is to drive a job. If all are full, a job that only waits may make room. */
-    private Optional<Host> seatFor(Job job, List<Host> hosts) {
+    private Optional<WorkerHost> seatFor(ScheduledJob job, List<WorkerHost> hosts) {
         DriverFailures failed = failures.get(job);
-        Host best = failed == null ? leastBusy(hosts) : Collections.min(hosts, failed.bestFirst());
+        WorkerHost best = failed == null ? leastBusy(hosts) : Collections.min(hosts, failed.bestFirst());
         if (best.driven.size() < (job.owner.startedJobs() == 0 ? 2 : 1) * mostJobs(best)) {
             return Optional.of(best);
         }
         return parking.yielder(job, hosts, environment.nowMillis()).map(yielder -> {
-            Host host = drop(yielder);
+            WorkerHost host = drop(yielder);
             dequeue(yielder);
             parking.add(yielder, environment.nowMillis());
             return host;
@@ -291,33 +292,33 @@ final class Drivers {
     }
 
     /** Stops a job's driver, and returns its node. */
-    private Host drop(Job job) {
-        Host host = requireNonNull(job.driver);
-        host.send(new Order.DropJob(job.id()));
+    private WorkerHost drop(ScheduledJob job) {
+        WorkerHost host = requireNonNull(job.driver);
+        host.send(new LeaderOrder.DropJob(job.id()));
         unassign(job, host);
         return host;
     }
 
-    private void assign(Job job, Host host) {
+    private void assign(ScheduledJob job, WorkerHost host) {
         dequeue(job);
         job.owner.drivenJobs++;
         job.driveOn(host, environment.nowMillis());
         host.driven.add(job);
     }
 
-    private void unassign(Job job, Host host) {
+    private void unassign(ScheduledJob job, WorkerHost host) {
         job.owner.drivenJobs--;
         job.driver = null;
         host.driven.remove(job);
         requeue(job);
     }
 
-    private void requeue(Job job) {
+    private void requeue(ScheduledJob job) {
         job.owner.undriven.addFirst(job);
         undriven++;
     }
 
-    private void dequeue(Job job) {
+    private void dequeue(ScheduledJob job) {
         job.owner.undriven.remove(job);
         undriven--;
     }

@@ -44,13 +44,13 @@ final class Fleet {
     private static final long RETURN_MILLIS = 300_000;
 
     private final Peer leader;
-    private final SortedMap<String, Host> hosts = new TreeMap<>();
+    private final SortedMap<String, WorkerHost> hosts = new TreeMap<>();
 
     /** The nodes that are expected back, by name. */
     private final Map<String, Missing> missing = new HashMap<>();
 
     private Set<String> catalog = Set.of();
-    private List<Host> usable = List.of();
+    private List<WorkerHost> usable = List.of();
     private long usableUntilMillis = Long.MIN_VALUE;
 
     private int expectedNodes;
@@ -108,12 +108,12 @@ final class Fleet {
         return Sets.intersection(catalog, hosts.keySet()).size() - 1 > catalog.size() / 2;
     }
 
-    boolean leads(Host host) {
+    boolean leads(WorkerHost host) {
         return host.peer().name().equals(leader.name());
     }
 
     /** Names what a node shares its faults with: its machine, unless the leader shows that machine to be up. */
-    String originOf(Host host) {
+    String originOf(WorkerHost host) {
         return originOf(host.peer());
     }
 
@@ -122,45 +122,45 @@ final class Fleet {
     }
 
     /** Returns those whose disk hangs, if there are others that can take their work. */
-    List<Host> toRelieve() {
+    List<WorkerHost> toRelieve() {
         return all().stream().anyMatch(host -> host.hasDisk() && works(host))
-                ? all().stream().filter(Host::diskHangs).toList()
+                ? all().stream().filter(WorkerHost::diskHangs).toList()
                 : List.of();
     }
 
     /** Leaves out the catalog's members, if the cluster is large enough to do without them, and not only they have room. */
-    List<Host> offCatalog(Collection<Host> candidates) {
+    List<WorkerHost> offCatalog(Collection<WorkerHost> candidates) {
         return withDisk().stream().allMatch(this::isMember) ? List.copyOf(candidates) : sparingMembers(candidates);
     }
 
     /** Leaves out the catalog's members, if the cluster is large enough to do without them. */
-    List<Host> sparingMembers(Collection<Host> candidates) {
+    List<WorkerHost> sparingMembers(Collection<WorkerHost> candidates) {
         return candidates.stream()
                 .filter(host -> hosts.size() < SPARED_MEMBERS_NODES || !isMember(host))
                 .toList();
     }
 
-    void add(Host host) {
+    void add(WorkerHost host) {
         usableUntilMillis = Long.MIN_VALUE;
         hosts.put(host.peer().name(), host);
         missing.remove(host.peer().name());
         host.catalogMember = isMember(host);
     }
 
-    Host remove(String name, long nowMillis) {
+    WorkerHost remove(String name, long nowMillis) {
         expect(hosts.size(), nowMillis);
         usableUntilMillis = Long.MIN_VALUE;
-        Host host = requireNonNull(hosts.remove(name));
+        WorkerHost host = requireNonNull(hosts.remove(name));
         missing.values().removeIf(node -> nowMillis >= node.untilMillis());
         missing.put(name, new Missing(originOf(host), host.memoryBytes(), nowMillis + RETURN_MILLIS));
         return host;
     }
 
-    Optional<Host> find(String name) {
+    Optional<WorkerHost> find(String name) {
         return Optional.ofNullable(hosts.get(name));
     }
 
-    Collection<Host> all() {
+    Collection<WorkerHost> all() {
         return hosts.values();
     }
 
@@ -170,12 +170,12 @@ final class Fleet {
     }
 
     /** Returns those that have been heard just now. */
-    List<Host> responsive(long nowMillis) {
+    List<WorkerHost> responsive(long nowMillis) {
         return all().stream().filter(heardJustBefore(nowMillis)).toList();
     }
 
     /** Returns those that should get work, in a steady order. One that has left is never among them. */
-    List<Host> usable(long nowMillis) {
+    List<WorkerHost> usable(long nowMillis) {
         if (nowMillis >= usableUntilMillis) {
             usableUntilMillis = nowMillis + USABLE_FOR_MILLIS;
             usable = withDisk().stream()
@@ -187,24 +187,24 @@ final class Fleet {
     }
 
     /** Returns those whose disk has room, or all if none that takes tasks has. */
-    List<Host> withDisk() {
-        List<Host> roomy = all().stream().filter(Host::hasDisk).toList();
+    List<WorkerHost> withDisk() {
+        List<WorkerHost> roomy = all().stream().filter(WorkerHost::hasDisk).toList();
         return roomy.stream().anyMatch(this::works) ? roomy : List.copyOf(all());
     }
 
     /** Returns the largest group that can be had once every silent node has spoken or been given up. */
-    List<Host> largestGroup() {
+    List<WorkerHost> largestGroup() {
         return withDisk().stream().filter(this::works).toList();
     }
 
     /** Picks nodes outside a group for copies of its checkpoints, from other machines if there are any. */
-    List<Peer> spares(List<Seat> seats, List<Host> candidates, int turn) {
-        Set<Host> members = seats.stream().map(Seat::host).collect(Collectors.toSet());
+    List<Peer> spares(List<AttemptSeat> seats, List<WorkerHost> candidates, int turn) {
+        Set<WorkerHost> members = seats.stream().map(AttemptSeat::host).collect(Collectors.toSet());
         String machine = seats.getFirst().host().peer().machine();
         List<Peer> elsewhere = new ArrayList<>();
         List<Peer> nearby = new ArrayList<>();
         for (int step = 0; step < candidates.size() && elsewhere.size() < SPARES; step++) {
-            Host host = candidates.get(Math.floorMod(turn + step, candidates.size()));
+            WorkerHost host = candidates.get(Math.floorMod(turn + step, candidates.size()));
             if (!members.contains(host)) {
                 (host.peer().machine().equals(machine) ? nearby : elsewhere).add(host.peer());
             }
@@ -212,18 +212,18 @@ final class Fleet {
         return Stream.concat(elsewhere.stream(), nearby.stream()).limit(SPARES).toList();
     }
 
-    private Predicate<Host> heardJustBefore(long nowMillis) {
+    private Predicate<WorkerHost> heardJustBefore(long nowMillis) {
         long sinceMillis = nowMillis - quietMillis();
         return host -> host.heardMillis > sinceMillis;
     }
 
-    private boolean works(Host host) {
+    private boolean works(WorkerHost host) {
         return leads(host)
                 ? hosts.size() < DEDICATED_LEADER_NODES
                 : hosts.size() < DEDICATED_MEMBERS_NODES || !isMember(host);
     }
 
-    private boolean isMember(Host host) {
+    private boolean isMember(WorkerHost host) {
         return catalog.contains(host.peer().name());
     }
 }

@@ -29,7 +29,7 @@ final class GroupMemory {
     }
 
     /** Returns a progress with the memory that the run would take if all that hold its states were like the fullest. */
-    Progress weigh(Progress progress, List<Seat> seats, long nowMillis) {
+    Progress weigh(Progress progress, List<AttemptSeat> seats, long nowMillis) {
         if (progress.phase() == Progress.Phase.SEARCHING && progress.states() > mostStates) {
             mostStates = progress.states();
             movingMillis = nowMillis - advancedMillis > STILL_MILLIS ? nowMillis : movingMillis;
@@ -43,15 +43,15 @@ final class GroupMemory {
                 : progress.withMemoryBytes((long) (skew * ((double) progress.memoryBytes() + otherBytes)));
     }
 
-    private void weighAtRest(List<Seat> seats, long searchBytes) {
+    private void weighAtRest(List<AttemptSeat> seats, long searchBytes) {
         // A node that others use too does not say how much of its memory is this run's.
-        List<Seat> own =
+        List<AttemptSeat> own =
                 seats.stream().filter(seat -> seat.host().attempts.size() == 1).toList();
         double fullest =
                 own.stream().mapToDouble(GroupMemory::bytesPerCore).max().orElse(0);
         double held = 0;
         double levelled = 0;
-        for (Seat seat : own) {
+        for (AttemptSeat seat : own) {
             held += seat.threads() * bytesPerCore(seat);
             levelled += seat.threads() * Math.min(fullest, bytesPerCore(seat) / LEAST_FULL_SHARE);
         }
@@ -59,7 +59,7 @@ final class GroupMemory {
         otherBytes = Math.max(0, held - (double) searchBytes);
     }
 
-    private static double bytesPerCore(Seat seat) {
+    private static double bytesPerCore(AttemptSeat seat) {
         return (double) seat.host().vitals.usedMemoryBytes() / seat.threads();
     }
 }

@@ -3,7 +3,7 @@ package org.reachline.cluster.schedule;
 import com.google.common.collect.HashBasedTable;
 import com.google.common.collect.Table;
 import java.util.Optional;
-import org.reachline.cluster.protocol.Order;
+import org.reachline.cluster.protocol.LeaderOrder;
 
 /**
  * What unfinished jobs have been told, so that a job's next driver loses nothing. Past a limit no more is kept, and a task
@@ -13,15 +13,15 @@ final class KeptReplies {
     private static final long MOST_BYTES = 32 << 20;
     private static final int OVERHEAD_BYTES = 256;
 
-    private final Table<Job, String, Order.Reply> replies = HashBasedTable.create();
+    private final Table<ScheduledJob, String, LeaderOrder.Reply> replies = HashBasedTable.create();
     private long bytes;
 
-    Optional<Order.Reply> find(Job job, String run) {
+    Optional<LeaderOrder.Reply> find(ScheduledJob job, String run) {
         return Optional.ofNullable(replies.get(job, run));
     }
 
     /** Tells whether it is kept. */
-    boolean keep(Job job, Order.Reply reply) {
+    boolean keep(ScheduledJob job, LeaderOrder.Reply reply) {
         if (bytes + bytesOf(reply) <= MOST_BYTES && !replies.contains(job, reply.run())) {
             bytes += bytesOf(reply);
             replies.put(job, reply.run(), reply);
@@ -34,14 +34,14 @@ final class KeptReplies {
         return bytes < MOST_BYTES / 2;
     }
 
-    void forget(Job job) {
+    void forget(ScheduledJob job) {
         bytes -= replies.row(job).values().stream()
                 .mapToLong(KeptReplies::bytesOf)
                 .sum();
         replies.rowMap().remove(job);
     }
 
-    private static long bytesOf(Order.Reply reply) {
+    private static long bytesOf(LeaderOrder.Reply reply) {
         return (long) OVERHEAD_BYTES + reply.cargoBytes();
     }
 }

@@ -6,16 +6,16 @@ import java.util.function.Supplier;
 import org.reachline.cluster.jobs.CheckpointLedger;
 import org.reachline.cluster.jobs.JobLedger;
 import org.reachline.cluster.jobs.JobNotes;
-import org.reachline.cluster.jobs.Numbering;
-import org.reachline.cluster.protocol.Environment;
+import org.reachline.cluster.jobs.LeadNumbering;
+import org.reachline.cluster.protocol.ClusterEnvironment;
 import org.reachline.platform.transport.Peer;
 
 /** What a scheduler works with during one term of leadership. */
 public record Lead(
         Peer self,
-        Numbering numbering,
+        LeadNumbering numbering,
         Supplier<List<Peer>> catalogMembers,
-        Environment environment,
+        ClusterEnvironment environment,
         JobLedger jobs,
         CheckpointLedger checkpoints,
         JobNotes notes,

@@ -7,7 +7,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.Predicate;
 import org.reachline.cluster.protocol.AttemptSpec;
-import org.reachline.cluster.protocol.Order;
+import org.reachline.cluster.protocol.LeaderOrder;
 import org.reachline.cluster.protocol.Report;
 
 /**
@@ -18,16 +18,16 @@ final class Orphans {
     private static final long PATIENCE_MILLIS = 60_000;
 
     /** An attempt, and what it has reported since it was found. */
-    record Orphan(Host host, AttemptSpec spec, long foundMillis, List<Report.OfAttempt> reports) {
+    record Orphan(WorkerHost host, AttemptSpec spec, long foundMillis, List<Report.OfAttempt> reports) {
         void drop() {
-            host.send(new Order.DropAttempt(spec.task().run(), spec.number()));
+            host.send(new LeaderOrder.DropAttempt(spec.task().run(), spec.number()));
         }
     }
 
     private final Map<String, Orphan> byRun = new LinkedHashMap<>();
 
     /** Of two attempts at one run, the first is kept. */
-    void add(Host host, AttemptSpec spec, long nowMillis) {
+    void add(WorkerHost host, AttemptSpec spec, long nowMillis) {
         Orphan orphan = new Orphan(host, spec, nowMillis, new ArrayList<>());
         if (byRun.putIfAbsent(spec.task().run(), orphan) != null) {
             orphan.drop();
@@ -50,7 +50,7 @@ final class Orphans {
     }
 
     /** Drops those that a node which is gone had a part in. */
-    void lose(Host host) {
+    void lose(WorkerHost host) {
         dropIf(orphan -> orphan.spec().members().stream()
                 .anyMatch(member -> member.peer().name().equals(host.peer().name())));
     }

@@ -19,9 +19,9 @@ import org.jspecify.annotations.Nullable;
 /** Chooses the nodes of a group whose number of cores is given. */
 final class Placement {
     /** The catalog's members come last, and before them the nodes that read models, since those are slow at times. */
-    private static final Comparator<Host> BEST_FIRST = Comparator.<Host>comparingInt(
+    private static final Comparator<WorkerHost> BEST_FIRST = Comparator.<WorkerHost>comparingInt(
                     host -> host.heldCores - host.cores())
-            .thenComparing(Host::mostlyFull)
+            .thenComparing(WorkerHost::mostlyFull)
             .thenComparing(host -> host.catalogMember)
             .thenComparingInt(host -> host.driven.size());
 
@@ -31,31 +31,32 @@ final class Placement {
      * Returns the group of a new attempt. If no core is free, it shares one. It has none yet if it needs memory that
      * another group has still to give up.
      */
-    static List<Seat> forStart(Run run, int cores, int leastCores, List<Host> usable) {
-        List<Seat> seats = grown(run, List.of(), cores, usable);
-        int freeCores = usable.stream().mapToInt(Host::freeCores).sum();
-        if (leastCores > 1 && Seat.coresOf(seats) < Math.min(leastCores, freeCores)) {
+    static List<AttemptSeat> forStart(Run run, int cores, int leastCores, List<WorkerHost> usable) {
+        List<AttemptSeat> seats = grown(run, List.of(), cores, usable);
+        int freeCores = usable.stream().mapToInt(WorkerHost::freeCores).sum();
+        if (leastCores > 1 && AttemptSeat.coresOf(seats) < Math.min(leastCores, freeCores)) {
             return List.of();
         }
-        return seats.isEmpty() ? List.of(new Seat(toShare(usable), 1)) : inFormerPlaces(run, seats);
+        return seats.isEmpty() ? List.of(new AttemptSeat(toShare(usable), 1)) : inFormerPlaces(run, seats);
     }
 
     /**
      * Adds free cores to a group until it has this many or none is left: first those of its own nodes, and then those with
      * room for a share of its states.
      */
-    static List<Seat> grown(Run run, List<Seat> group, int cores, List<Host> usable) {
-        Map<Host, Integer> threads = new LinkedHashMap<>();
+    static List<AttemptSeat> grown(Run run, List<AttemptSeat> group, int cores, List<WorkerHost> usable) {
+        Map<WorkerHost, Integer> threads = new LinkedHashMap<>();
         group.forEach(seat -> threads.put(seat.host(), seat.threads()));
-        int missing = cores - Seat.coresOf(group);
+        int missing = cores - AttemptSeat.coresOf(group);
         long bytesEach = run.history.progress().memoryBytes() / cores;
-        ToIntFunction<Host> room = host -> threads.containsKey(host) ? host.freeCores() : host.freeCoresWith(bytesEach);
-        List<Host> free =
+        ToIntFunction<WorkerHost> room =
+                host -> threads.containsKey(host) ? host.freeCores() : host.freeCoresWith(bytesEach);
+        List<WorkerHost> free =
                 usable.stream().filter(host -> room.applyAsInt(host) > 0).toList();
-        List<Host> candidates = new ArrayList<>(preferredBy(run, free));
+        List<WorkerHost> candidates = new ArrayList<>(preferredBy(run, free));
         candidates.sort(Comparator.comparing(host -> !threads.containsKey(host)));
-        for (Iterator<Host> next = candidates.iterator(); missing > 0 && next.hasNext(); ) {
-            Host host = next.next();
+        for (Iterator<WorkerHost> next = candidates.iterator(); missing > 0 && next.hasNext(); ) {
+            WorkerHost host = next.next();
             int taken = Math.min(missing, room.applyAsInt(host));
             threads.merge(host, taken, Integer::sum);
             missing -= taken;
@@ -64,14 +65,15 @@ final class Placement {
     }
 
     /** Takes cores from a group until it has this many: first those of its busiest nodes, and last its coordinator's. */
-    static List<Seat> shrunk(List<Seat> group, int cores) {
-        Map<Host, Integer> threads = new LinkedHashMap<>();
+    static List<AttemptSeat> shrunk(List<AttemptSeat> group, int cores) {
+        Map<WorkerHost, Integer> threads = new LinkedHashMap<>();
         group.forEach(seat -> threads.put(seat.host(), seat.threads()));
-        List<Seat> worstFirst = new ArrayList<>(group.subList(1, group.size()).reversed());
-        worstFirst.sort(Comparator.comparing(Seat::host, BEST_FIRST.reversed()));
+        List<AttemptSeat> worstFirst =
+                new ArrayList<>(group.subList(1, group.size()).reversed());
+        worstFirst.sort(Comparator.comparing(AttemptSeat::host, BEST_FIRST.reversed()));
         worstFirst.add(group.getFirst());
-        int surplus = Seat.coresOf(group) - cores;
-        for (Seat seat : worstFirst) {
+        int surplus = AttemptSeat.coresOf(group) - cores;
+        for (AttemptSeat seat : worstFirst) {
             int given = Math.min(surplus, seat.threads());
             threads.put(seat.host(), seat.threads() - given);
             surplus -= given;
@@ -83,46 +85,46 @@ final class Placement {
      * Gives each former member its former place, and fills the gaps with others. Places decide who talks to whom, so a
      * group that has lost a node then needs few new links.
      */
-    static List<Seat> inFormerPlaces(Run run, List<Seat> seats) {
+    static List<AttemptSeat> inFormerPlaces(Run run, List<AttemptSeat> seats) {
         // After repeated failures the order is meant to change, and after a lack of memory the largest node leads.
         if (run.retries.turn() > 0 || run.retries.coresForMemory() > 0) {
             return seats;
         }
-        Map<Host, Seat> unplaced = new LinkedHashMap<>();
+        Map<WorkerHost, AttemptSeat> unplaced = new LinkedHashMap<>();
         seats.forEach(seat -> unplaced.put(seat.host(), seat));
-        @Nullable Seat[] places = new Seat[seats.size()];
+        @Nullable AttemptSeat[] places = new AttemptSeat[seats.size()];
         for (int place = 0; place < Math.min(places.length, run.formerHosts.size()); place++) {
             places[place] = unplaced.remove(run.formerHosts.get(place));
         }
-        Iterator<Seat> others = unplaced.values().iterator();
+        Iterator<AttemptSeat> others = unplaced.values().iterator();
         return Arrays.stream(places)
                 .map(seat -> seat == null ? others.next() : seat)
                 .toList();
     }
 
     /** Puts a run's former hosts first, or tries another order each time that it fails again. */
-    static List<Host> preferredBy(Run run, List<Host> hosts) {
-        List<Host> ordered = new ArrayList<>(hosts);
+    static List<WorkerHost> preferredBy(Run run, List<WorkerHost> hosts) {
+        List<WorkerHost> ordered = new ArrayList<>(hosts);
         if (run.retries.turn() > 0) {
             Collections.shuffle(ordered, new SplittableRandom(run.retries.turn()));
         } else if (run.retries.coresForMemory() > 0) {
-            ordered.sort(Comparator.<Host>comparingLong(host -> -host.memoryBytes() / (1 + host.heldCores))
+            ordered.sort(Comparator.<WorkerHost>comparingLong(host -> -host.memoryBytes() / (1 + host.heldCores))
                     .thenComparing(BEST_FIRST));
         } else {
-            Set<Host> former = new HashSet<>(run.formerHosts);
-            ordered.sort(Comparator.<Host, Boolean>comparing(host -> !former.contains(host))
+            Set<WorkerHost> former = new HashSet<>(run.formerHosts);
+            ordered.sort(Comparator.<WorkerHost, Boolean>comparing(host -> !former.contains(host))
                     .thenComparing(BEST_FIRST));
         }
         return ordered;
     }
 
     /** Chooses the node where a further task does least harm: with memory, outside any group, and working for the busiest owner. */
-    private static Host toShare(List<Host> usable) {
-        Multiset<Owner> load = HashMultiset.create();
+    private static WorkerHost toShare(List<WorkerHost> usable) {
+        Multiset<JobOwner> load = HashMultiset.create();
         usable.forEach(host -> host.attempts.keySet().forEach(attempt -> load.add(attempt.payer.owner)));
         return Collections.min(
                 usable,
-                Comparator.comparing(Host::mostlyFull)
+                Comparator.comparing(WorkerHost::mostlyFull)
                         .thenComparing(host -> host.largestGroup() > 1)
                         .thenComparingInt(host -> host.heldCores - host.cores())
                         .thenComparingInt(host -> -host.attempts.keySet().stream()
@@ -132,10 +134,10 @@ final class Placement {
                         .thenComparing(BEST_FIRST));
     }
 
-    private static List<Seat> seatsOf(Map<Host, Integer> threads) {
+    private static List<AttemptSeat> seatsOf(Map<WorkerHost, Integer> threads) {
         return threads.entrySet().stream()
                 .filter(entry -> entry.getValue() > 0)
-                .map(entry -> new Seat(entry.getKey(), entry.getValue()))
+                .map(entry -> new AttemptSeat(entry.getKey(), entry.getValue()))
                 .toList();
     }
 }

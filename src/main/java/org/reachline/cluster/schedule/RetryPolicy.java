@@ -5,7 +5,7 @@ import java.util.Locale;
 
 /** What has gone wrong with a run, and what that means for its next attempt. */
 final class RetryPolicy {
-    /** What a failure costs of a run's allowance, which progress renews. The likelier it is to repeat, the more. Lost nodes are counted by {@link Suspicion}. */
+    /** What a failure costs of a run's allowance, which progress renews. The likelier it is to repeat, the more. Lost nodes are counted by {@link CrashAttribution}. */
     enum Kind {
         NODE_LOST(0),
         INTERRUPTED(1),
@@ -88,8 +88,8 @@ final class RetryPolicy {
      */
     boolean runOutOfMemory(Attempt attempt, boolean moreNodesToBeHad) {
         Attempt.Occupancy occupancy = attempt.occupancy();
-        List<Host> filled = coresForMemory == 0 ? occupancy.holders() : occupancy.hosts();
-        int filledCores = Host.coresOf(filled);
+        List<WorkerHost> filled = coresForMemory == 0 ? occupancy.holders() : occupancy.hosts();
+        int filledCores = WorkerHost.coresOf(filled);
         if (attempt.run.spread() > 0 && keepsBreaking()) {
             // It was left one node. It tries its links again, and goes to disk if they still break.
             sinceCheckpoint = 0;

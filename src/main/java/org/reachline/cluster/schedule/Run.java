@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 import org.reachline.cluster.jobs.CheckpointLedger;
 import org.reachline.cluster.policy.Demand;
 import org.reachline.cluster.policy.RunHistory;
-import org.reachline.cluster.protocol.Order;
+import org.reachline.cluster.protocol.LeaderOrder;
 import org.reachline.cluster.protocol.Sightings;
 import org.reachline.cluster.protocol.TaskSpec;
 import org.reachline.model.task.CheckOptions;
@@ -27,9 +27,9 @@ final class Run {
     private static final long EXPLAINING_MILLIS = 15_000;
 
     final TaskSpec spec;
-    final SequencedSet<Job> waiters = new LinkedHashSet<>();
+    final SequencedSet<ScheduledJob> waiters = new LinkedHashSet<>();
     final RetryPolicy retries = new RetryPolicy();
-    final Suspicion suspicion = new Suspicion();
+    final CrashAttribution suspicion = new CrashAttribution();
     final GroupMemory memory = new GroupMemory();
     final RunHistory history;
 
@@ -40,7 +40,7 @@ final class Run {
     Attempt attempt;
 
     /** The nodes of its latest attempt. They have its checkpoints, and its code compiled. */
-    List<Host> formerHosts = List.of();
+    List<WorkerHost> formerHosts = List.of();
 
     /** Its latest attempt that broke for no known cause, unless the loss of a node has since explained that. */
     @Nullable
@@ -57,7 +57,7 @@ final class Run {
 
     private @Nullable Sightings sightings;
 
-    record Broken(List<Host> hosts, long ageMillis, long atMillis) {}
+    record Broken(List<WorkerHost> hosts, long ageMillis, long atMillis) {}
 
     Run(TaskSpec spec, long nowMillis) {
         this.spec = spec;
@@ -82,14 +82,14 @@ final class Run {
         waiters.forEach(this::tellSightings);
     }
 
-    void tellSightings(Job waiter) {
+    void tellSightings(ScheduledJob waiter) {
         if (sightings != null && waiter.driver != null) {
-            waiter.driver.send(new Order.Sighted(waiter.id(), name(), sightings));
+            waiter.driver.send(new LeaderOrder.Sighted(waiter.id(), name(), sightings));
         }
     }
 
     /** Whether its latest attempt has just broken on a node, whose loss would explain that. */
-    boolean brokeOn(Host host, long nowMillis) {
+    boolean brokeOn(WorkerHost host, long nowMillis) {
         return broken != null && broken.hosts().contains(host) && nowMillis - broken.atMillis() < EXPLAINING_MILLIS;
     }
 
@@ -98,13 +98,13 @@ final class Run {
     }
 
     /** Returns the job that its work is charged to. */
-    Job payer() {
+    ScheduledJob payer() {
         return waiters.getFirst();
     }
 
     /** Leaves out the nodes whose disks were too small for it, unless no other is left. */
-    List<Host> roomyAmong(List<Host> hosts) {
-        List<Host> roomy = cramped.isEmpty()
+    List<WorkerHost> roomyAmong(List<WorkerHost> hosts) {
+        List<WorkerHost> roomy = cramped.isEmpty()
                 ? hosts
                 : hosts.stream()
                         .filter(host -> !cramped.contains(host.peer().name()))
@@ -113,7 +113,7 @@ final class Run {
     }
 
     /** Returns the nodes that it may start on or grow onto. With none, it waits. */
-    List<Host> allowedAmong(List<Host> usable, Fleet fleet, long nowMillis) {
+    List<WorkerHost> allowedAmong(List<WorkerHost> usable, Fleet fleet, long nowMillis) {
         return attempt == null
                 ? suspicion.mayStartOn(roomyAmong(usable), retries.coresForMemory(), spread(), fleet, nowMillis)
                 : suspicion.mayRunOn(roomyAmong(usable), retries.coresForMemory(), spread(), fleet, nowMillis);
@@ -157,7 +157,7 @@ final class Run {
         Predicate<String> passedOver = passedOver(fleet, nowMillis);
         return roomyAmong(fleet.withDisk()).stream()
                 .filter(host -> !passedOver.test(fleet.originOf(host)))
-                .map(Host::memoryBytes)
+                .map(WorkerHost::memoryBytes)
                 .sorted(Comparator.reverseOrder())
                 .limit(retries.keepsBreaking() ? 0 : spread())
                 .reduce(Math::min)

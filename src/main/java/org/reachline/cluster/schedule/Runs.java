@@ -10,7 +10,7 @@ import java.util.concurrent.CompletableFuture;
 import org.reachline.check.plan.Planner;
 import org.reachline.cluster.jobs.CheckpointLedger;
 import org.reachline.cluster.jobs.JobNotes;
-import org.reachline.cluster.protocol.Order;
+import org.reachline.cluster.protocol.LeaderOrder;
 import org.reachline.cluster.protocol.TaskEnding;
 import org.reachline.cluster.protocol.TaskSpec;
 
@@ -36,7 +36,7 @@ final class Runs {
     }
 
     /** Makes a job wait for a run, which may be new. */
-    Run await(Job job, TaskSpec spec, long nowMillis) {
+    Run await(ScheduledJob job, TaskSpec spec, long nowMillis) {
         Run run = byName.computeIfAbsent(spec.run(), _ -> {
             Run created = new Run(spec, nowMillis);
             checkpoints.newest(spec.run()).ifPresent(mark -> created.inherit(mark, nowMillis));
@@ -58,7 +58,7 @@ final class Runs {
     }
 
     /** Ends a job's wait, and tells whether no other job waits. */
-    boolean withdraw(Job job, Run run) {
+    boolean withdraw(ScheduledJob job, Run run) {
         notes.withdraw(job.id(), run.name());
         run.waiters.remove(job);
         job.awaited.remove(run);
@@ -66,14 +66,14 @@ final class Runs {
     }
 
     /** Gives the last word to every waiter. One of them, the payer if it still waits, is credited with the work. */
-    void finish(Run run, Job payer, TaskEnding ending) {
-        Job credited = run.waiters.contains(payer) ? payer : run.payer();
-        for (Job job : run.waiters) {
+    void finish(Run run, ScheduledJob payer, TaskEnding ending) {
+        ScheduledJob credited = run.waiters.contains(payer) ? payer : run.payer();
+        for (ScheduledJob job : run.waiters) {
             job.awaited.remove(run);
             job.suspicion.progressed();
             job.answeredStates = LongMath.saturatedAdd(
                     job.answeredStates, ending instanceof TaskEnding.Answered answered ? answered.states() : 0);
-            Order.Reply reply = new Order.Reply(job.id(), run.name(), ending, !job.equals(credited));
+            LeaderOrder.Reply reply = new LeaderOrder.Reply(job.id(), run.name(), ending, !job.equals(credited));
             // The store has the other answers.
             boolean unstored = ending instanceof TaskEnding.Answered && !Planner.mayShareResults(run.spec.options());
             if (replies.keep(job, reply) && unstored) {

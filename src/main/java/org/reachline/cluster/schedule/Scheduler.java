@@ -9,7 +9,7 @@ import org.reachline.cluster.ClusterStatus;
 import org.reachline.cluster.jobs.LedgerEntry;
 import org.reachline.cluster.jobs.NodeLedger;
 import org.reachline.cluster.protocol.AttemptSpec;
-import org.reachline.cluster.protocol.Order;
+import org.reachline.cluster.protocol.LeaderOrder;
 import org.reachline.cluster.protocol.Packet;
 import org.reachline.cluster.protocol.Report;
 import org.reachline.cluster.protocol.TaskSpec;
@@ -80,13 +80,13 @@ public final class Scheduler {
         return fresh;
     }
 
-    public void join(Report.Hello hello, Consumer<Order> orders) {
-        fleet.add(new Host(hello, orders));
+    public void join(Report.Hello hello, Consumer<LeaderOrder> orders) {
+        fleet.add(new WorkerHost(hello, orders));
         takeover.joined(now());
     }
 
     public void leave(String node) {
-        Host host = fleet.remove(node, now());
+        WorkerHost host = fleet.remove(node, now());
         takeover.lose(host);
         orphans.lose(host);
         NodeLoss loss = lossOf(host);
@@ -105,7 +105,7 @@ public final class Scheduler {
 
     /** Takes a frame's worth of news from a worker in session. */
     public void hear(String node, Vitals vitals, List<Report> reports) {
-        Host host = fleet.find(node).orElseThrow();
+        WorkerHost host = fleet.find(node).orElseThrow();
         host.heardMillis = now();
         host.vitals = vitals;
         vitals.progress()
@@ -116,7 +116,7 @@ public final class Scheduler {
     /** Starts all that can start, and moves cores between the tasks. */
     public void dispatch() {
         if (!takingOver) {
-            List<Host> usable = fleet.usable(now());
+            List<WorkerHost> usable = fleet.usable(now());
             drivers.dispatch(() -> fleet.offCatalog(usable));
             sharing.share(usable, now());
         }
@@ -130,7 +130,7 @@ public final class Scheduler {
             runs.forgetUnclaimedCheckpoints();
         }
         fleet.setCatalog(lead.catalogMembers().get());
-        for (Host host : fleet.toRelieve()) {
+        for (WorkerHost host : fleet.toRelieve()) {
             drivers.relieve(host);
             attempts.relieve(host);
         }
@@ -151,7 +151,7 @@ public final class Scheduler {
 
     /** Returns the progress of a job that is under way. */
     public Optional<Progress> progress(String job) {
-        return drivers.find(job).filter(drivers::underWay).map(Job::progress);
+        return drivers.find(job).filter(drivers::underWay).map(ScheduledJob::progress);
     }
 
     public Progress progress() {
@@ -160,11 +160,11 @@ public final class Scheduler {
 
     /** Returns the nodes that can take on a lasting duty without slowing the catalog. */
     public List<Peer> backgroundNodes() {
-        return fleet.sparingMembers(fleet.all()).stream().map(Host::peer).toList();
+        return fleet.sparingMembers(fleet.all()).stream().map(WorkerHost::peer).toList();
     }
 
     public List<ClusterStatus.NodeStatus> nodes() {
-        return fleet.all().stream().map(Host::status).toList();
+        return fleet.all().stream().map(WorkerHost::status).toList();
     }
 
     public ClusterStatus.Backlog backlog() {
@@ -176,12 +176,12 @@ public final class Scheduler {
                 attempts.all().size());
     }
 
-    private NodeLoss lossOf(Host host) {
+    private NodeLoss lossOf(WorkerHost host) {
         boolean oneJob = Sets.union(host.driven, attempts.payersOn(host)).size() == 1;
         return new NodeLoss(host.peer().name(), fleet.originOf(host), host.causeOfLoss(), oneJob, now());
     }
 
-    private Stream<Suspicion> suspicions() {
+    private Stream<CrashAttribution> suspicions() {
         return Stream.concat(
                 drivers.all().stream().map(job -> job.suspicion),
                 runs.all().stream().map(run -> run.suspicion));
@@ -192,11 +192,11 @@ public final class Scheduler {
     }
 
     private void add(LedgerEntry entry) {
-        Job job = drivers.add(entry);
+        ScheduledJob job = drivers.add(entry);
         var _ = entry.ended().thenRun(() -> remove(job));
     }
 
-    private void remove(Job job) {
+    private void remove(ScheduledJob job) {
         List.copyOf(job.awaited).forEach(run -> withdraw(job, run));
         drivers.remove(job);
         replies.forget(job);
@@ -206,11 +206,11 @@ public final class Scheduler {
         }
     }
 
-    private void handle(Host host, Report report) {
+    private void handle(WorkerHost host, Report report) {
         switch (report) {
             case Report.Hello _ -> {}
             case Report.Driving(String id) when takingOver -> drivers.adopt(host, id);
-            case Report.Driving(String id) -> host.send(new Order.DropJob(id));
+            case Report.Driving(String id) -> host.send(new LeaderOrder.DropJob(id));
             case Report.OfJob ofJob ->
                 drivers.find(ofJob.job())
                         .filter(job -> host.equals(job.driver))
@@ -222,13 +222,13 @@ public final class Scheduler {
                         .filter(run -> !takingOver && !runs.needsFiles(run) && !orphans.has(run))
                         .toList();
                 if (!unneeded.isEmpty()) {
-                    host.send(new Order.Discard(unneeded));
+                    host.send(new LeaderOrder.Discard(unneeded));
                 }
             }
         }
     }
 
-    private void handleJob(Job job, Report.OfJob report) {
+    private void handleJob(ScheduledJob job, Report.OfJob report) {
         job.activeAtMillis = now();
         if (report instanceof Report.Ask ask) {
             job.noteAsk(ask.task().run(), now());
@@ -244,11 +244,11 @@ public final class Scheduler {
         }
     }
 
-    private void handleAttempt(Host host, Report.OfAttempt report) {
+    private void handleAttempt(WorkerHost host, Report.OfAttempt report) {
         switch (report) {
             case Report.Running(AttemptSpec spec) -> {
                 if (!takingOver || !takeOver(host, spec)) {
-                    host.send(new Order.DropAttempt(spec.task().run(), spec.number()));
+                    host.send(new LeaderOrder.DropAttempt(spec.task().run(), spec.number()));
                 }
             }
             case Report.Commit commit ->
@@ -266,8 +266,9 @@ public final class Scheduler {
     }
 
     /** Tells whether an earlier leader's attempt may go on. The job that it started for need not be the one that wants it now. */
-    private boolean takeOver(Host host, AttemptSpec spec) {
-        Optional<Job> payer = runs.find(spec.task().run()).map(Run::payer).or(() -> drivers.find(spec.job()));
+    private boolean takeOver(WorkerHost host, AttemptSpec spec) {
+        Optional<ScheduledJob> payer =
+                runs.find(spec.task().run()).map(Run::payer).or(() -> drivers.find(spec.job()));
         if (payer.isEmpty() && drivers.undriven() > 0) {
             orphans.add(host, spec, now());
             return true;
@@ -275,7 +276,7 @@ public final class Scheduler {
         return payer.isPresent() && attempts.adopt(spec, payer.get());
     }
 
-    private void await(Job job, TaskSpec task) {
+    private void await(ScheduledJob job, TaskSpec task) {
         runs.await(job, task, now()).tellSightings(job);
         orphans.take(task.run()).ifPresent(orphan -> {
             if (attempts.adopt(orphan.spec(), job)) {
@@ -286,7 +287,7 @@ public final class Scheduler {
         });
     }
 
-    private void withdraw(Job job, Run run) {
+    private void withdraw(ScheduledJob job, Run run) {
         if (runs.withdraw(job, run)) {
             Optional.ofNullable(run.attempt).ifPresent(attempt -> attempts.stop(attempt, "withdrawn"));
             runs.remove(run);

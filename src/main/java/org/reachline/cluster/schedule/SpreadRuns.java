@@ -43,7 +43,7 @@ final class SpreadRuns {
     private Optional<Run> favoured = Optional.empty();
 
     /** A run is to have so many of these nodes. */
-    private record Offer(List<Host> hosts, int nodes) {}
+    private record Offer(List<WorkerHost> hosts, int nodes) {}
 
     SpreadRuns(Fleet fleet, Attempts attempts) {
         this.fleet = fleet;
@@ -56,7 +56,7 @@ final class SpreadRuns {
      * All pass it on nodes that are too small for it. One for which those are too few holds up nobody meanwhile.
      * Returns the nodes that are being cleared for the next, and must get no other work.
      */
-    Set<Host> start(List<Run> waiting, List<Host> usable, long nowMillis) {
+    Set<WorkerHost> start(List<Run> waiting, List<WorkerHost> usable, long nowMillis) {
         List<Run> left = waiting.stream()
                 .filter(run -> run.confirmed && !(needsMemory(run) && run.awaitsLargerNode(fleet, nowMillis)))
                 .collect(Collectors.toCollection(ArrayList::new));
@@ -64,7 +64,7 @@ final class SpreadRuns {
         widen(usable, nowMillis);
         Map<Run, Long> passesBelowBytes = new HashMap<>();
         while (!left.isEmpty()) {
-            Multiset<Owner> running = HashMultiset.create();
+            Multiset<JobOwner> running = HashMultiset.create();
             spreadAttempts().forEach(attempt -> running.add(attempt.payer.owner));
             Run run = favoured.orElseGet(() -> Collections.min(
                     left,
@@ -73,12 +73,12 @@ final class SpreadRuns {
                             .thenComparingLong(one -> -one.history.stateMillis(nowMillis))));
             Offer offer = offerTo(run, usable, nowMillis);
             long belowBytes = passesBelowBytes.getOrDefault(run, Long.MAX_VALUE);
-            List<Host> open = smallerThan(belowBytes, offer.hosts());
+            List<WorkerHost> open = smallerThan(belowBytes, offer.hosts());
             if (open.size() < offer.nodes() && passesBelowBytes.containsKey(run)) {
                 left.remove(run);
                 continue;
             }
-            List<Host> roomy = withRoom(run, open, nowMillis);
+            List<WorkerHost> roomy = withRoom(run, open, nowMillis);
             if (roomy.size() < offer.nodes()) {
                 if (offer.hosts().size() >= offer.nodes() && !passesBelowBytes.containsKey(run)) {
                     makeRoom(run, Sets.difference(Set.copyOf(offer.hosts()), Set.copyOf(roomy)), running, nowMillis);
@@ -96,14 +96,14 @@ final class SpreadRuns {
                 left.stream().filter(isBehind).forEach(one -> passesBelowBytes.merge(one, leastBytes, Math::min));
                 continue;
             }
-            List<Host> hosts = roomy.subList(0, offer.nodes());
+            List<WorkerHost> hosts = roomy.subList(0, offer.nodes());
             if (starves(run, nowMillis) && !clear(hosts)) {
                 return Set.copyOf(hosts);
             }
             left.remove(run);
             favoured = Optional.empty();
-            List<Seat> seats = hosts.stream()
-                    .map(host -> new Seat(host, Math.max(1, host.cores() - fixedCores(host))))
+            List<AttemptSeat> seats = hosts.stream()
+                    .map(host -> new AttemptSeat(host, Math.max(1, host.cores() - fixedCores(host))))
                     .toList();
             attempts.start(run, Placement.inFormerPlaces(run, seats), usable);
         }
@@ -111,7 +111,7 @@ final class SpreadRuns {
     }
 
     /** Suspends the searches that had fewer nodes while under suspicion and are now cleared. They resume on all. */
-    private void widen(List<Host> usable, long nowMillis) {
+    private void widen(List<WorkerHost> usable, long nowMillis) {
         spreadAttempts()
                 .filter(attempt -> attempt.narrowed && !attempt.run.suspicion.narrowed(nowMillis) && searches(attempt))
                 .filter(attempt -> offerTo(attempt.run, usable, nowMillis).nodes()
@@ -120,7 +120,7 @@ final class SpreadRuns {
     }
 
     /** Suspends one search that has had its turn on these nodes, unless another is about to leave them. */
-    private void makeRoom(Run waiter, Set<Host> full, Multiset<Owner> running, long nowMillis) {
+    private void makeRoom(Run waiter, Set<WorkerHost> full, Multiset<JobOwner> running, long nowMillis) {
         if (waiter.history.stateMillis(nowMillis) < TURN_MILLIS) {
             return;
         }
@@ -142,7 +142,7 @@ final class SpreadRuns {
                 });
     }
 
-    private static long turnMillis(Attempt attempt, Run waiter, Multiset<Owner> running) {
+    private static long turnMillis(Attempt attempt, Run waiter, Multiset<JobOwner> running) {
         boolean fairer = running.count(attempt.payer.owner) > running.count(waiter.payer().owner);
         int doublings = Math.min(MOST_DOUBLINGS, Math.min(attempt.run.turns, waiter.turns));
         return (fairer ? TURN_MILLIS : OWN_TURN_MILLIS) << doublings;
@@ -161,7 +161,7 @@ final class SpreadRuns {
     }
 
     /** Suspends the searches on some nodes, and tells whether none is left. No other work can be suspended, or holds much. */
-    private boolean clear(List<Host> hosts) {
+    private boolean clear(List<WorkerHost> hosts) {
         List<Attempt> searches = hosts.stream()
                 .flatMap(host -> host.attempts.keySet().stream())
                 .filter(attempt -> attempt.suspended() || searches(attempt))
@@ -175,10 +175,10 @@ final class SpreadRuns {
      * A large group saturates a small node, which would cost a catalog member its heartbeats. So those come last, and after
      * a failure only if the run needs their memory. One that has run out of memory gets only the largest nodes.
      */
-    private Offer offerTo(Run run, List<Host> usable, long nowMillis) {
-        List<Host> hanging = fleet.toRelieve();
+    private Offer offerTo(Run run, List<WorkerHost> usable, long nowMillis) {
+        List<WorkerHost> hanging = fleet.toRelieve();
         long leastBytes = leastNodeBytes(run, nowMillis);
-        Predicate<Host> tooSmall = host -> host.memoryBytes() < leastBytes;
+        Predicate<WorkerHost> tooSmall = host -> host.memoryBytes() < leastBytes;
         int plainNodes = (int) run.roomyAmong(fleet.offCatalog(fleet.withDisk())).stream()
                 .filter(tooSmall.negate())
                 .count();
@@ -188,7 +188,7 @@ final class SpreadRuns {
         boolean needsAll = needsMemory(run)
                 && !run.retries.keepsBreaking()
                 && (run.retries.any() || fleet.all().stream().anyMatch(tooSmall));
-        List<Host> responsive = new ArrayList<>(fleet.responsive(nowMillis));
+        List<WorkerHost> responsive = new ArrayList<>(fleet.responsive(nowMillis));
         if (needsAll) {
             nodes = run.fullSpread(fleet);
             responsive.retainAll(Set.copyOf(fleet.withDisk()));
@@ -196,10 +196,10 @@ final class SpreadRuns {
             responsive.removeIf(tooSmall.or(host -> passedOver.test(fleet.originOf(host))));
         }
         if (run.suspicion.narrowed(nowMillis)) {
-            List<Host> allowed = run.allowedAmong(needsAll ? responsive : usable, fleet, nowMillis);
+            List<WorkerHost> allowed = run.allowedAmong(needsAll ? responsive : usable, fleet, nowMillis);
             return new Offer(allowed, Math.clamp(allowed.size(), 1, nodes));
         }
-        List<Host> hosts = nodes <= plainNodes ? new ArrayList<>(fleet.offCatalog(usable)) : responsive;
+        List<WorkerHost> hosts = nodes <= plainNodes ? new ArrayList<>(fleet.offCatalog(usable)) : responsive;
         hosts.removeAll(hanging);
         hosts.removeIf(tooSmall);
         return new Offer(run.roomyAmong(hosts), nodes);
@@ -209,7 +209,7 @@ final class SpreadRuns {
         return needsMemory(run) ? run.leastNodeBytes(fleet, nowMillis) : 0;
     }
 
-    private static List<Host> smallerThan(long memoryBytes, List<Host> hosts) {
+    private static List<WorkerHost> smallerThan(long memoryBytes, List<WorkerHost> hosts) {
         return hosts.stream().filter(host -> host.memoryBytes() < memoryBytes).toList();
     }
 
@@ -218,17 +218,17 @@ final class SpreadRuns {
     }
 
     /** Whether a spread run has the node that needs its whole memory. Others wait for their turn. */
-    private static boolean reserved(Host host) {
+    private static boolean reserved(WorkerHost host) {
         return host.attempts.keySet().stream()
                 .anyMatch(attempt -> attempt.run.spread() > 0 && needsMemory(attempt.run));
     }
 
-    private static List<Host> withRoom(Run run, List<Host> candidates, long nowMillis) {
+    private static List<WorkerHost> withRoom(Run run, List<WorkerHost> candidates, long nowMillis) {
         if (starves(run, nowMillis)) {
             // The nodes that are being cleared must stay the same, so their load has no say.
             return candidates.stream()
                     .filter(host -> !host.hasSpreadRuns())
-                    .sorted(Comparator.<Host, Boolean>comparing(host -> !host.hasDisk())
+                    .sorted(Comparator.<WorkerHost, Boolean>comparing(host -> !host.hasDisk())
                             .thenComparingLong(host -> -host.memoryBytes()))
                     .toList();
         }
@@ -236,7 +236,7 @@ final class SpreadRuns {
         return Placement.preferredBy(run, candidates).stream()
                 .filter(host -> !reserved(host))
                 .filter(host -> alone ? host.heldCores == 0 : fixedCores(host) < host.cores() + OVERBOOKING)
-                .sorted(Comparator.<Host, Boolean>comparing(host -> !host.hasDisk())
+                .sorted(Comparator.<WorkerHost, Boolean>comparing(host -> !host.hasDisk())
                         .thenComparingInt(host -> fixedCores(host) - host.cores()))
                 .toList();
     }
@@ -245,7 +245,7 @@ final class SpreadRuns {
      * Returns the cores of a node that the allocator cannot take back: a spread run's, and one of each coordinator. The short
      * tasks that the allocator starts beyond the node's cores do not count, since a backlog keeps those places filled.
      */
-    private static int fixedCores(Host host) {
+    private static int fixedCores(WorkerHost host) {
         int spread = 0;
         int coordinators = 0;
         for (Map.Entry<Attempt, Integer> part : host.attempts.entrySet()) {

@@ -16,7 +16,7 @@ final class Takeover {
     private static final long MOST_MILLIS = 15_000;
 
     /** A report that waits, and who made it. */
-    record Held(Host host, Report.OfAttempt report) {}
+    record Held(WorkerHost host, Report.OfAttempt report) {}
 
     private final long startedMillis;
     private final List<Held> held = new ArrayList<>();
@@ -37,11 +37,11 @@ final class Takeover {
         return nowMillis >= endMillis;
     }
 
-    void hold(Host host, Report.OfAttempt report) {
+    void hold(WorkerHost host, Report.OfAttempt report) {
         held.add(new Held(host, report));
     }
 
-    void lose(Host host) {
+    void lose(WorkerHost host) {
         held.removeIf(report -> report.host().equals(host));
     }
 

@@ -44,10 +44,10 @@ public final class ClusterClient implements AutoCloseable {
     private final JobUploads uploads;
 
     public ClusterClient(ClusterFile cluster) {
-        this(cluster, new Patience(System::nanoTime));
+        this(cluster, new ClientPatience(System::nanoTime));
     }
 
-    ClusterClient(ClusterFile cluster, Patience patience) {
+    ClusterClient(ClusterFile cluster, ClientPatience patience) {
         members = new Failover(cluster, patience);
         uploads = new JobUploads(members);
     }

@@ -43,11 +43,11 @@ final class Failover implements AutoCloseable {
     private static final int UNAVAILABLE = 503;
 
     private final ClusterFile cluster;
-    private final Patience patience;
+    private final ClientPatience patience;
     private final HttpClient http;
     private final Set<Peer> failed = ConcurrentHashMap.newKeySet();
 
-    Failover(ClusterFile cluster, Patience patience) {
+    Failover(ClusterFile cluster, ClientPatience patience) {
         this.cluster = cluster;
         this.patience = patience;
         http = HttpClient.newBuilder()
@@ -139,7 +139,7 @@ final class Failover implements AutoCloseable {
         if (body != null) {
             request.header("Content-Type", BulkMessages.TYPE).POST(HttpRequest.BodyPublishers.ofByteArray(body));
         }
-        HttpResponse<byte[]> response = new Exchange(http, request.build()).complete(wait, timeout);
+        HttpResponse<byte[]> response = new MemberCall(http, request.build()).complete(wait, timeout);
         if (isProxyFailure(response.statusCode())
                 && !Replies.Problem.in(response).equals(ApiErrors.INTERNAL)) {
             throw new IOException("its proxy answers " + response.statusCode());

@@ -9,8 +9,8 @@ import java.util.function.Consumer;
 import org.reachline.check.Answer;
 import org.reachline.check.Failures;
 import org.reachline.cluster.protocol.AttemptSpec;
-import org.reachline.cluster.protocol.Environment;
-import org.reachline.cluster.protocol.Order;
+import org.reachline.cluster.protocol.ClusterEnvironment;
+import org.reachline.cluster.protocol.LeaderOrder;
 import org.reachline.cluster.protocol.Report;
 import org.reachline.cluster.protocol.Sightings;
 import org.reachline.cluster.protocol.TaskEnding;
@@ -32,7 +32,7 @@ final class CoordinatedAttempt implements CheckpointLog {
     private record PendingCommit(Report.Commit report, CompletableFuture<Void> durable) {}
 
     private final List<byte[]> checkpoints;
-    private final Environment environment;
+    private final ClusterEnvironment environment;
     private final Consumer<Report> reports;
     private final SortedMap<Integer, PendingCommit> pending = new TreeMap<>();
     private AttemptSpec spec;
@@ -43,7 +43,7 @@ final class CoordinatedAttempt implements CheckpointLog {
     private Optional<Engine.Coordinator> coordinator = Optional.empty();
     private Optional<Report> ended = Optional.empty();
 
-    CoordinatedAttempt(Order.Start order, Environment environment, Consumer<Report> reports) {
+    CoordinatedAttempt(LeaderOrder.Start order, ClusterEnvironment environment, Consumer<Report> reports) {
         this.spec = order.attempt();
         this.checkpoints = order.checkpoints();
         this.environment = environment;

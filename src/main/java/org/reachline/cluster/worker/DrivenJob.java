@@ -12,8 +12,8 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.reachline.check.Answer;
 import org.reachline.check.Failures;
-import org.reachline.cluster.protocol.Environment;
-import org.reachline.cluster.protocol.Order;
+import org.reachline.cluster.protocol.ClusterEnvironment;
+import org.reachline.cluster.protocol.LeaderOrder;
 import org.reachline.cluster.protocol.Report;
 import org.reachline.cluster.protocol.Sightings;
 import org.reachline.cluster.protocol.TaskEnding;
@@ -22,10 +22,10 @@ import org.reachline.explore.shard.Sighting;
 
 /** A job that this worker drives, and all that the leader must be told of it. It lives on the environment's thread. */
 final class DrivenJob implements Engine.TaskRequests {
-    private record Request(TaskSpec task, CompletableFuture<Order.Reply> reply) {}
+    private record Request(TaskSpec task, CompletableFuture<LeaderOrder.Reply> reply) {}
 
     private final String id;
-    private final Environment environment;
+    private final ClusterEnvironment environment;
     private final Consumer<Report> reports;
     private final Map<String, Request> open = new LinkedHashMap<>();
     private final Set<String> confirmed = new LinkedHashSet<>();
@@ -36,7 +36,7 @@ final class DrivenJob implements Engine.TaskRequests {
     private Optional<Engine.Driver> driver = Optional.empty();
     private Optional<Report> ended = Optional.empty();
 
-    DrivenJob(String id, Environment environment, Consumer<Report> reports) {
+    DrivenJob(String id, ClusterEnvironment environment, Consumer<Report> reports) {
         this.id = id;
         this.environment = environment;
         this.reports = reports;
@@ -69,14 +69,14 @@ final class DrivenJob implements Engine.TaskRequests {
     }
 
     /** What a task without an answer has shown is kept, since the driver may fall back on it. */
-    void deliver(Order.Reply reply) {
+    void deliver(LeaderOrder.Reply reply) {
         if (reply.ending() instanceof TaskEnding.Answered) {
             sighted.remove(reply.run());
         }
         close(reply.run()).ifPresent(request -> request.reply().complete(reply));
     }
 
-    void deliver(Order.Sighted order) {
+    void deliver(LeaderOrder.Sighted order) {
         if (open.containsKey(order.run())) {
             sighted.merge(order.run(), order.sightings(), Sightings::orMore);
         }
@@ -91,7 +91,7 @@ final class DrivenJob implements Engine.TaskRequests {
     }
 
     @Override
-    public CompletableFuture<Order.Reply> ask(TaskSpec task, boolean needed) {
+    public CompletableFuture<LeaderOrder.Reply> ask(TaskSpec task, boolean needed) {
         Request request = new Request(task, new CompletableFuture<>());
         whileDriven(() -> {
             open.put(task.run(), request);

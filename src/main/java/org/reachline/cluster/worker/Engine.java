@@ -9,7 +9,7 @@ import org.reachline.check.Answer;
 import org.reachline.cluster.protocol.AttemptSpec;
 import org.reachline.cluster.protocol.JobEnding;
 import org.reachline.cluster.protocol.JobSpec;
-import org.reachline.cluster.protocol.Order;
+import org.reachline.cluster.protocol.LeaderOrder;
 import org.reachline.cluster.protocol.TaskEnding;
 import org.reachline.cluster.protocol.TaskSpec;
 import org.reachline.explore.Assignment;
@@ -73,7 +73,7 @@ public interface Engine {
      * answered.
      */
     interface TaskRequests {
-        CompletableFuture<Order.Reply> ask(TaskSpec task, boolean needed);
+        CompletableFuture<LeaderOrder.Reply> ask(TaskSpec task, boolean needed);
 
         /** Returns what a run that is asked for is known to have met. */
         default List<Sighting> sightings(String run) {

@@ -3,7 +3,7 @@ package org.reachline.cluster.worker;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import org.reachline.cluster.protocol.Environment;
+import org.reachline.cluster.protocol.ClusterEnvironment;
 import org.reachline.cluster.protocol.Heartbeats;
 import org.reachline.cluster.protocol.Packet;
 import org.reachline.cluster.protocol.Report;
@@ -23,7 +23,7 @@ final class MemberLinks {
     private static final long LONGEST_PAUSE_MILLIS = 1_500;
 
     private final Report.Hello self;
-    private final Environment environment;
+    private final ClusterEnvironment environment;
     private final List<Peer> firstMembers;
     private List<Peer> members;
     private int turn;
@@ -34,7 +34,7 @@ final class MemberLinks {
     private long followAtMillis = Long.MIN_VALUE;
 
     /** The first turn differs between nodes, so that they do not all ask the same member. */
-    MemberLinks(Report.Hello self, List<Peer> members, int firstTurn, Environment environment) {
+    MemberLinks(Report.Hello self, List<Peer> members, int firstTurn, ClusterEnvironment environment) {
         this.self = self;
         this.environment = environment;
         this.firstMembers = List.copyOf(members);

@@ -5,9 +5,9 @@ import java.util.Optional;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.reachline.cluster.protocol.Channel;
-import org.reachline.cluster.protocol.Environment;
+import org.reachline.cluster.protocol.ClusterEnvironment;
 import org.reachline.cluster.protocol.Heartbeats;
-import org.reachline.cluster.protocol.Order;
+import org.reachline.cluster.protocol.LeaderOrder;
 import org.reachline.cluster.protocol.Packet;
 import org.reachline.cluster.protocol.Report;
 import org.reachline.cluster.protocol.Vitals;
@@ -25,7 +25,7 @@ final class Uplink {
     private static final Logger LOG = LoggerFactory.getLogger(Uplink.class);
     private static final long COMPLAINT_MILLIS = 30_000;
 
-    private final Environment environment;
+    private final ClusterEnvironment environment;
     private final String release;
     private final MemberLinks members;
     private Channel<Report> channel;
@@ -38,7 +38,7 @@ final class Uplink {
     /**
      * The nonce is negative and differs at each start, so that no offer to an earlier process is taken for one to this.
      */
-    Uplink(Report.Hello self, List<Peer> members, long nonce, Environment environment) {
+    Uplink(Report.Hello self, List<Peer> members, long nonce, ClusterEnvironment environment) {
         this.environment = environment;
         this.release = self.release();
         this.members = new MemberLinks(self, members, Long.hashCode(nonce), environment);
@@ -100,7 +100,7 @@ final class Uplink {
         return true;
     }
 
-    List<Order> receive(Packet.Orders orders) {
+    List<LeaderOrder> receive(Packet.Orders orders) {
         if (orders.frame().session() != channel.session()) {
             return List.of();
         }

@@ -1,7 +1,7 @@
 package org.reachline.compose.diagram;
 
 /**
- * Takes images whose every node is closed under its {@link Scope} as soon as it is made. Under {@link Scope#NONE} they are
+ * Takes images whose every node is closed under its {@link SaturationScope} as soon as it is made. Under {@link SaturationScope#NONE} they are
  * plain images.
  *
  * <p>The image of a union is the union of the images. So a closed set may also be handed over in parts, which need not be
@@ -17,7 +17,7 @@ final class ClosedImages {
     }
 
     /** Takes a set that is closed under one scope, and closes its image under another without building the image alone. */
-    int image(int set, Relation relation, Scope from, Scope to) {
+    int image(int set, Relation relation, SaturationScope from, SaturationScope to) {
         boolean identity = relation == Relation.IDENTITY;
         if (set <= Forest.UNIT || (identity && from == to)) {
             return set;
@@ -48,15 +48,16 @@ final class ClosedImages {
      * Returns what an arc makes of a child, closed for its place below the arc's target in a node of the given scope.
      * Relations are asked about the target only once it is known to be reached, since asking can grow a level or fail.
      */
-    int follow(Arc arc, int child, Scope childScope, Scope nodeScope) {
-        if (!nodeScope.knows(arc.target) && image(child, arc.below, Scope.NONE, Scope.NONE) == Forest.EMPTY) {
+    int follow(Arc arc, int child, SaturationScope childScope, SaturationScope nodeScope) {
+        if (!nodeScope.knows(arc.target)
+                && image(child, arc.below, SaturationScope.NONE, SaturationScope.NONE) == Forest.EMPTY) {
             return Forest.EMPTY;
         }
         return image(child, arc.below, childScope, nodeScope.below(arc.target));
     }
 
     /** Applies a scope's moves to a set below one value of a node under construction, and queues the values that grow. */
-    void fire(NodeBuilder result, int value, int set, Scope scope) {
+    void fire(NodeBuilder result, int value, int set, SaturationScope scope) {
         if (scope.moves != null) {
             forest.meter.spend(1);
             for (Arc arc = scope.moves.arcs(value); arc != Arc.END; arc = arc.next) {
@@ -66,14 +67,14 @@ final class ClosedImages {
     }
 
     /** Adds a closed set below a value, and queues the value if it must be fired again. */
-    private static void add(NodeBuilder result, int value, int set, Scope scope) {
+    private static void add(NodeBuilder result, int value, int set, SaturationScope scope) {
         if (result.add(value, set) && scope.moves != null) {
             result.enqueue(value);
         }
     }
 
     /** Fires the queued values until none grows, and returns the node. */
-    private int finish(NodeBuilder result, Scope scope) {
+    private int finish(NodeBuilder result, SaturationScope scope) {
         for (int value = result.dequeue(); value != NodeBuilder.NO_VALUE; value = result.dequeue()) {
             fire(result, value, result.child(value), scope);
         }

@@ -6,17 +6,17 @@ import java.util.Map;
 import java.util.Optional;
 
 /**
- * Closes sets under some relations by saturation: each node is closed under the relations of its {@link Scope} as
+ * Closes sets under some relations by saturation: each node is closed under the relations of its {@link SaturationScope} as
  * soon as it is made, so the sets on the way stay close to the final one in size.
  */
 public final class Saturation {
     private final Forest forest;
     private final ClosedImages closed;
     private final List<Optional<Relation>> byLevel;
-    private final Scope scope;
+    private final SaturationScope scope;
     private final int blocking;
     private final Relations relations;
-    private final Images images;
+    private final RelationImages images;
     private final Map<Relation, Relation> tests = new HashMap<>();
 
     /** Takes for each level the relation that starts there, if there is one. */
@@ -25,14 +25,14 @@ public final class Saturation {
         this.relations = relations;
         this.byLevel = byLevel;
         closed = new ClosedImages(forest);
-        scope = new Scopes(forest, relations, byLevel).top();
-        images = new Images(forest);
+        scope = new SaturationScopes(forest, relations, byLevel).top();
+        images = new RelationImages(forest);
         blocking = forest.cache.newOperations(1);
     }
 
     /** Returns all that can be reached from a set. */
     public int close(int set) {
-        return closed.image(set, Relation.IDENTITY, Scope.NONE, scope);
+        return closed.image(set, Relation.IDENTITY, SaturationScope.NONE, scope);
     }
 
     /** Returns the vectors of a set that none of the relations pairs with anything. */
@@ -44,7 +44,7 @@ public final class Saturation {
         return closed;
     }
 
-    Scope scope() {
+    SaturationScope scope() {
         return scope;
     }
 

@@ -11,13 +11,13 @@ import java.util.List;
  * ones alone, and those are closed under it first, for all time at once. So the lower levels soon hold every mix of
  * their phases, which is a small diagram that ticking no longer changes.
  *
- * <p>When the set below a value has grown, only its {@link Frontier} is ticked and fired again.
+ * <p>When the set below a value has grown, only its {@link FollowUpChoice} is ticked and fired again.
  */
 public final class TimeSaturation {
     private final Forest forest;
     private final ClosedImages steps;
-    private final Scope top;
-    private final List<Frontier> frontiers = new ArrayList<>();
+    private final SaturationScope top;
+    private final List<FollowUpChoice> frontiers = new ArrayList<>();
 
     public TimeSaturation(Forest forest, Saturation steps) {
         this.forest = forest;
@@ -36,7 +36,7 @@ public final class TimeSaturation {
         return close(set, closedPart, tick, top, 0);
     }
 
-    private int close(int set, int closedPart, Relation tick, Scope scope, int level) {
+    private int close(int set, int closedPart, Relation tick, SaturationScope scope, int level) {
         if (set == closedPart || tick == Relation.IDENTITY) {
             return set;
         }
@@ -46,9 +46,9 @@ public final class TimeSaturation {
             return known;
         }
         if (level == frontiers.size()) {
-            frontiers.add(new Frontier(forest));
+            frontiers.add(new FollowUpChoice(forest));
         }
-        Frontier frontier = frontiers.get(level);
+        FollowUpChoice frontier = frontiers.get(level);
         NodeBuilder result = forest.open();
         NodeBuilder done = forest.open();
         Nodes nodes = forest.nodes;
@@ -93,8 +93,8 @@ public final class TimeSaturation {
             NodeBuilder result,
             NodeBuilder done,
             Relation tick,
-            Scope scope,
-            Frontier frontier) {
+            SaturationScope scope,
+            FollowUpChoice frontier) {
         for (int value = first; fresh.get() != Forest.EMPTY; value = tick.arcs(value).target) {
             steps.fire(result, value, fresh.get(), scope);
             Arc wait = tick.arcs(value);

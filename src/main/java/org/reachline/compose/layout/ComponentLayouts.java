@@ -12,7 +12,7 @@ import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.reachline.compose.diagram.Meter;
-import org.reachline.compose.layout.Kinship.Site;
+import org.reachline.compose.layout.KeptInstanceGroups.Site;
 import org.reachline.model.Configuration;
 import org.reachline.model.Instance;
 import org.reachline.model.Model;
@@ -35,7 +35,7 @@ final class ComponentLayouts {
     private final Spaces spaces;
     private final Grain grain;
 
-    private final Kinship kinship;
+    private final KeptInstanceGroups kinship;
     private final TokenCeiling ceiling;
     private final List<List<Part>> families = new ArrayList<>();
     private final Hypergraph graph;
@@ -64,7 +64,7 @@ final class ComponentLayouts {
         this.spaces = spaces;
         this.grain = grain;
 
-        kinship = new Kinship(model);
+        kinship = new KeptInstanceGroups(model);
         ceiling = TokenCeiling.of(model);
         kinship.topLevel().forEach(family -> divide(family, meter));
         graph = new Hypergraph(

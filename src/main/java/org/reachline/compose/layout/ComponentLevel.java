@@ -9,8 +9,8 @@ import java.util.Optional;
 import org.reachline.compose.diagram.Meter;
 import org.reachline.compose.diagram.ValueMap;
 import org.reachline.model.State;
-import org.reachline.semantics.space.Action;
 import org.reachline.semantics.space.Component;
+import org.reachline.semantics.space.ComponentAction;
 import org.reachline.semantics.space.GrowingSpace;
 import org.reachline.semantics.space.SpaceLimitException;
 import org.reachline.semantics.space.Spaces;
@@ -56,7 +56,7 @@ public final class ComponentLevel implements Level {
         return component;
     }
 
-    public Action action(int number) {
+    public ComponentAction action(int number) {
         return space.action(number);
     }
 

@@ -13,7 +13,7 @@ import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.reachline.model.Transition;
-import org.reachline.semantics.space.Action;
+import org.reachline.semantics.space.ComponentAction;
 import org.reachline.semantics.space.Input;
 import org.reachline.semantics.space.Literal;
 
@@ -22,7 +22,7 @@ import org.reachline.semantics.space.Literal;
  * event input has on one level fires, and whether a tested place has enough tokens. It states each local move as a constraint on them.
  */
 final class CrossingSignals {
-    private final Wiring wiring;
+    private final LevelWiring wiring;
     private final Constraints constraints;
     private final BitSet transitions;
     private final Map<List<Integer>, Integer> drivers = new HashMap<>();
@@ -36,7 +36,7 @@ final class CrossingSignals {
 
     private record Shown(int localPlace, int threshold, int signal) {}
 
-    CrossingSignals(Wiring wiring, Constraints constraints, BitSet transitions) {
+    CrossingSignals(LevelWiring wiring, Constraints constraints, BitSet transitions) {
         this.wiring = wiring;
         this.constraints = constraints;
         this.transitions = transitions;
@@ -77,7 +77,7 @@ final class CrossingSignals {
     }
 
     /** Returns an action's guard, and what it says about the drivers that others follow. */
-    int ofAction(int level, Action action) {
+    int ofAction(int level, ComponentAction action) {
         int constraint = all(level, action.needs());
         for (List<Literal> literals : action.unless()) {
             constraint = constraints.and(constraint, constraints.not(all(level, literals)));

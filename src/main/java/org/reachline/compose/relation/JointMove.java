@@ -14,7 +14,7 @@ import org.reachline.compose.diagram.Arc;
 import org.reachline.compose.diagram.Relation;
 import org.reachline.compose.diagram.Relations;
 import org.reachline.compose.layout.ComponentLevel;
-import org.reachline.semantics.space.Action;
+import org.reachline.semantics.space.ComponentAction;
 
 /**
  * The relation in which each of some levels makes one local move, and all agree on the signals between them. What
@@ -22,7 +22,7 @@ import org.reachline.semantics.space.Action;
  * levels below. Each joint move is exactly one path of the relation.
  */
 final class JointMove {
-    private final Wiring wiring;
+    private final LevelWiring wiring;
     private final Relations relations;
     private final Constraints constraints;
     private final CrossingSignals signals;
@@ -43,7 +43,7 @@ final class JointMove {
     private record Effect(int constraint, boolean starts, List<Integer> fired) {}
 
     private JointMove(
-            Wiring wiring,
+            LevelWiring wiring,
             Relations relations,
             Constraints constraints,
             BitSet transitions,
@@ -63,7 +63,7 @@ final class JointMove {
     record Anchored(int top, Relation relation) {}
 
     /** Returns the steps that start with any of these transitions. */
-    static Anchored steps(Wiring wiring, Relations relations, Constraints constraints, List<Integer> starters) {
+    static Anchored steps(LevelWiring wiring, Relations relations, Constraints constraints, List<Integer> starters) {
         BitSet cone = wiring.cone(starters);
         BitSet support = wiring.support(cone);
         // A signal whose level the relation left out could take any value, so the relation starts at the first of them.
@@ -84,7 +84,7 @@ final class JointMove {
     }
 
     /** Returns the passing of one unit of time, where no transition is due. */
-    static Relation tick(Wiring wiring, Relations relations, Constraints constraints) {
+    static Relation tick(LevelWiring wiring, Relations relations, Constraints constraints) {
         BitSet spontaneous = new BitSet();
         wiring.spontaneous().forEach(spontaneous::set);
         BitSet everywhere = new BitSet();
@@ -147,11 +147,11 @@ final class JointMove {
         Effect effect = known.get(number);
         if (effect == null) {
             ComponentLevel owner = wiring.levels().get(level);
-            Action action = owner.action(number);
+            ComponentAction action = owner.action(number);
             List<Integer> fired = action.fired().stream()
                     .map(owner.component().transitions()::get)
                     .toList();
-            effect = new Effect(signals.ofAction(level, action), action.kind() == Action.Kind.START, fired);
+            effect = new Effect(signals.ofAction(level, action), action.kind() == ComponentAction.Kind.START, fired);
             known.set(number, effect);
         }
         return effect;

@@ -21,10 +21,10 @@ import java.util.function.LongBinaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.reachline.explore.shard.BackwardShards;
-import org.reachline.explore.shard.Portions;
 import org.reachline.explore.shard.SetOrder;
 import org.reachline.explore.shard.ShardMap;
 import org.reachline.explore.shard.Shards;
+import org.reachline.explore.shard.WorkLimits;
 import org.reachline.explore.tables.MarkingStore;
 import org.reachline.explore.tables.StoreCursor;
 import org.reachline.model.State;
@@ -33,7 +33,7 @@ import org.reachline.platform.memory.MemoryAccount;
 import org.reachline.property.ReachableSets;
 import org.reachline.property.SetOperation;
 import org.reachline.states.clocks.ClockSets;
-import org.reachline.states.symbolic.Preimages;
+import org.reachline.states.symbolic.MovePreimages;
 import org.reachline.states.symbolic.SetGraph;
 
 /**
@@ -56,7 +56,7 @@ public final class BackwardClockSets implements BackwardShards {
     private final MarkingGraph markings;
     private final ClockSets diagrams;
     private final MemoryAccount memory;
-    private final Portions portions;
+    private final WorkLimits portions;
     private final LocalOperations local;
     private final Int2ObjectMap<int[]> sets = new Int2ObjectOpenHashMap<>();
     private final IntSet timedSets = new IntOpenHashSet();
@@ -80,7 +80,8 @@ public final class BackwardClockSets implements BackwardShards {
     /** {@code step} takes the next marking that is to be swept, and returns the one after those that it has dealt with. */
     private record Sweep(IntUnaryOperator step, Runnable end) {}
 
-    private BackwardClockSets(Shards counted, BackwardPass.Ground ground, short[] owners, int self, Portions portions) {
+    private BackwardClockSets(
+            Shards counted, BackwardPass.Ground ground, short[] owners, int self, WorkLimits portions) {
         this.counted = counted;
         this.ground = ground;
         this.portions = portions;
@@ -101,7 +102,7 @@ public final class BackwardClockSets implements BackwardShards {
             MemoryAccount memory,
             ShardMap map,
             int self,
-            Portions portions) {
+            WorkLimits portions) {
         MarkingGraph markings = new MarkingGraph(graph.codec(), memory);
         for (StoreCursor cursor = new StoreCursor(store); cursor.advance(); ) {
             markings.addOwn(cursor.markings, cursor.at, cursor.visited);
@@ -163,9 +164,9 @@ public final class BackwardClockSets implements BackwardShards {
     private void compute(int set, SetOperation operation) {
         switch (operation) {
             case SetOperation.Predecessors(int targets) ->
-                begin(set, new PredecessorPass(ground, setOf(targets), Preimages.Delay.ANY));
+                begin(set, new PredecessorPass(ground, setOf(targets), MovePreimages.Delay.ANY));
             case SetOperation.ProgressPredecessors(int targets) ->
-                begin(set, new PredecessorPass(ground, setOf(targets), Preimages.Delay.POSITIVE));
+                begin(set, new PredecessorPass(ground, setOf(targets), MovePreimages.Delay.POSITIVE));
             case SetOperation.TimeLocked(int among) ->
                 begin(set, new TimeLockPass(ground, setOf(among), local.timeIsFree(among)));
             case SetOperation.EndlessSteps(int within) ->

@@ -6,17 +6,17 @@ import java.util.function.IntUnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.reachline.explore.tables.BatchReader;
 import org.reachline.explore.tables.BatchReaders;
-import org.reachline.explore.tables.Outbox;
+import org.reachline.explore.tables.SetOutbox;
 import org.reachline.platform.memory.MemoryAccount;
 import org.reachline.states.clocks.ClockSets;
 import org.reachline.states.symbolic.LabelledSets;
-import org.reachline.states.symbolic.Preimages;
+import org.reachline.states.symbolic.MovePreimages;
 import org.reachline.states.symbolic.StateSets;
 
 /**
  * The batches of an owner that searches backwards. They are written as those of the forward search, but in place of a
  * marking's words, a subscription has those, its sender and its copy, and news have their copy, and their layer with whether they are {@link
- * Preimages#EVERYTHING}. One thread uses it at a time.
+ * MovePreimages#EVERYTHING}. One thread uses it at a time.
  */
 final class BackwardMail implements BackwardPass.Mail, ClockSets.Roots {
     private final LabelledSets sets;
@@ -25,7 +25,7 @@ final class BackwardMail implements BackwardPass.Mail, ClockSets.Roots {
     private final MemoryAccount memory;
     private final int self;
     private final int[] summaries = new int[StateSets.CAPACITY];
-    private Outbox outbox;
+    private SetOutbox outbox;
     private BatchReaders readers;
     private StateSets arrived;
     private int[] record;
@@ -41,7 +41,7 @@ final class BackwardMail implements BackwardPass.Mail, ClockSets.Roots {
     }
 
     private void open(int words) {
-        outbox = new Outbox(sets, words, batchBytes, memory);
+        outbox = new SetOutbox(sets, words, batchBytes, memory);
         outbox.assign(self);
         readers = new BatchReaders(sets, words);
         arrived = new StateSets(words, StateSets.CAPACITY);
@@ -54,7 +54,7 @@ final class BackwardMail implements BackwardPass.Mail, ClockSets.Roots {
         open(MarkingGraph.PAIR);
     }
 
-    Outbox outbox() {
+    SetOutbox outbox() {
         return outbox;
     }
 
@@ -68,8 +68,8 @@ final class BackwardMail implements BackwardPass.Mail, ClockSets.Roots {
     @Override
     public void send(int owner, int copy, int layer, int summary, int news) {
         record[0] = copy;
-        record[1] = layer << 1 | (news == Preimages.EVERYTHING ? 1 : 0);
-        outbox.add(owner, record, 0, summary, news == Preimages.EVERYTHING ? EMPTY : news);
+        record[1] = layer << 1 | (news == MovePreimages.EVERYTHING ? 1 : 0);
+        outbox.add(owner, record, 0, summary, news == MovePreimages.EVERYTHING ? EMPTY : news);
     }
 
     /** Takes in news for a pass, or subscriptions if there has been none. */
@@ -88,7 +88,7 @@ final class BackwardMail implements BackwardPass.Mail, ClockSets.Roots {
                             cells[at],
                             cells[at + 1] >> 1,
                             summaries[index],
-                            (cells[at + 1] & 1) == 1 ? Preimages.EVERYTHING : arrived.sets[index]);
+                            (cells[at + 1] & 1) == 1 ? MovePreimages.EVERYTHING : arrived.sets[index]);
                 }
             }
         }

@@ -2,7 +2,7 @@ package org.reachline.explore.backward;
 
 import static org.reachline.explore.backward.MarkingGraph.PAIR;
 import static org.reachline.states.clocks.Sets.EMPTY;
-import static org.reachline.states.symbolic.Preimages.EVERYTHING;
+import static org.reachline.states.symbolic.MovePreimages.EVERYTHING;
 
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -12,8 +12,8 @@ import org.reachline.platform.memory.MemoryAccount;
 import org.reachline.states.clocks.BackwardSets;
 import org.reachline.states.clocks.ClockSets;
 import org.reachline.states.symbolic.LabelledSets;
+import org.reachline.states.symbolic.MovePreimages;
 import org.reachline.states.symbolic.Moves;
-import org.reachline.states.symbolic.Preimages;
 import org.reachline.states.symbolic.SetGraph;
 
 /**
@@ -25,7 +25,7 @@ import org.reachline.states.symbolic.SetGraph;
  */
 abstract class BackwardPass implements ClockSets.Roots {
     final MarkingGraph markings;
-    final Preimages preimages;
+    final MovePreimages preimages;
     final ClockSets diagrams;
     final BackwardSets backward;
 
@@ -42,7 +42,7 @@ abstract class BackwardPass implements ClockSets.Roots {
     private int turnsLeft = Integer.MAX_VALUE;
 
     /** What all passes of an owner work on. */
-    record Ground(SetGraph graph, MarkingGraph markings, Preimages preimages, Moves moves, MemoryAccount memory) {}
+    record Ground(SetGraph graph, MarkingGraph markings, MovePreimages preimages, Moves moves, MemoryAccount memory) {}
 
     /**
      * Takes interned news for a copy that another owner has. The summary is an interned set that the subscriber needs
@@ -92,7 +92,7 @@ abstract class BackwardPass implements ClockSets.Roots {
         return columns.getLast();
     }
 
-    /** Adds to the pending states of a marking or copy. They may be {@link Preimages#EVERYTHING} for a copy. */
+    /** Adds to the pending states of a marking or copy. They may be {@link MovePreimages#EVERYTHING} for a copy. */
     final void offer(int marking, int states) {
         if (states == EMPTY) {
             return;
@@ -154,7 +154,7 @@ abstract class BackwardPass implements ClockSets.Roots {
     }
 
     final int sources(int marking, int set, int effect, int targets) {
-        return preimages.sources(set, markings.shapeOf(marking), effect, targets, Preimages.Delay.ANY);
+        return preimages.sources(set, markings.shapeOf(marking), effect, targets, MovePreimages.Delay.ANY);
     }
 
     @Override

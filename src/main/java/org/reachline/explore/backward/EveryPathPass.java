@@ -4,7 +4,7 @@ import static org.reachline.states.clocks.Sets.EMPTY;
 
 import java.util.Arrays;
 import java.util.function.IntUnaryOperator;
-import org.reachline.states.symbolic.Preimages;
+import org.reachline.states.symbolic.MovePreimages;
 
 /**
  * Finds the states from which every path leads through a set into a goal. A state becomes pending whenever one of its edges
@@ -17,7 +17,7 @@ class EveryPathPass extends SomePathPass {
     /** Each state that a path may pass has an edge. */
     EveryPathPass(Ground ground, IntUnaryOperator through, IntUnaryOperator goal) {
         super(ground, through, goal);
-        Arrays.fill(doubtful, Preimages.EVERYTHING);
+        Arrays.fill(doubtful, MovePreimages.EVERYTHING);
     }
 
     @Override
@@ -37,7 +37,8 @@ class EveryPathPass extends SomePathPass {
         if (news == EMPTY) {
             return EMPTY;
         }
-        int before = doubtful[marking] == Preimages.EVERYTHING ? markings.visited.cells[marking] : doubtful[marking];
+        int before =
+                doubtful[marking] == MovePreimages.EVERYTHING ? markings.visited.cells[marking] : doubtful[marking];
         doubtful[marking] = diagrams.intern(backward.difference(before, news));
         return super.accept(marking, news);
     }

@@ -14,8 +14,8 @@ import org.reachline.model.Switch;
 import org.reachline.property.ReachableSets;
 import org.reachline.property.SetOperation;
 import org.reachline.states.clocks.BackwardSets;
+import org.reachline.states.symbolic.MovePreimages;
 import org.reachline.states.symbolic.Moves;
-import org.reachline.states.symbolic.Preimages;
 import org.reachline.states.symbolic.SetGraph;
 import org.reachline.states.symbolic.StateSets;
 import org.reachline.states.symbolic.marking.Condition;
@@ -25,7 +25,7 @@ import org.reachline.states.symbolic.marking.MarkingBlock;
 final class LocalOperations {
     private final SetGraph graph;
     private final MarkingGraph markings;
-    private final Preimages preimages;
+    private final MovePreimages preimages;
     private final BackwardSets backward;
     private final IntFunction<IntUnaryOperator> sets;
     private final StateSets source;
@@ -121,9 +121,10 @@ final class LocalOperations {
             int left = all(marking);
             for (int move = 0; move < moves.size && left != EMPTY; move++) {
                 if (fires(moves.step(move), wanted.get(source.configuration(0)))) {
-                    int effect = Preimages.effectOf(moves, move);
+                    int effect = MovePreimages.effectOf(moves, move);
                     left = backward.difference(
-                            left, preimages.sources(left, shape, effect, Preimages.EVERYTHING, Preimages.Delay.ANY));
+                            left,
+                            preimages.sources(left, shape, effect, MovePreimages.EVERYTHING, MovePreimages.Delay.ANY));
                 }
             }
             return backward.difference(all(marking), left);
@@ -146,7 +147,7 @@ final class LocalOperations {
         source.size = 0;
         source.add(markings.markings(), marking * markings.words, all(marking));
         graph.findMoves(source, moves);
-        return Preimages.shapeOf(source, 0);
+        return MovePreimages.shapeOf(source, 0);
     }
 
     private int all(int marking) {

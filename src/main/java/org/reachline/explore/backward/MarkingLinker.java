@@ -2,10 +2,10 @@ package org.reachline.explore.backward;
 
 import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.Arrays;
-import org.reachline.explore.shard.Portions;
+import org.reachline.explore.shard.WorkLimits;
 import org.reachline.explore.tables.ShardFunction;
+import org.reachline.states.symbolic.MovePreimages;
 import org.reachline.states.symbolic.Moves;
-import org.reachline.states.symbolic.Preimages;
 import org.reachline.states.symbolic.SetGraph;
 import org.reachline.states.symbolic.StateSets;
 
@@ -47,11 +47,11 @@ final class MarkingLinker {
         for (int source = 0, index = 0; source < sources.size; source++) {
             for (; index < moves.size && bySource[index] >>> Integer.SIZE == source; index++) {
                 int move = (int) bySource[index];
-                markings.addMove(targetOf(move), Preimages.effectOf(moves, move));
+                markings.addMove(targetOf(move), MovePreimages.effectOf(moves, move));
             }
-            markings.endMoves(Preimages.shapeOf(sources, source));
+            markings.endMoves(MovePreimages.shapeOf(sources, source));
         }
-        boolean cheap = graph.sets().diagrams().work() - before < Portions.WORK_AT_ONCE;
+        boolean cheap = graph.sets().diagrams().work() - before < WorkLimits.WORK_AT_ONCE;
         atOnce = Math.clamp(cheap ? 2L * atOnce : atOnce / 2, 1, sources.capacity());
         return limit;
     }

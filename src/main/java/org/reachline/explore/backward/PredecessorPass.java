@@ -1,15 +1,15 @@
 package org.reachline.explore.backward;
 
 import java.util.function.IntUnaryOperator;
-import org.reachline.states.symbolic.Preimages;
+import org.reachline.states.symbolic.MovePreimages;
 
 /** Finds the states with an edge into a set. Only the set's own states are ever news. */
 final class PredecessorPass extends BackwardPass {
     private final IntUnaryOperator targets;
-    private final Preimages.Delay delayOfSwitches;
+    private final MovePreimages.Delay delayOfSwitches;
     private final int[] left = newColumn();
 
-    PredecessorPass(Ground ground, IntUnaryOperator targets, Preimages.Delay delayOfSwitches) {
+    PredecessorPass(Ground ground, IntUnaryOperator targets, MovePreimages.Delay delayOfSwitches) {
         super(ground);
         this.targets = targets;
         this.delayOfSwitches = delayOfSwitches;
@@ -23,12 +23,12 @@ final class PredecessorPass extends BackwardPass {
 
     @Override
     int accept(int marking, int states) {
-        return states == markings.visited.cells[marking] ? Preimages.EVERYTHING : states;
+        return states == markings.visited.cells[marking] ? MovePreimages.EVERYTHING : states;
     }
 
     @Override
     void follow(int source, int effect, int target, int news) {
-        Preimages.Delay delay = preimages.isSwitch(effect) ? delayOfSwitches : Preimages.Delay.ANY;
+        MovePreimages.Delay delay = preimages.isSwitch(effect) ? delayOfSwitches : MovePreimages.Delay.ANY;
         int found = preimages.sources(left[source], markings.shapeOf(source), effect, news, delay);
         left[source] = diagrams.intern(backward.difference(left[source], found));
     }

@@ -5,7 +5,7 @@ import static org.reachline.states.clocks.Sets.EMPTY;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.function.IntUnaryOperator;
-import org.reachline.states.symbolic.Preimages;
+import org.reachline.states.symbolic.MovePreimages;
 
 /**
  * Finds the states of a set that can go on within it for ever, or to one of its ends, by more than switching in no time. The
@@ -30,7 +30,7 @@ final class ProgressPass extends BackwardPass {
         layers = new int[row + 1][];
         for (int layer = 0; layer <= row; layer++) {
             layers[layer] = newColumn();
-            Arrays.fill(layers[layer], Preimages.EVERYTHING);
+            Arrays.fill(layers[layer], MovePreimages.EVERYTHING);
         }
     }
 
@@ -71,7 +71,8 @@ final class ProgressPass extends BackwardPass {
             int effect = leaving.cells()[at + 1];
             boolean isSwitch = preimages.isSwitch(effect);
             if (layer == 0 || isSwitch) {
-                Preimages.Delay delay = layer == 0 && isSwitch ? Preimages.Delay.POSITIVE : Preimages.Delay.ANY;
+                MovePreimages.Delay delay =
+                        layer == 0 && isSwitch ? MovePreimages.Delay.POSITIVE : MovePreimages.Delay.ANY;
                 left = backward.difference(
                         left,
                         preimages.sources(

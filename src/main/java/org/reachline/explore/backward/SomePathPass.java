@@ -3,7 +3,7 @@ package org.reachline.explore.backward;
 import static org.reachline.states.clocks.Sets.EMPTY;
 
 import java.util.function.IntUnaryOperator;
-import org.reachline.states.symbolic.Preimages;
+import org.reachline.states.symbolic.MovePreimages;
 
 /** Finds the states from which some path leads through a set into a goal. */
 class SomePathPass extends BackwardPass {
@@ -31,7 +31,7 @@ class SomePathPass extends BackwardPass {
         left[marking] = diagrams.intern(backward.difference(left[marking], states));
         int all = markings.visited.cells[marking];
         return states == all || (left[marking] == EMPTY && through.applyAsInt(marking) == all)
-                ? Preimages.EVERYTHING
+                ? MovePreimages.EVERYTHING
                 : states;
     }
 

@@ -4,9 +4,9 @@ import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
-import org.reachline.explore.group.Session;
-import org.reachline.explore.message.Message;
-import org.reachline.explore.message.Status;
+import org.reachline.explore.group.SearchSession;
+import org.reachline.explore.message.SearchMessage;
+import org.reachline.explore.message.WaveReport;
 import org.reachline.model.task.Goal;
 import org.reachline.model.task.Task;
 import org.reachline.model.task.Verdict;
@@ -25,9 +25,9 @@ import org.reachline.semantics.warning.TimeLockProof;
  * search backwards meanwhile, and the first path counts. They are let go sooner if their nodes are wanted elsewhere.
  */
 final class AfterCount implements AutoCloseable {
-    private final Session session;
+    private final SearchSession session;
     private final Task task;
-    private final Ledger ledger;
+    private final SearchTotals ledger;
     private final CountedOwners owners;
     private final Paths paths;
     private final Consumer<Findings> interim;
@@ -59,8 +59,8 @@ final class AfterCount implements AutoCloseable {
      * @param then is called once the owners are no longer needed
      */
     AfterCount(
-            Session session,
-            Ledger ledger,
+            SearchSession session,
+            SearchTotals ledger,
             CountedOwners owners,
             Paths paths,
             Consumer<Findings> interim,
@@ -165,7 +165,7 @@ final class AfterCount implements AutoCloseable {
     }
 
     /** Hears of the answer to every wave. */
-    void record(Status status) {
+    void record(WaveReport status) {
         owners.record(status);
     }
 
@@ -180,7 +180,7 @@ final class AfterCount implements AutoCloseable {
      * memory that can be had. Another attempt gets over a lost node or link, and is needed for the paths
      * too, unless the coordinator could hold all states.
      */
-    boolean endsAt(Message.Failure failure) {
+    boolean endsAt(SearchMessage.Failure failure) {
         boolean ends = switch (stage) {
             case CLAIMS ->
                 !verdicts.isEmpty()

@@ -7,10 +7,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
-import org.reachline.explore.group.Session;
+import org.reachline.explore.group.SearchSession;
 import org.reachline.explore.message.Note;
-import org.reachline.explore.message.Order;
-import org.reachline.explore.message.Seat;
+import org.reachline.explore.message.SearchParty;
+import org.reachline.explore.message.WaveOrder;
 import org.reachline.explore.shard.Division;
 import org.reachline.explore.shard.Sample;
 import org.reachline.explore.shard.ShardMap;
@@ -47,11 +47,11 @@ final class Balancer {
     private static final double SLOWEST = 0.5;
     private static final double FASTEST = 1.5;
 
-    private final Session session;
+    private final SearchSession session;
     private final long startNanos;
     private final Optional<Stretches> stretches;
     private final Crowding crowding;
-    private Order.Assign current;
+    private WaveOrder.Assign current;
     private long memoryBytes;
     private long wideNanos;
     private double peakPending;
@@ -61,8 +61,8 @@ final class Balancer {
     private long pauseNanos;
 
     Balancer(
-            Session session,
-            List<Seat> owners,
+            SearchSession session,
+            List<SearchParty> owners,
             ShardMap map,
             long pendingWork,
             Optional<Stretches> stretches,
@@ -70,7 +70,7 @@ final class Balancer {
         this.crowding = crowding;
         this.stretches = stretches;
         this.session = session;
-        current = new Order.Assign(1, owners, map);
+        current = new WaveOrder.Assign(1, owners, map);
         peakPending = (double) pendingWork;
         peakNanos = session.nanoTime();
         surveyedNanos = peakNanos;
@@ -78,7 +78,7 @@ final class Balancer {
         wideNanos = peakNanos;
     }
 
-    Order.Assign current() {
+    WaveOrder.Assign current() {
         return current;
     }
 
@@ -122,7 +122,7 @@ final class Balancer {
     }
 
     /** Returns those of the available workers that should own shards. {@code all} overrides a modest frontier. */
-    List<Seat> choose(List<Seat> available, boolean all) {
+    List<SearchParty> choose(List<SearchParty> available, boolean all) {
         int present = current.owners().size();
         int useful = usefulOwners();
         boolean narrow = isLong(session.nanoTime() - wideNanos);
@@ -134,8 +134,8 @@ final class Balancer {
     }
 
     /** Whether to take a survey, so as to move to some owners or to rebalance them. */
-    boolean wantsSurvey(List<Seat> wanted, long busyNanos, boolean moreJoining) {
-        List<Seat> owners = current.owners();
+    boolean wantsSurvey(List<SearchParty> wanted, long busyNanos, boolean moreJoining) {
+        List<SearchParty> owners = current.owners();
         if (!new HashSet<>(wanted).containsAll(owners)) {
             // A stretch that must move goes best to a newcomer. Handing it out first would delay their turn by a long
             // pause.
@@ -164,12 +164,12 @@ final class Balancer {
     }
 
     /** Returns the next assignment, to some owners, unless the present one is about as good. */
-    Optional<Order.Assign> propose(List<Seat> owners, List<Note.Surveyed> surveys, long busyNanos) {
+    Optional<WaveOrder.Assign> propose(List<SearchParty> owners, List<Note.Surveyed> surveys, long busyNanos) {
         surveyedNanos = session.nanoTime();
         busyNanosAtSurvey = busyNanos;
         ShardMap map = current.map();
         if (owners.size() == 1) {
-            return Optional.of(new Order.Assign(current.epoch() + 1, owners, ShardMap.even(map.function(), 1)));
+            return Optional.of(new WaveOrder.Assign(current.epoch() + 1, owners, ShardMap.even(map.function(), 1)));
         }
         List<Sample> samples = surveys.stream().map(Note.Surveyed::sample).toList();
         int[] newIndexes = current.owners().stream().mapToInt(owners::indexOf).toArray();
@@ -178,13 +178,13 @@ final class Balancer {
             present[shard] = (short) newIndexes[map.owners()[shard]];
         }
         if (stretches.isPresent()) {
-            return Optional.of(new Order.Assign(
+            return Optional.of(new WaveOrder.Assign(
                     current.epoch() + 1, owners, stretches.orElseThrow().deal(owners.size(), present, samples)));
         }
         Division division = session.space().divide(samples, owners.size(), map.function());
         if (dealsEqually()) {
             int groupSize = division.groupSize() > 1 ? division.groupSize() : ShardMap.SHARDS;
-            return Optional.of(new Order.Assign(
+            return Optional.of(new WaveOrder.Assign(
                     current.epoch() + 1,
                     owners,
                     new ShardMap(map.function(), ShardDealer.dealEqually(owners, groupSize, present))));
@@ -201,11 +201,12 @@ final class Balancer {
                         < LEAST_GAIN * ShardDealer.makespan(division.shares(), speeds, dealt);
         return aboutAsGood
                 ? Optional.empty()
-                : Optional.of(new Order.Assign(current.epoch() + 1, owners, new ShardMap(division.function(), dealt)));
+                : Optional.of(
+                        new WaveOrder.Assign(current.epoch() + 1, owners, new ShardMap(division.function(), dealt)));
     }
 
     /** The workers have an assignment, for which they have held for some time. */
-    void adopt(Order.Assign assignment, long heldNanos, long busyNanos) {
+    void adopt(WaveOrder.Assign assignment, long heldNanos, long busyNanos) {
         LOG.debug(
                 "epoch {}: {} owners, after a pause of {} ms",
                 assignment.epoch(),
@@ -243,7 +244,7 @@ final class Balancer {
     }
 
     /** Returns each owner's part of the group's speed. One that has done little counts as average. */
-    private static double[] speeds(List<Seat> owners, List<Note.Surveyed> surveys) {
+    private static double[] speeds(List<SearchParty> owners, List<Note.Surveyed> surveys) {
         double work =
                 surveys.stream().mapToLong(survey -> survey.sample().work()).sum() + 1.0;
         double nanos = surveys.stream().mapToLong(Note.Surveyed::busyNanos).sum() + 1.0;

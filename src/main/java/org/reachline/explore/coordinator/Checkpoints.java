@@ -19,15 +19,15 @@ import org.reachline.explore.CheckpointLog;
 import org.reachline.explore.group.Actor;
 import org.reachline.explore.group.CopyTargets;
 import org.reachline.explore.group.RunFiles;
-import org.reachline.explore.group.Session;
+import org.reachline.explore.group.SearchSession;
 import org.reachline.explore.message.CheckpointId;
 import org.reachline.explore.message.FileRange;
 import org.reachline.explore.message.Note;
-import org.reachline.explore.message.Order;
-import org.reachline.explore.message.Seat;
-import org.reachline.explore.message.Status;
+import org.reachline.explore.message.SearchParty;
 import org.reachline.explore.message.StoredFile;
 import org.reachline.explore.message.Sweep;
+import org.reachline.explore.message.WaveOrder;
+import org.reachline.explore.message.WaveReport;
 import org.reachline.explore.shard.Sample;
 import org.reachline.platform.store.Cbor;
 import org.reachline.platform.store.Release;
@@ -42,10 +42,10 @@ import org.slf4j.LoggerFactory;
 final class Checkpoints {
     private static final Logger LOG = LoggerFactory.getLogger(Checkpoints.class);
 
-    private final Session session;
+    private final SearchSession session;
     private final Actor coordinator;
     private final CheckpointLog log;
-    private final Roster roster;
+    private final WorkerRoster roster;
     private final Deque<Pointer> committed;
     private final Map<Pointer, List<StoredFile>> filesOf = new HashMap<>();
 
@@ -61,9 +61,13 @@ final class Checkpoints {
 
     /** A checkpoint whose files are on their way, and the lists of those that each owner has saved so far. */
     private record Draft(
-            CheckpointId id, Manifest manifest, List<Seat> owners, List<List<FileRange>> parts, List<Sample> weights) {}
+            CheckpointId id,
+            Manifest manifest,
+            List<SearchParty> owners,
+            List<List<FileRange>> parts,
+            List<Sample> weights) {}
 
-    Checkpoints(Session session, Actor coordinator, CheckpointLog log, Roster roster) {
+    Checkpoints(SearchSession session, Actor coordinator, CheckpointLog log, WorkerRoster roster) {
         this.roster = roster;
         this.session = session;
         this.coordinator = coordinator;
@@ -92,11 +96,11 @@ final class Checkpoints {
     }
 
     /** Begins a checkpoint of some owners' files, and returns their order. The manifest has all else. */
-    Order.Save begin(Manifest manifest, List<Seat> owners) {
+    WaveOrder.Save begin(Manifest manifest, List<SearchParty> owners) {
         checkState(!busy(), "a checkpoint is under way");
         CheckpointId id = new CheckpointId(session.attempt(), ++lastNumber);
         draft = new Draft(id, manifest, owners, new ArrayList<>(), new ArrayList<>());
-        return new Order.Save(id.number(), collectGarbage(id, Seat.nodesOf(owners)));
+        return new WaveOrder.Save(id.number(), collectGarbage(id, SearchParty.nodesOf(owners)));
     }
 
     /** Returns the sweep for the owners' nodes, and deals with the garbage that they would miss. */
@@ -138,7 +142,7 @@ final class Checkpoints {
     }
 
     /** Takes note of the files that workers have saved. */
-    void record(Status status) {
+    void record(WaveReport status) {
         for (Note note : status.notes()) {
             Draft current = draft;
             if (current == null) {

@@ -14,12 +14,12 @@ import org.reachline.explore.CheckpointLog;
 import org.reachline.explore.Exploration;
 import org.reachline.explore.InterruptedAttemptException;
 import org.reachline.explore.group.Actor;
-import org.reachline.explore.group.Session;
+import org.reachline.explore.group.SearchSession;
 import org.reachline.explore.message.CheckpointId;
-import org.reachline.explore.message.Message;
 import org.reachline.explore.message.Note;
-import org.reachline.explore.message.Seat;
-import org.reachline.explore.message.Status;
+import org.reachline.explore.message.SearchMessage;
+import org.reachline.explore.message.SearchParty;
+import org.reachline.explore.message.WaveReport;
 import org.reachline.explore.shard.Sighting;
 import org.reachline.explore.shard.Stretches;
 import org.reachline.model.State;
@@ -47,15 +47,15 @@ public final class Coordinator extends Actor {
     /** The effort for the paths of a search that has no verdict. */
     private static final long MOST_VISITS_AFTER_FAILURE = 2_000_000;
 
-    private final Session session;
+    private final SearchSession session;
     private final CheckOptions options;
     private final Waves waves;
-    private final Roster roster;
+    private final WorkerRoster roster;
     private final Checkpoints checkpoints;
-    private final Recovery recovery;
+    private final CheckpointChooser recovery;
     private final SpillPolicy spill;
-    private final Ledger ledger = new Ledger();
-    private final Handle handle;
+    private final SearchTotals ledger = new SearchTotals();
+    private final SearchControl handle;
     private final Scouting scouting;
     private final long startNanos;
     private long heardNanos;
@@ -86,7 +86,8 @@ public final class Coordinator extends Actor {
                             ledger.encoding(),
                             goals,
                             session.environment().memory(),
-                            session.files().spillFiles(CheckpointId.spillPrefix(session.attempt(), Seat.COORDINATOR))));
+                            session.files()
+                                    .spillFiles(CheckpointId.spillPrefix(session.attempt(), SearchParty.COORDINATOR))));
             afterCount = new AfterCount(
                     session, ledger, owners, paths(), Coordinator.this::showInterim, found -> finish(true, found));
             afterCount.start();
@@ -99,15 +100,15 @@ public final class Coordinator extends Actor {
     }
 
     /** The outcome is held back until {@code freed} completes. */
-    public Coordinator(Session session, Assignment assignment, CheckpointLog log, CompletableFuture<Void> freed) {
+    public Coordinator(SearchSession session, Assignment assignment, CheckpointLog log, CompletableFuture<Void> freed) {
         this.session = session;
         options = assignment.options();
-        handle = new Handle(this, assignment.members(), freed);
+        handle = new SearchControl(this, assignment.members(), freed);
         waves = new Waves(session, this, this::record);
-        roster = new Roster(session, waves);
+        roster = new WorkerRoster(session, waves);
         checkpoints = new Checkpoints(session, this, log, roster);
         spill = new SpillPolicy(session, assignment.maySpill());
-        recovery = new Recovery(session, this, checkpoints, handle::members);
+        recovery = new CheckpointChooser(session, this, checkpoints, handle::members);
         scouting = new Scouting(session, ledger, handle);
         startNanos = session.nanoTime();
         if (!checkpoints.committed().isEmpty()) {
@@ -122,8 +123,8 @@ public final class Coordinator extends Actor {
 
     /** Every wave passes through the ready workers, so none would be answered while one of them is on a lost node. */
     void lose(Peer node) {
-        if (Seat.nodesOf(roster.ready()).contains(node) || waves.awaits(node)) {
-            receive(Message.Failure.interrupted("node " + node.name() + " was lost while it left"));
+        if (SearchParty.nodesOf(roster.ready()).contains(node) || waves.awaits(node)) {
+            receive(SearchMessage.Failure.interrupted("node " + node.name() + " was lost while it left"));
         }
     }
 
@@ -152,7 +153,7 @@ public final class Coordinator extends Actor {
         });
     }
 
-    private void record(Status status) {
+    private void record(WaveReport status) {
         heardNanos = session.nanoTime();
         ledger.record(status);
         checkpoints.record(status);
@@ -170,25 +171,25 @@ public final class Coordinator extends Actor {
     }
 
     @Override
-    protected void receive(Message message) {
+    protected void receive(SearchMessage message) {
         switch (message) {
-            case Message.Report report -> waves.accept(report);
-            case Message.Busy busy -> {
+            case SearchMessage.Report report -> waves.accept(report);
+            case SearchMessage.Busy busy -> {
                 waves.excuseDelay(busy);
                 if (busy.computing()) {
                     handle.showBusyWorker();
                 }
             }
             // A worker that has had no wave from a coordinator with time to read this is no longer wanted.
-            case Message.Probe _ -> {}
-            case Message.Failure failure -> {
+            case SearchMessage.Probe _ -> {}
+            case SearchMessage.Failure failure -> {
                 if (roster.isFormer(failure.sender())) {
                     failure.sightings().forEach(ledger::add);
                 } else if (searching || failure.reason() == NoVerdictException.Reason.CANCELLED) {
                     fail(failure);
                 }
             }
-            default -> giveUp(Message.Failure.interrupted("aborted").toException());
+            default -> giveUp(SearchMessage.Failure.interrupted("aborted").toException());
         }
     }
 
@@ -247,7 +248,7 @@ public final class Coordinator extends Actor {
                 && !checkpoints.busy();
     }
 
-    private void lendMemory(Handle.Loan loan) {
+    private void lendMemory(SearchControl.Loan loan) {
         restartWith(() -> {
             handle.show(ledger.progress(Progress.Phase.RESTORING, 1));
             loan.granted().complete(null);
@@ -352,7 +353,7 @@ public final class Coordinator extends Actor {
     }
 
     @Override
-    protected void fail(Message.Failure failure) {
+    protected void fail(SearchMessage.Failure failure) {
         if (afterCount != null && afterCount.endsAt(failure)) {
             return;
         }
@@ -365,7 +366,7 @@ public final class Coordinator extends Actor {
         }
         failure.sightings().forEach(ledger::add);
         if (limit.reason() == NoVerdictException.Reason.OUT_OF_MEMORY
-                && failure.sender() != Seat.COORDINATOR
+                && failure.sender() != SearchParty.COORDINATOR
                 && findsMoreMemory()) {
             restartWith(() -> recovery.findNewest(this::startFrom));
             return;

@@ -7,9 +7,9 @@ import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import org.reachline.explore.Assignment;
 import org.reachline.explore.message.Note;
-import org.reachline.explore.message.Order;
-import org.reachline.explore.message.Seat;
-import org.reachline.explore.message.Status;
+import org.reachline.explore.message.SearchParty;
+import org.reachline.explore.message.WaveOrder;
+import org.reachline.explore.message.WaveReport;
 import org.reachline.explore.shard.SetOrder;
 import org.reachline.platform.transport.Peer;
 
@@ -20,18 +20,18 @@ import org.reachline.platform.transport.Peer;
 final class CountedOwners {
     private final SearchController.Parts parts;
     private final Poller poller;
-    private final Order.Assign assignment;
+    private final WaveOrder.Assign assignment;
     private final List<SetOrder.Answer> answers = new ArrayList<>();
     private final boolean searchBackward;
     private final long countedBytes;
     private boolean turned;
 
-    CountedOwners(SearchController.Parts parts, Poller poller, Order.Assign counted, boolean searchBackward) {
+    CountedOwners(SearchController.Parts parts, Poller poller, WaveOrder.Assign counted, boolean searchBackward) {
         this.searchBackward = searchBackward;
         this.parts = parts;
         this.poller = poller;
         countedBytes = parts.handle().progress().memoryBytes();
-        assignment = new Order.Assign(counted.epoch() + 1, counted.owners(), counted.map());
+        assignment = new WaveOrder.Assign(counted.epoch() + 1, counted.owners(), counted.map());
     }
 
     /** Whether they can take orders at all. */
@@ -47,7 +47,7 @@ final class CountedOwners {
         Set<Peer> members =
                 parts.handle().members().stream().map(Assignment.Member::peer).collect(Collectors.toSet());
         return fitInto(ownBytes)
-                && (parts.handle().suspending() || !members.containsAll(Seat.nodesOf(assignment.owners())));
+                && (parts.handle().suspending() || !members.containsAll(SearchParty.nodesOf(assignment.owners())));
     }
 
     boolean haveAllMemory() {
@@ -63,11 +63,11 @@ final class CountedOwners {
     void run(List<SetOrder> orders, Consumer<List<SetOrder.Answer>> then) {
         if (!turned) {
             turned = true;
-            parts.waves().send(parts.roster().ready(), new Order.TurnBackward(assignment), _ -> run(orders, then));
+            parts.waves().send(parts.roster().ready(), new WaveOrder.TurnBackward(assignment), _ -> run(orders, then));
             return;
         }
         SetOrder last = orders.getLast();
-        parts.waves().send(parts.roster().ready(), new Order.OnSets(orders), status -> {
+        parts.waves().send(parts.roster().ready(), new WaveOrder.OnSets(orders), status -> {
             if (status.pendingMarkings() > 0 || last.needsBatches()) {
                 work(last, then);
             } else {
@@ -77,12 +77,12 @@ final class CountedOwners {
     }
 
     /** Hears of the answer to every wave. */
-    void record(Status status) {
+    void record(WaveReport status) {
         status.notesOf(Note.Answered.class).forEach(note -> answers.add(note.answer()));
     }
 
     private void work(SetOrder last, Consumer<List<SetOrder.Answer>> then) {
-        poller.poll(Order.Phase.EXPAND, status -> {
+        poller.poll(WaveOrder.Phase.EXPAND, status -> {
             boolean found = last instanceof SetOrder.Seek && !answers.isEmpty();
             if (found || (status.pendingMarkings() == 0 && parts.ledger().seemsSettled())) {
                 poller.settle(cut -> {

@@ -1,6 +1,6 @@
 package org.reachline.explore.coordinator;
 
-import org.reachline.explore.message.Order;
+import org.reachline.explore.message.WaveOrder;
 
 /** How much the owners of a finished search may spend on the diagrams of their markings, which the answer waits for. */
 final class ListingLimits {
@@ -27,16 +27,16 @@ final class ListingLimits {
     private ListingLimits() {}
 
     /** For a graph that may never be read. The owners have been busy for some time in all. */
-    static Order.ListMarkings ifCheap(long busyNanos, int owners) {
+    static WaveOrder.ListMarkings ifCheap(long busyNanos, int owners) {
         int bytes = partOf(MOST_BYTES, owners);
-        return new Order.ListMarkings(
+        return new WaveOrder.ListMarkings(
                 Math.min(FEW_MARKINGS + busyNanos / owners / NANOS_PER_MARKING, (long) MARKINGS_PER_BYTE * bytes),
                 bytes);
     }
 
     /** For a graph that is known to be wanted. */
-    static Order.ListMarkings ifPossible(int owners) {
-        return new Order.ListMarkings(
+    static WaveOrder.ListMarkings ifPossible(int owners) {
+        return new WaveOrder.ListMarkings(
                 Long.MAX_VALUE, Math.min(partOf(MOST_WANTED_BYTES, owners), MOST_WANTED_BYTES_OF_ONE));
     }
 

@@ -3,9 +3,9 @@ package org.reachline.explore.coordinator;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.reachline.explore.InterruptedAttemptException;
-import org.reachline.explore.group.Session;
-import org.reachline.explore.message.Order;
-import org.reachline.explore.message.Status;
+import org.reachline.explore.group.SearchSession;
+import org.reachline.explore.message.WaveOrder;
+import org.reachline.explore.message.WaveReport;
 
 /**
  * Polls the workers, grants their credit, and finds consistent cuts by counting messages. Used by the coordinator's
@@ -30,17 +30,22 @@ final class Poller {
 
     private static final int WORKERS_PER_CREDIT = 8;
 
-    private final Session session;
+    private final SearchSession session;
     private final Waves waves;
-    private final Roster roster;
-    private final Ledger ledger;
-    private final Consumer<Status> listener;
-    private Order.Phase phase = Order.Phase.HOLD;
+    private final WorkerRoster roster;
+    private final SearchTotals ledger;
+    private final Consumer<WaveReport> listener;
+    private WaveOrder.Phase phase = WaveOrder.Phase.HOLD;
     private long phaseNanos;
     private long answeredNanos;
     private long stalledNanos;
 
-    Poller(Session session, Waves waves, Roster roster, Ledger ledger, Consumer<Status> listener) {
+    Poller(
+            SearchSession session,
+            Waves waves,
+            WorkerRoster roster,
+            SearchTotals ledger,
+            Consumer<WaveReport> listener) {
         this.session = session;
         this.waves = waves;
         this.roster = roster;
@@ -50,7 +55,7 @@ final class Poller {
         phaseNanos = answeredNanos;
     }
 
-    void poll(Order.Phase wanted, Consumer<Status> then) {
+    void poll(WaveOrder.Phase wanted, Consumer<WaveReport> then) {
         if (phase != wanted) {
             phase = wanted;
             phaseNanos = session.nanoTime();
@@ -59,7 +64,7 @@ final class Poller {
         long mostInFlight =
                 credit * Math.max(LEAST_CREDITS_IN_FLIGHT, roster.ready().size() / WORKERS_PER_CREDIT);
         boolean congested = ledger.sentBytes() - ledger.receivedBytes() > mostInFlight;
-        waves.send(roster.ready(), new Order.Poll(wanted, congested ? 0 : credit), status -> {
+        waves.send(roster.ready(), new WaveOrder.Poll(wanted, congested ? 0 : credit), status -> {
             requireDelivery(status);
             ledger.recordWhole(status);
             listener.accept(status);
@@ -68,13 +73,13 @@ final class Poller {
     }
 
     /** Makes the workers hold, and gives their status at a consistent cut. */
-    void settle(Consumer<Status> then) {
-        poll(Order.Phase.HOLD, _ -> settleAfterPoll(then));
+    void settle(Consumer<WaveReport> then) {
+        poll(WaveOrder.Phase.HOLD, _ -> settleAfterPoll(then));
     }
 
-    private void settleAfterPoll(Consumer<Status> then) {
+    private void settleAfterPoll(Consumer<WaveReport> then) {
         long receivedEarlier = ledger.receivedBytes();
-        Runnable again = () -> poll(Order.Phase.HOLD, later -> {
+        Runnable again = () -> poll(WaveOrder.Phase.HOLD, later -> {
             if (later.unsettled() == 0 && ledger.sentBytes() == receivedEarlier) {
                 then.accept(later);
             } else {
@@ -99,7 +104,7 @@ final class Poller {
                 action);
     }
 
-    private void requireDelivery(Status status) {
+    private void requireDelivery(WaveReport status) {
         boolean stuck = ledger.sentBytes() != ledger.receivedBytes()
                 && status.receivedBytes() == 0
                 && !roster.ready().stream().allMatch(session::isLocal);

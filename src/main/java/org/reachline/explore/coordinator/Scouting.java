@@ -4,7 +4,7 @@ import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.reachline.explore.Assignment;
-import org.reachline.explore.group.Session;
+import org.reachline.explore.group.SearchSession;
 import org.reachline.explore.shard.Scout;
 import org.reachline.model.task.Progress;
 import org.reachline.platform.failure.OptionalWork;
@@ -25,9 +25,9 @@ final class Scouting {
     /** The search takes at least about this long for each owner that its stretches could use. */
     private static final long NANOS_PER_USEFUL_OWNER = TimeUnit.SECONDS.toNanos(1);
 
-    private final Session session;
-    private final Ledger ledger;
-    private final Handle handle;
+    private final SearchSession session;
+    private final SearchTotals ledger;
+    private final SearchControl handle;
     private boolean allowed;
     private boolean restored;
     private boolean suitsCheckpoints;
@@ -36,7 +36,7 @@ final class Scouting {
     private @Nullable Scout scout;
     private Optional<byte[]> better = Optional.empty();
 
-    Scouting(Session session, Ledger ledger, Handle handle) {
+    Scouting(SearchSession session, SearchTotals ledger, SearchControl handle) {
         this.session = session;
         this.ledger = ledger;
         this.handle = handle;

@@ -10,13 +10,13 @@ import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.reachline.explore.InterruptedAttemptException;
-import org.reachline.explore.group.Session;
+import org.reachline.explore.group.SearchSession;
 import org.reachline.explore.message.Note;
-import org.reachline.explore.message.Order;
-import org.reachline.explore.message.Patience;
-import org.reachline.explore.message.Seat;
-import org.reachline.explore.message.Status;
+import org.reachline.explore.message.ReaderPatience;
+import org.reachline.explore.message.SearchParty;
 import org.reachline.explore.message.StoredFile;
+import org.reachline.explore.message.WaveOrder;
+import org.reachline.explore.message.WaveReport;
 import org.reachline.explore.shard.Division;
 import org.reachline.explore.shard.ShardMap;
 import org.reachline.explore.shard.Stretches;
@@ -49,14 +49,14 @@ final class SearchController {
     /** A group that is fuller than this when one node runs out would gain little by equal parts. */
     private static final double MOST_UNEVEN_FILL = 0.75;
 
-    private final Session session;
+    private final SearchSession session;
     private final CheckOptions options;
     private final Parts parts;
     private final Crowding crowding;
     private final Poller poller;
     private final Balancer balancer;
     private final long startNanos;
-    private final Set<Seat> formerOwners = new HashSet<>();
+    private final Set<SearchParty> formerOwners = new HashSet<>();
     private Progress.Phase phase = Progress.Phase.PREPARING;
     private long savedNanos;
     private long savingNanos;
@@ -71,10 +71,10 @@ final class SearchController {
     /** What lasts for the whole attempt. */
     record Parts(
             Waves waves,
-            Roster roster,
+            WorkerRoster roster,
             Checkpoints checkpoints,
-            Ledger ledger,
-            Handle handle,
+            SearchTotals ledger,
+            SearchControl handle,
             SpillPolicy spill,
             Finish finish) {}
 
@@ -87,7 +87,7 @@ final class SearchController {
     }
 
     /** The roster has a ready worker. */
-    SearchController(Session session, CheckOptions options, Parts parts, Manifest from, Crowding crowding) {
+    SearchController(SearchSession session, CheckOptions options, Parts parts, Manifest from, Crowding crowding) {
         this.session = session;
         this.options = options;
         this.parts = parts;
@@ -119,10 +119,10 @@ final class SearchController {
                 .orElseGet(() -> ShardMap.even(from.shardFunction(), owners));
     }
 
-    void start(Manifest from, Patience patience) {
+    void start(Manifest from, ReaderPatience patience) {
         parts.waves().send(parts.roster().ready(), balancer.current(), _ -> {
             if (from.ranges().isEmpty()) {
-                parts.waves().send(parts.roster().ready(), new Order.Begin(), _ -> search());
+                parts.waves().send(parts.roster().ready(), new WaveOrder.Begin(), _ -> search());
             } else {
                 phase = Progress.Phase.RESTORING;
                 restore(from, from.files(), patience);
@@ -130,17 +130,17 @@ final class SearchController {
         });
     }
 
-    private void restore(Manifest from, List<StoredFile> unread, Patience patience) {
-        List<Seat> owners = balancer.current().owners();
+    private void restore(Manifest from, List<StoredFile> unread, ReaderPatience patience) {
+        List<SearchParty> owners = balancer.current().owners();
         int end = Math.min(unread.size(), FILES_PER_ORDER);
-        List<Order.Reading> readings = IntStream.range(0, end)
+        List<WaveOrder.Reading> readings = IntStream.range(0, end)
                 .mapToObj(index ->
-                        new Order.Reading(owners.get(index % owners.size()).number(), unread.get(index)))
+                        new WaveOrder.Reading(owners.get(index % owners.size()).number(), unread.get(index)))
                 .toList();
         parts.waves()
                 .send(
                         owners,
-                        new Order.Load(readings, patience),
+                        new WaveOrder.Load(readings, patience),
                         _ -> poller.settle(status -> {
                             if (end < unread.size()) {
                                 restore(from, unread.subList(end, unread.size()), patience);
@@ -156,7 +156,7 @@ final class SearchController {
     private void search() {
         phase = Progress.Phase.SEARCHING;
         boolean paused = parts.handle().paused() && !parts.handle().suspending() && workersAreMembers();
-        poller.poll(paused ? Order.Phase.HOLD : Order.Phase.EXPAND, status -> {
+        poller.poll(paused ? WaveOrder.Phase.HOLD : WaveOrder.Phase.EXPAND, status -> {
             if (options.failFast()
                     && !parts.ledger().faults(options.passedOver()).isEmpty()) {
                 parts.finish().stopped();
@@ -193,7 +193,7 @@ final class SearchController {
             return Optional.empty();
         }
         if (crowding == Crowding.NONE
-                && Seat.nodesOf(balancer.current().owners()).size() < nodes) {
+                && SearchParty.nodesOf(balancer.current().owners()).size() < nodes) {
             return Optional.of(Crowding.NEEDS_ALL_NODES);
         }
         double roomBytes = (double) nodes * session.environment().memory().surelyGrantedBytes();
@@ -216,7 +216,7 @@ final class SearchController {
                 .count();
     }
 
-    private void observe(Status status) {
+    private void observe(WaveReport status) {
         balancer.observe(status.pendingWork(), status.memoryBytes());
         if (!moving) {
             parts.ledger().keepCount();
@@ -235,12 +235,12 @@ final class SearchController {
     }
 
     private void adjustGroup() {
-        Roster roster = parts.roster();
+        WorkerRoster roster = parts.roster();
         boolean spread = options.spread() > 0 || parts.spill().spilling();
         if (!parts.checkpoints().busy()) {
             dismissUnwanted();
         }
-        List<Seat> available = roster.within(parts.handle().members());
+        List<SearchParty> available = roster.within(parts.handle().members());
         boolean young =
                 session.nanoTime() - startNanos < session.environment().limits().aloneNanos();
         if (spread || !young || available.isEmpty()) {
@@ -255,7 +255,7 @@ final class SearchController {
             adjustSpilledGroup(available);
             return;
         }
-        List<Seat> wanted = balancer.choose(available, spread);
+        List<SearchParty> wanted = balancer.choose(available, spread);
         if (!wanted.isEmpty() && balancer.wantsSurvey(wanted, parts.ledger().busyNanos(), roster.anyJoining())) {
             survey(wanted);
         } else {
@@ -265,15 +265,16 @@ final class SearchController {
 
     /** A worker that has given all its shards away still holds their sets and caches, so a new one takes its place. */
     private void dismissUnwanted() {
-        Set<Seat> staying = new HashSet<>(parts.roster().within(parts.handle().members()));
+        Set<SearchParty> staying =
+                new HashSet<>(parts.roster().within(parts.handle().members()));
         staying.removeAll(formerOwners);
         formerOwners.clear();
         staying.addAll(balancer.current().owners());
         parts.roster().retain(staying);
     }
 
-    private void adjustSpilledGroup(List<Seat> available) {
-        Order.Assign current = balancer.current();
+    private void adjustSpilledGroup(List<SearchParty> available) {
+        WaveOrder.Assign current = balancer.current();
         long states = parts.ledger().heldStates();
         boolean mayWait = available.containsAll(current.owners());
         boolean due =
@@ -285,15 +286,15 @@ final class SearchController {
         parts.waves()
                 .send(
                         current.owners(),
-                        new Order.Survey(balancer.sampleSize(available.size())),
-                        status -> move(new Order.Assign(
+                        new WaveOrder.Survey(balancer.sampleSize(available.size())),
+                        status -> move(new WaveOrder.Assign(
                                 current.epoch() + 1,
                                 available,
                                 parts.spill().divide(status.notesOf(Note.Surveyed.class), states, available.size()))));
     }
 
-    private void survey(List<Seat> wanted) {
-        Order.Survey order = new Order.Survey(balancer.sampleSize(wanted.size()));
+    private void survey(List<SearchParty> wanted) {
+        WaveOrder.Survey order = new WaveOrder.Survey(balancer.sampleSize(wanted.size()));
         parts.waves()
                 .send(
                         balancer.current().owners(),
@@ -305,7 +306,7 @@ final class SearchController {
                                 .ifPresentOrElse(this::move, this::search));
     }
 
-    private void move(Order.Assign assignment) {
+    private void move(WaveOrder.Assign assignment) {
         long heldNanos = session.nanoTime();
         poller.settle(before -> {
             moving = true;
@@ -352,7 +353,7 @@ final class SearchController {
             // Until the cut, the workers took in their batches. That costs nothing more unless they had to load for it.
             long heldNanos = parts.spill().spilling() ? askedNanos : session.nanoTime();
             savedAsWanted = saveWanted;
-            List<Seat> owners = balancer.current().owners();
+            List<SearchParty> owners = balancer.current().owners();
             Manifest manifest = parts.ledger()
                     .cut(
                             parts.spill().spilling()
@@ -372,7 +373,7 @@ final class SearchController {
                                 if (handingOver) {
                                     handOver();
                                 } else {
-                                    poller.poll(Order.Phase.EXPAND, _ -> poller.afterPause(this::search));
+                                    poller.poll(WaveOrder.Phase.EXPAND, _ -> poller.afterPause(this::search));
                                 }
                             }));
         });
@@ -382,7 +383,7 @@ final class SearchController {
         if (!parts.checkpoints().busy() || session.nanoTime() - savedNanos > HANDOVER_NANOS) {
             throw new InterruptedAttemptException("suspended");
         }
-        poller.poll(Order.Phase.HOLD, _ -> poller.afterPause(this::handOver));
+        poller.poll(WaveOrder.Phase.HOLD, _ -> poller.afterPause(this::handOver));
     }
 
     /** Claims may take as long again as the search, and a fault meanwhile should cost no more than they do. */
@@ -401,7 +402,7 @@ final class SearchController {
             savedAtEnd = true;
             save();
         } else if (options.reuse()) {
-            List<Seat> owners = balancer.current().owners();
+            List<SearchParty> owners = balancer.current().owners();
             parts.waves()
                     .send(
                             owners,
@@ -416,7 +417,7 @@ final class SearchController {
 
     private void count() {
         phase = Progress.Phase.COUNTING;
-        poller.poll(Order.Phase.COUNT, _ -> {
+        poller.poll(WaveOrder.Phase.COUNT, _ -> {
             if (parts.ledger().counted() == balancer.current().owners().size()) {
                 parts.finish()
                         .counted(new CountedOwners(

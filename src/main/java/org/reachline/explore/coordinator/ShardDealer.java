@@ -9,7 +9,7 @@ import java.util.Map;
 import java.util.PriorityQueue;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import org.reachline.explore.message.Seat;
+import org.reachline.explore.message.SearchParty;
 import org.reachline.explore.shard.Division;
 import org.reachline.explore.shard.ShardMap;
 import org.reachline.platform.transport.Peer;
@@ -62,7 +62,7 @@ final class ShardDealer {
      * Gives each node an equal part of every group of shards, whatever its number of owners. That fills the nodes alike,
      * whichever groups come to hold the states.
      */
-    static short[] dealEqually(List<Seat> owners, int groupSize, short[] present) {
+    static short[] dealEqually(List<SearchParty> owners, int groupSize, short[] present) {
         Map<Peer, List<Integer>> byNode = IntStream.range(0, owners.size())
                 .boxed()
                 .collect(Collectors.groupingBy(
@@ -92,7 +92,7 @@ final class ShardDealer {
     }
 
     /** Does the same for shards that have no owner yet. They divide the markings by a hash of all their bits. */
-    static ShardMap dealEqually(List<Seat> owners) {
+    static ShardMap dealEqually(List<SearchParty> owners) {
         return new ShardMap(new byte[0], dealEqually(owners, 1, unowned()));
     }
 

@@ -4,7 +4,7 @@ import java.util.List;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.reachline.explore.Assignment;
-import org.reachline.explore.group.Session;
+import org.reachline.explore.group.SearchSession;
 import org.reachline.explore.message.Note;
 import org.reachline.explore.message.Spill;
 import org.reachline.explore.shard.BitCensus;
@@ -33,12 +33,12 @@ final class SpillPolicy {
     /** A move sorts all that is on disk again. Without any, one owner might come to hold most of the states. */
     private static final int GROWTH_PER_DIVISION = 4;
 
-    private final Session session;
+    private final SearchSession session;
     private final BooleanSupplier allowed;
     private boolean spilling;
     private long statesAtDivision;
 
-    SpillPolicy(Session session, BooleanSupplier allowed) {
+    SpillPolicy(SearchSession session, BooleanSupplier allowed) {
         this.session = session;
         this.allowed = allowed;
     }

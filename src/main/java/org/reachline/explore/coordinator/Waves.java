@@ -9,12 +9,12 @@ import org.jspecify.annotations.Nullable;
 import org.reachline.explore.InterruptedAttemptException;
 import org.reachline.explore.group.Actor;
 import org.reachline.explore.group.Relay;
-import org.reachline.explore.group.Session;
+import org.reachline.explore.group.SearchSession;
 import org.reachline.explore.group.Silence;
-import org.reachline.explore.message.Message;
-import org.reachline.explore.message.Order;
-import org.reachline.explore.message.Seat;
-import org.reachline.explore.message.Status;
+import org.reachline.explore.message.SearchMessage;
+import org.reachline.explore.message.SearchParty;
+import org.reachline.explore.message.WaveOrder;
+import org.reachline.explore.message.WaveReport;
 import org.reachline.platform.transport.Peer;
 
 /**
@@ -26,9 +26,9 @@ final class Waves {
     private static final long LONGEST_REST_NANOS = TimeUnit.SECONDS.toNanos(1);
     private static final int FEW_WORKERS = 6;
 
-    private final Session session;
+    private final SearchSession session;
     private final Relay relay;
-    private final Consumer<Status> listener;
+    private final Consumer<WaveReport> listener;
     private final Map<Integer, Awaited> awaited = new HashMap<>();
     private int lastNumber;
     private @Nullable Runnable later;
@@ -38,17 +38,17 @@ final class Waves {
     private long workedNanos;
 
     /** A wave that is not yet answered. It is {@code remote} if it went to other nodes. */
-    private record Awaited(List<Seat> workers, boolean remote, Silence silence) {}
+    private record Awaited(List<SearchParty> workers, boolean remote, Silence silence) {}
 
     /** The listener hears of every wave's answer before whoever sent the wave. */
-    Waves(Session session, Actor coordinator, Consumer<Status> listener) {
+    Waves(SearchSession session, Actor coordinator, Consumer<WaveReport> listener) {
         this.session = session;
         this.listener = listener;
         relay = new Relay(session.coordinator(), (to, message) -> session.send(coordinator, to, message));
     }
 
     /** The coordinator shares its core with a worker, so it talks to only about √N of them. */
-    void send(List<Seat> workers, Order order, Consumer<Status> then) {
+    void send(List<SearchParty> workers, WaveOrder order, Consumer<WaveReport> then) {
         int number = ++lastNumber;
         workedNanos = session.nanoTime();
         boolean remote = !workers.stream().allMatch(session::isLocal);
@@ -58,32 +58,32 @@ final class Waves {
             listener.accept(status);
             then.accept(status);
         });
-        relay.add(number, Status.NONE);
+        relay.add(number, WaveReport.NONE);
     }
 
     /** Sends an order whose answer nobody waits for, to workers whose nodes may be gone. */
-    void tell(List<Seat> workers, Order order) {
+    void tell(List<SearchParty> workers, WaveOrder order) {
         int number = ++lastNumber;
         new Relay(session.coordinator(), session::sendIfReachable)
                 .pass(number, List.copyOf(workers), branchesFor(workers), order, _ -> {});
     }
 
-    private static int branchesFor(List<Seat> workers) {
+    private static int branchesFor(List<SearchParty> workers) {
         return Math.max(FEW_WORKERS, (int) Math.sqrt(workers.size()));
     }
 
     /** Whether a wave that is not yet answered went to a worker on this node. */
     boolean awaits(Peer node) {
         return awaited.values().stream()
-                .anyMatch(wave -> Seat.nodesOf(wave.workers()).contains(node));
+                .anyMatch(wave -> SearchParty.nodesOf(wave.workers()).contains(node));
     }
 
-    void accept(Message.Report report) {
+    void accept(SearchMessage.Report report) {
         relay.add(report.wave(), report.status());
     }
 
     /** Notes that a worker is still at one long piece of work, which may hold up any wave. */
-    void excuseDelay(Message.Busy busy) {
+    void excuseDelay(SearchMessage.Busy busy) {
         awaited.values().forEach(wave -> wave.silence().excuse());
         if (busy.computing()) {
             workedNanos = session.nanoTime();
@@ -115,7 +115,8 @@ final class Waves {
         for (Awaited wave : awaited.values()) {
             if (wave.silence().probeDue(now)) {
                 wave.workers()
-                        .forEach(worker -> session.sendIfReachable(worker, new Message.Probe(session.coordinator())));
+                        .forEach(worker ->
+                                session.sendIfReachable(worker, new SearchMessage.Probe(session.coordinator())));
             }
             if (wave.remote() && wave.silence().isLongerThan(ANSWER_NANOS)) {
                 throw new InterruptedAttemptException("a node does not answer");

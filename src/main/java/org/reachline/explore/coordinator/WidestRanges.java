@@ -14,7 +14,7 @@ import org.reachline.platform.failure.NoVerdictException;
 import org.reachline.semantics.interpreter.Edge;
 import org.reachline.semantics.interpreter.Interpreter;
 import org.reachline.semantics.interpreter.SearchBudget;
-import org.reachline.semantics.step.Net;
+import org.reachline.semantics.step.IndexedNet;
 import org.reachline.semantics.step.Nets;
 
 /**
@@ -82,7 +82,7 @@ final class WidestRanges {
     }
 
     private void see(State state) {
-        Net net = nets.get(state.configuration());
+        IndexedNet net = nets.get(state.configuration());
         for (int place = 0; place < net.placeCount(); place++) {
             if (state.marking()[place] > 0) {
                 String name = net.configuration().places().get(place).name();

@@ -33,7 +33,7 @@ final class Swapper implements AutoCloseable {
     private final Slices slices;
     private final Map<Goal, Sighting> sightings = new LinkedHashMap<>();
     private BitCensus census = BitCensus.empty(0);
-    private @Nullable Turn turn;
+    private @Nullable SliceTurn turn;
     private SliceTree parts = UNDIVIDED;
     private long sampledBytes;
     private long censusBytes;
@@ -48,7 +48,7 @@ final class Swapper implements AutoCloseable {
         this.slices = slices;
     }
 
-    Optional<Turn> turn() {
+    Optional<SliceTurn> turn() {
         return Optional.ofNullable(turn);
     }
 
@@ -99,7 +99,7 @@ final class Swapper implements AutoCloseable {
         parts = UNDIVIDED;
         sampledBytes = 0;
         try {
-            turn = new Turn(slice, counting, mostSorted, newTables.get(), slices, store);
+            turn = new SliceTurn(slice, counting, mostSorted, newTables.get(), slices, store);
             slices.confine(turn.tables, slice);
         } catch (NoVerdictException failure) {
             endTurn();
@@ -109,7 +109,7 @@ final class Swapper implements AutoCloseable {
         }
     }
 
-    private void continueTurn(Turn current, boolean expanding) {
+    private void continueTurn(SliceTurn current, boolean expanding) {
         long statesBefore = LongStream.of(current.slice.states).sum();
         try {
             if (current.advance(expanding)) {
@@ -151,7 +151,7 @@ final class Swapper implements AutoCloseable {
         split(current.slice);
     }
 
-    private void cutShortIfCrowded(Turn current) {
+    private void cutShortIfCrowded(SliceTurn current) {
         long bytes = current.tables.memoryBytes();
         if (!current.growing()) {
             return;
@@ -170,7 +170,7 @@ final class Swapper implements AutoCloseable {
     }
 
     /** Chooses the parts of the present slice, and returns whether there are several. */
-    private boolean divide(Turn current, boolean withSteps) {
+    private boolean divide(SliceTurn current, boolean withSteps) {
         if (!slices.maySplit()) {
             return false;
         }
@@ -190,7 +190,7 @@ final class Swapper implements AutoCloseable {
     private void endTurn() {
         if (turn != null) {
             keepSightings();
-            Turn ended = turn;
+            SliceTurn ended = turn;
             turn = null;
             ended.close();
         }

@@ -11,13 +11,13 @@ import org.reachline.explore.backward.BackwardClockSets;
 import org.reachline.explore.shard.BackwardShards;
 import org.reachline.explore.shard.BitCensus;
 import org.reachline.explore.shard.MemoryShards;
-import org.reachline.explore.shard.Portions;
 import org.reachline.explore.shard.RoundWork;
 import org.reachline.explore.shard.Sample;
 import org.reachline.explore.shard.ShardMap;
 import org.reachline.explore.shard.Sighting;
 import org.reachline.explore.shard.SliceTree;
 import org.reachline.explore.shard.Stretches;
+import org.reachline.explore.shard.WorkLimits;
 import org.reachline.explore.tables.MarkingStore;
 import org.reachline.explore.tables.ShardFunction;
 import org.reachline.explore.tables.StoreCursor;
@@ -58,7 +58,7 @@ final class ClockSetShards implements MemoryShards {
     final SetGraph graph;
     final MarkingStore store;
     private final List<State> seeds;
-    private final Portions portions;
+    private final WorkLimits portions;
     private final MemoryAccount memory;
     private final ClockSets diagrams;
     private final Router router;
@@ -85,7 +85,7 @@ final class ClockSetShards implements MemoryShards {
             GrowthWatch growth,
             MemoryAccount memory,
             long seed,
-            Portions portions) {
+            WorkLimits portions) {
         this.seeds = seeds;
         this.portions = portions;
         this.memory = memory;
@@ -128,7 +128,7 @@ final class ClockSetShards implements MemoryShards {
 
     @Override
     public BitCensus sampleBits(boolean withSteps) {
-        return BitSampler.sample(graph, store, withSteps ? moves : null, this::collectIfDue);
+        return MarkingBitSampler.sample(graph, store, withSteps ? moves : null, this::collectIfDue);
     }
 
     @Override
@@ -222,7 +222,7 @@ final class ClockSetShards implements MemoryShards {
     /** Chooses how many markings to take next, after some have made nodes of so many words. Returns their work. */
     private long adapt(int count, long words) {
         long work = words + (long) WORK_PER_VISIT * count + (long) WORK_PER_MOVE * moves.size;
-        long affordable = Math.min(Portions.WORK_AT_ONCE, portions.work()) * count / work;
+        long affordable = Math.min(WorkLimits.WORK_AT_ONCE, portions.work()) * count / work;
         atOnce = Math.clamp(affordable, 1, Math.min(2 * atOnce, sources.capacity()));
         return work;
     }

@@ -7,12 +7,12 @@ import org.jspecify.annotations.Nullable;
 import org.reachline.explore.shard.Division;
 import org.reachline.explore.shard.MemoryShards;
 import org.reachline.explore.shard.PathSearch;
-import org.reachline.explore.shard.Portions;
 import org.reachline.explore.shard.Sample;
 import org.reachline.explore.shard.Scout;
 import org.reachline.explore.shard.SpillFiles;
 import org.reachline.explore.shard.StateSpace;
 import org.reachline.explore.shard.Stretches;
+import org.reachline.explore.shard.WorkLimits;
 import org.reachline.explore.tables.ShardFunction;
 import org.reachline.model.State;
 import org.reachline.model.task.Goal;
@@ -36,14 +36,14 @@ public final class ClockSetSpace implements StateSpace {
 
     private final Nets nets;
     private final GrowthWatch growth;
-    private final Portions portions;
+    private final WorkLimits portions;
     private @Nullable MarkingCodec open;
 
     public ClockSetSpace(Task task) {
-        this(task, Portions.DEFAULT);
+        this(task, WorkLimits.DEFAULT);
     }
 
-    public ClockSetSpace(Task task, Portions portions) {
+    public ClockSetSpace(Task task, WorkLimits portions) {
         this.portions = portions;
         nets = new Nets(task);
         growth = new GrowthWatch(nets);

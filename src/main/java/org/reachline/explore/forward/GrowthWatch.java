@@ -7,7 +7,7 @@ import org.reachline.semantics.step.Nets;
 import org.reachline.states.encoding.Unboundedness;
 import org.reachline.states.symbolic.SetGraph;
 import org.reachline.states.symbolic.StateSets;
-import org.reachline.states.symbolic.marking.Field;
+import org.reachline.states.symbolic.marking.MarkingField;
 
 /**
  * Asks whether the task is unbounded each time that a place reaches a new order of magnitude. Asking is slow, so all of a
@@ -31,7 +31,7 @@ final class GrowthWatch {
     /** Sees a reachable source. Throws {@link org.reachline.platform.failure.NoVerdictException} if it finds the proof. */
     void see(SetGraph graph, StateSets states, int source) {
         int at = source * states.words;
-        for (Field counter : graph.codec()
+        for (MarkingField counter : graph.codec()
                 .fields(graph.codec().configurationOf(states.markings, at))
                 .counters()) {
             if (counter.valueIn(states.markings, at) > threshold) {

@@ -12,8 +12,8 @@ import org.reachline.platform.store.NumberReader;
 import org.reachline.platform.store.NumberWriter;
 import org.reachline.states.clocks.SetReader;
 import org.reachline.states.clocks.SetWriter;
+import org.reachline.states.symbolic.ClockLayouts;
 import org.reachline.states.symbolic.LabelledSets;
-import org.reachline.states.symbolic.Layouts;
 
 /** A log of markings, each with a set, in files that any tables can read. Closing it deletes them. One thread uses it. */
 final class LayerFiles implements AutoCloseable {
@@ -44,7 +44,9 @@ final class LayerFiles implements AutoCloseable {
             Entry entry = entries.next();
             Arrays.stream(entry.marking()).forEach(out::writeWord);
             writer.writeLabelled(
-                    entry.set(), out, layout -> Layouts.write(sets.layouts().get(layout), out));
+                    entry.set(),
+                    out,
+                    layout -> ClockLayouts.write(sets.layouts().get(layout), out));
         }
         if (out.length() > 0) {
             files.write(size++, Zstd.compress(out.toBytes(), 1));

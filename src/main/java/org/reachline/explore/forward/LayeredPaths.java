@@ -11,9 +11,9 @@ import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.reachline.explore.shard.PathSearch;
-import org.reachline.explore.shard.Portions;
 import org.reachline.explore.shard.Rereading;
 import org.reachline.explore.shard.SpillFiles;
+import org.reachline.explore.shard.WorkLimits;
 import org.reachline.model.Move;
 import org.reachline.model.State;
 import org.reachline.model.task.FoundPaths;
@@ -94,7 +94,7 @@ final class LayeredPaths implements PathSearch {
     }
 
     /** Every reachable marking fits the codec. Closing it closes the account. */
-    LayeredPaths(MarkingCodec codec, List<Goal> goals, MemoryAccount memory, SpillFiles files, Portions portions) {
+    LayeredPaths(MarkingCodec codec, List<Goal> goals, MemoryAccount memory, SpillFiles files, WorkLimits portions) {
         this.codec = codec;
         this.memory = memory;
         wanted = new HashSet<>(goals);

@@ -14,8 +14,8 @@ import org.reachline.states.markings.PackedField;
 import org.reachline.states.markings.PlaceGroup;
 import org.reachline.states.symbolic.SetGraph;
 import org.reachline.states.symbolic.StateSets;
-import org.reachline.states.symbolic.marking.Field;
 import org.reachline.states.symbolic.marking.MarkingCodec;
+import org.reachline.states.symbolic.marking.MarkingField;
 
 /** Lists an owner's finished markings as diagrams. One thread uses it at a time. */
 final class MarkingLister implements AutoCloseable {
@@ -85,7 +85,7 @@ final class MarkingLister implements AutoCloseable {
                 .toList();
     }
 
-    private static long[] tokensOf(Field field, int value) {
+    private static long[] tokensOf(MarkingField field, int value) {
         return IntStream.range(0, field.places.length)
                 .mapToLong(index -> field.tokens(value, index))
                 .toArray();

@@ -17,7 +17,7 @@ import org.reachline.explore.tables.BatchReader;
 import org.reachline.explore.tables.BatchReaders;
 import org.reachline.explore.tables.MarkingStore;
 import org.reachline.explore.tables.Offers;
-import org.reachline.explore.tables.Outbox;
+import org.reachline.explore.tables.SetOutbox;
 import org.reachline.explore.tables.ShardFunction;
 import org.reachline.platform.memory.MemoryAccount;
 import org.reachline.states.clocks.ClockSets;
@@ -29,7 +29,7 @@ import org.reachline.states.symbolic.StateSets;
 import org.reachline.states.symbolic.marking.MarkingCodec;
 
 /**
- * Takes states to their owner: into this one's {@link MarkingStore}, or into its {@link Outbox}. They may be successors,
+ * Takes states to their owner: into this one's {@link MarkingStore}, or into its {@link SetOutbox}. They may be successors,
  * the contents of a batch, or those of a shard that this owner has lost. One thread uses it at a time.
  */
 final class Router implements ClockSets.Roots {
@@ -41,8 +41,8 @@ final class Router implements ClockSets.Roots {
     private final LabelledSets sets;
     private final MarkingStore store;
     private final CountingPlan counting;
-    private final Outbox outbox;
-    private final Handover handover;
+    private final SetOutbox outbox;
+    private final MarkingHandover handover;
     private final Offers offers = new Offers();
 
     /** The images for other owners that wait to be interned together. Their markings lie among those of the offers. */
@@ -55,7 +55,7 @@ final class Router implements ClockSets.Roots {
     /** The pieces of other owners' tables that were read from a checkpoint here. */
     private final Deque<TablePiece> foreignPieces = new ArrayDeque<>();
 
-    private Ownership owners = Ownership.NONE;
+    private OwnedShards owners = OwnedShards.NONE;
     private @Nullable SliceTree slices;
 
     Router(SetGraph graph, MarkingStore store, CountingPlan counting, int batchBytes, MemoryAccount memory) {
@@ -66,13 +66,13 @@ final class Router implements ClockSets.Roots {
         sets = graph.sets();
         arrived = graph.newSources(StateSets.CAPACITY);
         readers = new BatchReaders(sets, words);
-        outbox = new Outbox(sets, words, batchBytes, memory);
-        handover = new Handover(graph, store, counting, outbox, batchBytes, memory);
+        outbox = new SetOutbox(sets, words, batchBytes, memory);
+        handover = new MarkingHandover(graph, store, counting, outbox, batchBytes, memory);
     }
 
     /** See {@link Shards#assign}. */
     void assign(ShardMap map, int self) {
-        owners = new Ownership(map, self);
+        owners = new OwnedShards(map, self);
         readers.clear();
         outbox.assign(self);
         handover.assign(owners);
@@ -119,7 +119,7 @@ final class Router implements ClockSets.Roots {
     /** A piece's sums hold only while all its shards stay together. */
     private void absorb(TablePiece piece) {
         int owner = owners.soleOwner(piece.group(), piece.shards());
-        if (owner == Ownership.SEVERAL || (owner == owners.self && slices != null)) {
+        if (owner == OwnedShards.SEVERAL || (owner == owners.self && slices != null)) {
             routeAll(piece.markings());
         } else if (owner != owners.self) {
             foreignPieces.add(piece);

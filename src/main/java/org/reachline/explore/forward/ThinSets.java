@@ -3,7 +3,7 @@ package org.reachline.explore.forward;
 import org.jspecify.annotations.Nullable;
 import org.reachline.explore.tables.MarkingStore;
 import org.reachline.platform.memory.MemoryAccount;
-import org.reachline.semantics.step.Successors;
+import org.reachline.semantics.step.SuccessorLister;
 import org.reachline.states.clocks.ClockSets;
 import org.reachline.states.symbolic.SetGraph;
 import org.reachline.states.symbolic.SingleStateSearch;
@@ -36,7 +36,7 @@ final class ThinSets {
     private final Router router;
     private final MemoryAccount memory;
     private final long excessToTurn;
-    private @Nullable Successors successors;
+    private @Nullable SuccessorLister successors;
     private @Nullable SingleStateSearch search;
     private double workPerState;
     private long excess;
@@ -88,7 +88,7 @@ final class ThinSets {
      */
     long search(Runnable visitSome) {
         if (successors == null) {
-            successors = new Successors(graph.codec().nets());
+            successors = new SuccessorLister(graph.codec().nets());
         }
         long wanted = Math.max(Math.min(allowance, USUAL_WORK_OF_A_SEARCH), WORK_PER_WORD_ADDED * addingWork);
         long limit = Math.min(

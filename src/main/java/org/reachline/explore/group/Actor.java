@@ -11,7 +11,7 @@ import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
-import org.reachline.explore.message.Message;
+import org.reachline.explore.message.SearchMessage;
 import org.reachline.platform.concurrent.Completions;
 import org.reachline.platform.concurrent.Interruption;
 import org.reachline.platform.failure.NoVerdictException;
@@ -32,7 +32,7 @@ public abstract class Actor {
     private final Queue<Runnable> mailbox = new ConcurrentLinkedQueue<>();
     private volatile Runnable wake = () -> {};
     /** A waiting message that makes the work at hand useless. */
-    private final AtomicReference<@Nullable Message> dismissal = new AtomicReference<>();
+    private final AtomicReference<@Nullable SearchMessage> dismissal = new AtomicReference<>();
 
     private final AtomicBoolean probeUnread = new AtomicBoolean();
     private final AtomicLong probedProcessorNanos = new AtomicLong();
@@ -55,11 +55,11 @@ public abstract class Actor {
     }
 
     /** Posts a probe, or returns the answer to give in the actor's place if the last is still unread. */
-    public final Optional<Message.Busy> probe(Message.Probe probe) {
+    public final Optional<SearchMessage.Busy> probe(SearchMessage.Probe probe) {
         long usedNanos = processorNanos.getAsLong();
         boolean computing = probedProcessorNanos.getAndSet(usedNanos) != usedNanos;
         if (probeUnread.getAndSet(true)) {
-            return Optional.of(new Message.Busy(computing));
+            return Optional.of(new SearchMessage.Busy(computing));
         }
         execute(() -> {
             probeUnread.set(false);
@@ -68,7 +68,7 @@ public abstract class Actor {
         return Optional.empty();
     }
 
-    public final void post(Message message) {
+    public final void post(SearchMessage message) {
         if (isDismissal(message)) {
             dismissal.set(message);
         }
@@ -119,7 +119,7 @@ public abstract class Actor {
             }
             return ended ? ENDED : advance();
         } catch (CancellationException interrupted) {
-            Message ending = dismissal.get();
+            SearchMessage ending = dismissal.get();
             if (ending == null) {
                 throw interrupted;
             }
@@ -129,7 +129,7 @@ public abstract class Actor {
     }
 
     private void failBecause(Throwable cause) {
-        Message.Failure failure = Message.Failure.of(cause);
+        SearchMessage.Failure failure = SearchMessage.Failure.of(cause);
         if (failure.defect()) {
             LOG.error("an exploration failed", cause);
         }
@@ -141,17 +141,17 @@ public abstract class Actor {
         ended = true;
     }
 
-    protected abstract void receive(Message message);
+    protected abstract void receive(SearchMessage message);
 
     /** Whether a message {@link Interruption interrupts} the work at hand. Any thread may ask. */
-    protected boolean isDismissal(Message message) {
-        return message instanceof Message.Stop
-                || (message instanceof Message.Failure failure
+    protected boolean isDismissal(SearchMessage message) {
+        return message instanceof SearchMessage.Stop
+                || (message instanceof SearchMessage.Failure failure
                         && failure.reason() == NoVerdictException.Reason.CANCELLED);
     }
 
     /** Drops the work that a dismissal has left half done. Unless that ends the actor, it still gets all its messages. */
-    protected void interruptedBy(Message dismissal) {
+    protected void interruptedBy(SearchMessage dismissal) {
         receive(dismissal);
     }
 
@@ -159,5 +159,5 @@ public abstract class Actor {
     protected abstract long advance();
 
     /** Deals with a failure of its own work. If that throws, it is called once more, and must then give up. */
-    protected abstract void fail(Message.Failure failure);
+    protected abstract void fail(SearchMessage.Failure failure);
 }

@@ -4,7 +4,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import org.reachline.explore.message.Plan;
-import org.reachline.explore.message.Seat;
+import org.reachline.explore.message.SearchParty;
 import org.reachline.platform.transport.Peer;
 
 /** Chooses the nodes that may keep copies of a node's files: on other machines, if there are any. */
@@ -14,8 +14,8 @@ public final class CopyTargets {
     private CopyTargets() {}
 
     /** Each node starts with its successor in the group, so that the copies spread evenly. */
-    public static List<Peer> of(Peer node, List<Seat> group, Plan plan) {
-        List<Peer> others = new ArrayList<>(Seat.nodesOf(group));
+    public static List<Peer> of(Peer node, List<SearchParty> group, Plan plan) {
+        List<Peer> others = new ArrayList<>(SearchParty.nodesOf(group));
         Collections.rotate(others, -others.indexOf(node));
         others.addAll(plan.spares());
         others.add(plan.coordinator());

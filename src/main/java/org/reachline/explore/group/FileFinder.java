@@ -14,7 +14,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
-import org.reachline.explore.message.Patience;
+import org.reachline.explore.message.ReaderPatience;
 import org.reachline.explore.message.StoredFile;
 import org.reachline.platform.transport.Peer;
 
@@ -22,13 +22,13 @@ import org.reachline.platform.transport.Peer;
  * Reads files from whichever of their holders can give them. Used by one actor's thread.
  *
  * <p>A holder that does not answer may be booting or busy, so it is asked again until it has been silent for longer than
- * the {@link Patience}. A holder that is known to be up is asked alone, and the others all at once. So a destroyed
+ * the {@link ReaderPatience}. A holder that is known to be up is asked alone, and the others all at once. So a destroyed
  * machine delays only the files that nobody else has.
  */
 public final class FileFinder {
     private static final long RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
-    private final Session session;
+    private final SearchSession session;
     private final Actor actor;
     private final long patienceNanos;
     private final Map<String, Peer> upByName = new HashMap<>();
@@ -37,7 +37,7 @@ public final class FileFinder {
     private final List<Search> searches = new ArrayList<>();
 
     /** {@code up} are some nodes that were just heard from. */
-    public FileFinder(Session session, Actor actor, Patience patience, List<Peer> up) {
+    public FileFinder(SearchSession session, Actor actor, ReaderPatience patience, List<Peer> up) {
         this.session = session;
         this.actor = actor;
         patienceNanos = patience.nanos();

@@ -12,9 +12,9 @@ import org.reachline.explore.CheckpointLog;
 import org.reachline.explore.Exploration;
 import org.reachline.explore.Explorer;
 import org.reachline.explore.group.Actor;
-import org.reachline.explore.group.Environment;
-import org.reachline.explore.group.Limits;
 import org.reachline.explore.group.RunFiles;
+import org.reachline.explore.group.SearchEnvironment;
+import org.reachline.explore.group.SearchLimits;
 import org.reachline.explore.message.Envelope;
 import org.reachline.explore.shard.StateSpaces;
 import org.reachline.platform.concurrent.ThreadPools;
@@ -40,7 +40,7 @@ public final class NodeExplorer implements Explorer {
     private final ExecutorService disk = ThreadPools.queueing("explore-disk-", DISK_THREADS);
     private final ExecutorService syncs = ThreadPools.queueing("explore-sync-", SYNC_THREADS);
     private final DiskQueue queue = new DiskQueue(disk);
-    private final Host host = new Host(new Node());
+    private final ActorHost host = new ActorHost(new Node());
 
     public NodeExplorer(Transport transport, Path folder, MemoryPool memory, StateSpaces spaces) {
         this(transport, new RunFolders(folder), memory, spaces);
@@ -94,7 +94,7 @@ public final class NodeExplorer implements Explorer {
         syncs.close();
     }
 
-    private final class Node implements Environment {
+    private final class Node implements SearchEnvironment {
         @Override
         public Peer self() {
             return transport.self();
@@ -128,8 +128,8 @@ public final class NodeExplorer implements Explorer {
         }
 
         @Override
-        public Limits limits() {
-            return Limits.DEFAULT;
+        public SearchLimits limits() {
+            return SearchLimits.DEFAULT;
         }
 
         @Override

@@ -6,8 +6,8 @@ import java.util.function.IntUnaryOperator;
 import org.reachline.platform.store.NumberReader;
 import org.reachline.states.clocks.ClockSets;
 import org.reachline.states.clocks.SetReader;
+import org.reachline.states.symbolic.ClockLayouts;
 import org.reachline.states.symbolic.LabelledSets;
-import org.reachline.states.symbolic.Layouts;
 import org.reachline.states.symbolic.StateSets;
 
 /** Reads the markings and sets that one {@link BatchWriter} wrote, in their order. */
@@ -16,7 +16,7 @@ public final class BatchReader implements ClockSets.Roots {
     private static final int WORK_AT_ONCE = 5_000;
 
     private final ClockSets diagrams;
-    private final Layouts layouts;
+    private final ClockLayouts layouts;
     private final SetReader sets;
     private final int words;
     private final IntArrayList knownLayouts = new IntArrayList();

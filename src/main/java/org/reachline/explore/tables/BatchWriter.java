@@ -4,8 +4,8 @@ import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import java.util.function.IntConsumer;
 import org.reachline.platform.store.NumberWriter;
 import org.reachline.states.clocks.SetWriter;
+import org.reachline.states.symbolic.ClockLayouts;
 import org.reachline.states.symbolic.LabelledSets;
-import org.reachline.states.symbolic.Layouts;
 
 /**
  * Writes batches for one {@link BatchReader}, which reads them in order. Each layout, set and node is spelled out once in
@@ -17,7 +17,7 @@ import org.reachline.states.symbolic.Layouts;
 public final class BatchWriter {
     public static final int ALONE = -1;
 
-    private final Layouts layouts;
+    private final ClockLayouts layouts;
     private final SetWriter sets;
     private final int words;
     private final int sender;
@@ -64,7 +64,7 @@ public final class BatchWriter {
         out.write(number);
         if (number == 0) {
             layoutNumbers.put(layout, layoutNumbers.size() + 1);
-            Layouts.write(layouts.get(layout), out);
+            ClockLayouts.write(layouts.get(layout), out);
         }
     }
 }

@@ -24,7 +24,7 @@ import org.reachline.states.symbolic.marking.MarkingCodec;
  * overlap. One thread uses it at a time.
  *
  * <p>A marking costs its words and one int, in the table of its group. That int is its visited set. While it has a pending
- * set, it is that set instead, marked as {@link #QUEUED}, and the visited set waits in the {@link Frontier}.
+ * set, it is that set instead, marked as {@link #QUEUED}, and the visited set waits in the {@link MarkingFrontier}.
  */
 public final class MarkingStore implements ClockSets.Roots {
     public static final int QUEUED = Integer.MIN_VALUE;
@@ -32,7 +32,7 @@ public final class MarkingStore implements ClockSets.Roots {
     /** The value of a marking that has been handed over, and is yet to be removed. */
     private static final int GONE = QUEUED | EMPTY;
 
-    public final Frontier frontier;
+    public final MarkingFrontier frontier;
     private final MarkingCodec codec;
     private final int words;
     private final LabelledSets sets;
@@ -65,7 +65,7 @@ public final class MarkingStore implements ClockSets.Roots {
         searches = new KeySearches(words);
         sets = graph.sets();
         unions = new UnionBatch(sets);
-        frontier = new Frontier(words, memory);
+        frontier = new MarkingFrontier(words, memory);
         states = new long[codec.nets().size()];
     }
 

@@ -2,7 +2,7 @@ package org.reachline.explore.tables;
 
 import java.util.function.IntUnaryOperator;
 import org.reachline.platform.memory.MemoryAccount;
-import org.reachline.states.symbolic.marking.Words;
+import org.reachline.states.symbolic.marking.PackedWords;
 
 /**
  * Records of a marking's words and two more ints, first in and first out. A record is named by the index of its first
@@ -51,7 +51,7 @@ public final class RecordQueue {
     }
 
     private void write(int record, int[] markings, int at, int first, int second) {
-        Words.copy(markings, at, cells, record, words);
+        PackedWords.copy(markings, at, cells, record, words);
         cells[record + words] = first;
         cells[record + words + 1] = second;
     }

@@ -3,8 +3,8 @@ package org.reachline.explore.untimed;
 import com.google.common.primitives.Bytes;
 import java.util.Arrays;
 import java.util.List;
-import org.reachline.explore.untimed.table.Shape;
 import org.reachline.explore.untimed.table.StateBytes;
+import org.reachline.explore.untimed.table.StateWidths;
 import org.reachline.platform.store.Cbor;
 import org.reachline.states.graph.Tally;
 
@@ -18,9 +18,9 @@ import org.reachline.states.graph.Tally;
 final class BatchCodec {
     static final int HEADER_BYTES = 1;
 
-    private final Shape shape;
+    private final StateWidths shape;
 
-    BatchCodec(Shape shape) {
+    BatchCodec(StateWidths shape) {
         this.shape = shape;
     }
 

@@ -7,7 +7,7 @@ import java.util.stream.LongStream;
 import org.reachline.explore.shard.Division;
 import org.reachline.explore.shard.Sample;
 import org.reachline.explore.shard.ShardMap;
-import org.reachline.explore.untimed.table.Shape;
+import org.reachline.explore.untimed.table.StateWidths;
 
 /**
  * Finds, from samples of pending states, how few of their lowest bits share them out evenly. The fewer, the more
@@ -21,13 +21,13 @@ final class BitSelection {
     /** The present bits are kept until they have this many times too few values. */
     private static final int TOLERANCE = 8;
 
-    private final Shape shape;
+    private final StateWidths shape;
     private final long[] states;
 
     /** There is at least one sample. */
     BitSelection(List<Sample> samples) {
         ByteBuffer header = ByteBuffer.wrap(samples.getFirst().content());
-        shape = new Shape(header.getInt(), header.getInt());
+        shape = new StateWidths(header.getInt(), header.getInt());
         LongStream.Builder all = LongStream.builder();
         for (Sample sample : samples) {
             for (ByteBuffer in = ByteBuffer.wrap(sample.content()).position(header.position()); in.hasRemaining(); ) {
@@ -37,7 +37,7 @@ final class BitSelection {
         states = all.build().toArray();
     }
 
-    static Sample sample(Shape shape, long work, long[] states) {
+    static Sample sample(StateWidths shape, long work, long[] states) {
         ByteBuffer content = ByteBuffer.allocate(2 * Integer.BYTES + states.length * Long.BYTES);
         content.putInt(shape.stateBits())
                 .putInt(shape.hintBits())

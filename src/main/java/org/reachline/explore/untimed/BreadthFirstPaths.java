@@ -13,9 +13,9 @@ import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.reachline.explore.shard.PathSearch;
-import org.reachline.explore.shard.Portions;
 import org.reachline.explore.shard.SpillFiles;
-import org.reachline.explore.untimed.table.Shape;
+import org.reachline.explore.shard.WorkLimits;
+import org.reachline.explore.untimed.table.StateWidths;
 import org.reachline.explore.untimed.table.VisitedSet;
 import org.reachline.model.Move;
 import org.reachline.model.State;
@@ -46,7 +46,7 @@ final class BreadthFirstPaths implements PathSearch {
 
     private final Task task;
     private final StateGraph graph;
-    private final Shape shape;
+    private final StateWidths shape;
     private final Interpreter interpreter;
     private final MemoryPool pool;
     private final MemoryAccount memory;
@@ -83,12 +83,12 @@ final class BreadthFirstPaths implements PathSearch {
 
     /** Every reachable state fits the graph's encoding. */
     BreadthFirstPaths(
-            Task task, StateGraph graph, List<Goal> goals, MemoryPool pool, SpillFiles files, Portions portions) {
+            Task task, StateGraph graph, List<Goal> goals, MemoryPool pool, SpillFiles files, WorkLimits portions) {
         this.task = task;
         this.graph = graph;
         this.pool = pool;
         memory = new MemoryAccount(pool);
-        shape = Shape.of(graph);
+        shape = StateWidths.of(graph);
         interpreter = new Interpreter(task.model());
         expander = graph.newExpander();
         queue = new StateFiles(shape, files, portions.batchBytes());

@@ -3,7 +3,7 @@ package org.reachline.explore.untimed;
 import com.google.common.primitives.Ints;
 import java.util.BitSet;
 import org.reachline.explore.shard.ShardMap;
-import org.reachline.explore.untimed.table.Shape;
+import org.reachline.explore.untimed.table.StateWidths;
 
 /**
  * Hashes the lowest bits of a state, without its hint. Steps change those least often, so most successors stay in the
@@ -12,7 +12,7 @@ import org.reachline.explore.untimed.table.Shape;
 final class LowBitsHash {
     private final long[] masks;
 
-    LowBitsHash(Shape shape, int bits) {
+    LowBitsHash(StateWidths shape, int bits) {
         BitSet selected = new BitSet();
         selected.set(shape.hintBits(), shape.hintBits() + bits);
         masks = selected.toLongArray();
@@ -23,7 +23,7 @@ final class LowBitsHash {
         return Ints.toByteArray(bits);
     }
 
-    static int bitsOf(Shape shape, byte[] function) {
+    static int bitsOf(StateWidths shape, byte[] function) {
         return function.length == 0 ? shape.stateBits() : Ints.fromByteArray(function);
     }
 

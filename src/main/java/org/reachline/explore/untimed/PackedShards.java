@@ -7,12 +7,12 @@ import java.util.List;
 import java.util.Optional;
 import org.reachline.explore.shard.BitCensus;
 import org.reachline.explore.shard.MemoryShards;
-import org.reachline.explore.shard.Portions;
 import org.reachline.explore.shard.Sample;
 import org.reachline.explore.shard.ShardMap;
 import org.reachline.explore.shard.Sighting;
 import org.reachline.explore.shard.SliceTree;
-import org.reachline.explore.untimed.table.Shape;
+import org.reachline.explore.shard.WorkLimits;
+import org.reachline.explore.untimed.table.StateWidths;
 import org.reachline.explore.untimed.table.VisitedSet;
 import org.reachline.model.State;
 import org.reachline.model.task.Task;
@@ -38,9 +38,9 @@ final class PackedShards implements MemoryShards {
     private static final int WORDS_PER_SIFTING = 1 << 16;
 
     private final Task task;
-    private final Portions portions;
+    private final WorkLimits portions;
     private final StateGraph graph;
-    private final Shape shape;
+    private final StateWidths shape;
     private final BatchCodec codec;
     private final Expansion expansion;
     private final StateLog log;
@@ -57,23 +57,23 @@ final class PackedShards implements MemoryShards {
     private long expandedSinceSample;
 
     /** What is outgoing under one map. */
-    private record Routes(ShardMap map, int self, Outbox successors, Outbox known, Outbox pending) {
-        Routes(Shape shape, ShardMap map, int self) {
+    private record Routes(ShardMap map, int self, StateOutbox successors, StateOutbox known, StateOutbox pending) {
+        Routes(StateWidths shape, ShardMap map, int self) {
             this(
                     map,
                     self,
-                    new Outbox(BatchKind.SUCCESSORS, shape, map, self),
-                    new Outbox(BatchKind.KNOWN, shape, map, self),
-                    new Outbox(BatchKind.PENDING, shape, map, self));
+                    new StateOutbox(BatchKind.SUCCESSORS, shape, map, self),
+                    new StateOutbox(BatchKind.KNOWN, shape, map, self),
+                    new StateOutbox(BatchKind.PENDING, shape, map, self));
         }
     }
 
-    PackedShards(Task task, StateGraph graph, MemoryPool memory, long seed, Portions portions) {
+    PackedShards(Task task, StateGraph graph, MemoryPool memory, long seed, WorkLimits portions) {
         this.portions = portions;
         this.task = task;
         this.memory = memory;
         this.graph = graph;
-        shape = Shape.of(graph);
+        shape = StateWidths.of(graph);
         codec = new BatchCodec(shape);
         expansion = new Expansion(graph);
         log = new StateLog(shape, portions.batchBytes());
@@ -113,7 +113,7 @@ final class PackedShards implements MemoryShards {
 
     @Override
     public BitCensus sampleBits(boolean withSteps) {
-        return BitSampler.sample(graph, visited, withSteps);
+        return StateBitSampler.sample(graph, visited, withSteps);
     }
 
     @Override

@@ -6,10 +6,10 @@ import org.jspecify.annotations.Nullable;
 import org.reachline.explore.shard.Division;
 import org.reachline.explore.shard.MemoryShards;
 import org.reachline.explore.shard.PathSearch;
-import org.reachline.explore.shard.Portions;
 import org.reachline.explore.shard.Sample;
 import org.reachline.explore.shard.SpillFiles;
 import org.reachline.explore.shard.StateSpace;
+import org.reachline.explore.shard.WorkLimits;
 import org.reachline.model.State;
 import org.reachline.model.task.Goal;
 import org.reachline.model.task.Task;
@@ -25,16 +25,16 @@ public final class PackedSpace implements StateSpace {
     private static final int PENDING_STATES_PER_OWNER = 1024;
 
     private final Task task;
-    private final Portions portions;
+    private final WorkLimits portions;
     private final StateGraphs graphs;
     private byte[] openEncoding = {};
     private @Nullable StateGraph open;
 
     public PackedSpace(Task task) {
-        this(task, new PackedGraphs(task, Store.NONE), Portions.DEFAULT);
+        this(task, new PackedGraphs(task, Store.NONE), WorkLimits.DEFAULT);
     }
 
-    public PackedSpace(Task task, StateGraphs graphs, Portions portions) {
+    public PackedSpace(Task task, StateGraphs graphs, WorkLimits portions) {
         this.portions = portions;
         this.task = task;
         this.graphs = graphs;

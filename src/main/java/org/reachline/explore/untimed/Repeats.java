@@ -4,7 +4,7 @@ import it.unimi.dsi.fastutil.HashCommon;
 import java.util.BitSet;
 import org.jspecify.annotations.Nullable;
 import org.reachline.explore.shard.Rereading;
-import org.reachline.explore.untimed.table.Shape;
+import org.reachline.explore.untimed.table.StateWidths;
 import org.reachline.platform.memory.MemoryAccount;
 import org.reachline.platform.memory.MemoryPool;
 import org.reachline.states.symbolic.KeyTable;
@@ -18,7 +18,7 @@ final class Repeats implements AutoCloseable {
     private static final long MOST_TABLE_BYTES = 1L << 30;
 
     private final StateFiles queue;
-    private final Shape shape;
+    private final StateWidths shape;
     private final MemoryAccount memory;
     private final Rereading rereading = new Rereading();
     private final long[] slice;
@@ -38,7 +38,7 @@ final class Repeats implements AutoCloseable {
     private long compared;
     private long end;
 
-    Repeats(StateFiles queue, Shape shape, MemoryPool pool) {
+    Repeats(StateFiles queue, StateWidths shape, MemoryPool pool) {
         this.queue = queue;
         this.shape = shape;
         memory = new MemoryAccount(pool);

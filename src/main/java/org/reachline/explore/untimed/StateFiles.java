@@ -3,7 +3,7 @@ package org.reachline.explore.untimed;
 import com.github.luben.zstd.Zstd;
 import java.util.stream.LongStream;
 import org.reachline.explore.shard.SpillFiles;
-import org.reachline.explore.untimed.table.Shape;
+import org.reachline.explore.untimed.table.StateWidths;
 
 /** A list of packed states, in blocks. All but the last lie in files, which closing it deletes. One thread uses it. */
 final class StateFiles implements AutoCloseable {
@@ -16,7 +16,7 @@ final class StateFiles implements AutoCloseable {
     private long loadedBlock = -1;
     private long size;
 
-    StateFiles(Shape shape, SpillFiles files, int blockBytes) {
+    StateFiles(StateWidths shape, SpillFiles files, int blockBytes) {
         this.files = files;
         codec = new BatchCodec(shape);
         words = shape.words();

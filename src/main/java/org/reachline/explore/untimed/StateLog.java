@@ -2,18 +2,18 @@ package org.reachline.explore.untimed;
 
 import java.util.Arrays;
 import java.util.Optional;
-import org.reachline.explore.untimed.table.Shape;
 import org.reachline.explore.untimed.table.StateBytes;
+import org.reachline.explore.untimed.table.StateWidths;
 
 /** Gathers the states that enter an owner's visited set into batches for its log. One thread uses it. */
 final class StateLog {
     private final int fullBytes;
-    private final Shape shape;
+    private final StateWidths shape;
     private final BatchCodec codec;
     private byte[] batch;
     private int size;
 
-    StateLog(Shape shape, int fullBytes) {
+    StateLog(StateWidths shape, int fullBytes) {
         this.fullBytes = fullBytes;
         this.shape = shape;
         codec = new BatchCodec(shape);

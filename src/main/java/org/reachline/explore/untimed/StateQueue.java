@@ -7,8 +7,8 @@ import java.lang.foreign.ValueLayout;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.Iterator;
-import org.reachline.explore.untimed.table.Shape;
 import org.reachline.explore.untimed.table.StateBytes;
+import org.reachline.explore.untimed.table.StateWidths;
 import org.reachline.platform.memory.MemoryPool;
 
 /**
@@ -20,7 +20,7 @@ final class StateQueue implements AutoCloseable {
     private static final int MOST_BLOCK_BYTES = 1 << 20;
     private static final int BLOCKS_WHILE_GROWING = 4;
 
-    private final Shape shape;
+    private final StateWidths shape;
     private final int width;
     private final MemoryPool memory;
     private final Deque<Block> blocks = new ArrayDeque<>();
@@ -41,7 +41,7 @@ final class StateQueue implements AutoCloseable {
         }
     }
 
-    StateQueue(Shape shape, MemoryPool memory) {
+    StateQueue(StateWidths shape, MemoryPool memory) {
         this.shape = shape;
         this.memory = memory;
         width = shape.bytes();

@@ -15,9 +15,9 @@ import org.reachline.model.Formula;
 import org.reachline.model.task.Goal;
 import org.reachline.platform.concurrent.Interruption;
 import org.reachline.platform.memory.MemoryAccount;
-import org.reachline.states.symbolic.marking.Field;
 import org.reachline.states.symbolic.marking.Fields;
 import org.reachline.states.symbolic.marking.MarkingCodec;
+import org.reachline.states.symbolic.marking.MarkingField;
 
 /**
  * Says which marking a {@link WitnessSearch} expands next. One thread uses it at a time.
@@ -25,7 +25,7 @@ import org.reachline.states.symbolic.marking.MarkingCodec;
  * <p>Four orders take turns. The first is breadth first, but takes the markings that were expanded least often before
  * all others: most markings are reached long before most clock values are, and by short paths. The others join in only
  * once that has taken a while, or has grown wide. One takes the marking that differs least from one that is known to meet a goal. The other
- * two find the detours on which that one is stuck: one takes only markings with some {@link Novelty}, and the last makes
+ * two find the detours on which that one is stuck: one takes only markings with some {@link MarkingNovelty}, and the last makes
  * for the {@link Thresholds}.
  *
  * <p>A search that mostly returns to known markings lacks clock values, not markings. It must then follow the clocks'
@@ -58,7 +58,7 @@ final class SearchOrder {
     private final TreeMap<Integer, IntArrayFIFOQueue> byDistance = new TreeMap<>();
     private final TreeMap<Integer, IntArrayFIFOQueue> byNovelty = new TreeMap<>();
     private final TreeMap<Integer, IntArrayFIFOQueue> byShortfall = new TreeMap<>();
-    private final Novelty novelty;
+    private final MarkingNovelty novelty;
     private final Thresholds thresholds;
 
     // The guide by class of places. A class that its configuration lacks weighs nothing.
@@ -77,7 +77,7 @@ final class SearchOrder {
         this.codec = codec;
         this.markings = markings;
         this.memory = memory;
-        novelty = new Novelty(codec, memory);
+        novelty = new MarkingNovelty(codec, memory);
         thresholds = new Thresholds(codec);
         goalTokensOfClass = new int[codec.order().classLimit()];
         weightOfClass = new int[goalTokensOfClass.length];
@@ -207,7 +207,7 @@ final class SearchOrder {
         }
         Fields fields = codec.fields(configuration);
         long distance = 0;
-        for (Field field : fields.all()) {
+        for (MarkingField field : fields.all()) {
             distance += field.distance(field.valueIn(key, 0), field.valueIn(goalKey, 0));
         }
         long inFocus = 0;

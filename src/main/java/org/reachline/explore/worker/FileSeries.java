@@ -7,7 +7,7 @@ import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.reachline.explore.group.Actor;
-import org.reachline.explore.group.Session;
+import org.reachline.explore.group.SearchSession;
 import org.reachline.explore.message.Batch;
 import org.reachline.explore.message.FileRange;
 import org.reachline.platform.store.Cbor;
@@ -21,7 +21,7 @@ import org.reachline.platform.transport.Peer;
 final class FileSeries {
     private static final int MOST_WRITES = 4;
 
-    private final Session session;
+    private final SearchSession session;
     private final Actor worker;
     private final String prefix;
 
@@ -35,7 +35,7 @@ final class FileSeries {
     private int writing;
     private @Nullable Throwable failure;
 
-    FileSeries(Session session, Actor worker, String prefix) {
+    FileSeries(SearchSession session, Actor worker, String prefix) {
         this.session = session;
         this.worker = worker;
         this.prefix = prefix;

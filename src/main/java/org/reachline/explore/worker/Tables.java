@@ -5,11 +5,11 @@ import java.util.SplittableRandom;
 import java.util.function.Supplier;
 import org.reachline.explore.disk.SpillBudget;
 import org.reachline.explore.disk.SpilledShards;
-import org.reachline.explore.group.Session;
+import org.reachline.explore.group.SearchSession;
 import org.reachline.explore.message.CheckpointId;
-import org.reachline.explore.message.Order;
-import org.reachline.explore.message.Seat;
+import org.reachline.explore.message.SearchParty;
 import org.reachline.explore.message.Spill;
+import org.reachline.explore.message.WaveOrder;
 import org.reachline.explore.shard.MemoryShards;
 import org.reachline.explore.shard.Shards;
 import org.reachline.platform.memory.MemoryPool;
@@ -18,7 +18,7 @@ import org.reachline.platform.memory.MemoryPool;
 final class Tables {
     private Tables() {}
 
-    static Shards open(Session session, Seat seat, Order.Join join) {
+    static Shards open(SearchSession session, SearchParty seat, WaveOrder.Join join) {
         MemoryPool pool = session.environment().memory();
         // Tables with one seed would fill each other in the order of their slots, which clusters.
         SplittableRandom seeds = new SplittableRandom(HashCommon.mix(session.attempt()) + seat.number());

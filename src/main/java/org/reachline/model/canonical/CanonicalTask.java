@@ -85,9 +85,9 @@ public final class CanonicalTask {
     }
 
     /** Returns the original indexes of the decoded task's parts. Its arrays must not be changed. */
-    public Numbering numbering() {
+    public CanonicalNumbering numbering() {
         List<NetOrder> nets = order.configurations().reorder(order.nets());
-        return new Numbering(
+        return new CanonicalNumbering(
                 order.configurations().originals(),
                 nets.stream().map(net -> net.places().originals()).toArray(int[][]::new),
                 nets.stream().map(net -> net.transitions().originals()).toArray(int[][]::new),

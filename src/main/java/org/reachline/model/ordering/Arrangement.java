@@ -80,13 +80,13 @@ final class Arrangement {
 
     private long spanAround(int vertex) {
         long sum = 0;
-        for (Edge edge : graph.incident[vertex]) {
+        for (Hyperedge edge : graph.incident[vertex]) {
             sum += span(edge);
         }
         return sum;
     }
 
-    private long span(Edge edge) {
+    private long span(Hyperedge edge) {
         work += edge.vertices().length;
         return edge.span(ranks[edge.layer()]);
     }

@@ -27,7 +27,7 @@ final class Coarsening {
         Arrays.setAll(
                 degrees,
                 vertex -> Arrays.stream(fine.incident[vertex])
-                        .mapToInt(Edge::weight)
+                        .mapToInt(Hyperedge::weight)
                         .sum());
         IntStream.range(0, fine.size)
                 .boxed()
@@ -69,7 +69,7 @@ final class Coarsening {
             return;
         }
         Map<Integer, Double> ties = new TreeMap<>();
-        for (Edge edge : fine.incident[vertex]) {
+        for (Hyperedge edge : fine.incident[vertex]) {
             for (int other : edge.vertices()) {
                 if (other != vertex) {
                     ties.merge(other, (double) edge.weight() / (edge.vertices().length - 1), Double::sum);

@@ -21,8 +21,8 @@ import java.util.stream.Stream;
 public final class Hypergraph {
     final int size;
     final List<Layer> layers;
-    final List<Edge> edges = new ArrayList<>();
-    final Edge[][] incident;
+    final List<Hyperedge> edges = new ArrayList<>();
+    final Hyperedge[][] incident;
 
     /** Each edge lists different vertices of the layer; a repeated edge weighs more. */
     public record Layer(Set<Integer> vertices, List<int[]> edges) {}
@@ -37,12 +37,12 @@ public final class Hypergraph {
                     .filter(edge -> edge.length > 1)
                     .forEach(edge ->
                             weights.merge(Arrays.stream(edge).sorted().boxed().toList(), 1, Integer::sum));
-            weights.forEach((vertices, weight) -> edges.add(new Edge(layer, Ints.toArray(vertices), weight)));
+            weights.forEach((vertices, weight) -> edges.add(new Hyperedge(layer, Ints.toArray(vertices), weight)));
         }
         int[] degrees = new int[size];
         edges.forEach(edge -> Arrays.stream(edge.vertices()).forEach(vertex -> degrees[vertex]++));
-        incident = Arrays.stream(degrees).mapToObj(Edge[]::new).toArray(Edge[][]::new);
-        for (Edge edge : edges) {
+        incident = Arrays.stream(degrees).mapToObj(Hyperedge[]::new).toArray(Hyperedge[][]::new);
+        for (Hyperedge edge : edges) {
             for (int vertex : edge.vertices()) {
                 incident[vertex][--degrees[vertex]] = edge;
             }
@@ -69,7 +69,7 @@ public final class Hypergraph {
     /** Returns for each vertex the others that share an edge with it. */
     int[][] neighbours() {
         BitSet[] neighbours = Stream.generate(BitSet::new).limit(size).toArray(BitSet[]::new);
-        for (Edge edge : edges) {
+        for (Hyperedge edge : edges) {
             BitSet members = new BitSet();
             Arrays.stream(edge.vertices()).forEach(members::set);
             Arrays.stream(edge.vertices()).forEach(vertex -> neighbours[vertex].or(members));
@@ -96,7 +96,7 @@ public final class Hypergraph {
     private int[] walk(int start, int[] groups) {
         int[] order = new int[size];
         BitSet seen = new BitSet();
-        Set<Edge> followed = Collections.newSetFromMap(new IdentityHashMap<>());
+        Set<Hyperedge> followed = Collections.newSetFromMap(new IdentityHashMap<>());
         int length = 0;
         int group = 0;
         for (int done = 0; done < size; done++) {
@@ -106,7 +106,7 @@ public final class Hypergraph {
                 group++;
             }
             groups[order[done]] = group;
-            for (Edge edge : incident[order[done]]) {
+            for (Hyperedge edge : incident[order[done]]) {
                 if (followed.add(edge)) {
                     for (int vertex : edge.vertices()) {
                         if (!seen.get(vertex)) {

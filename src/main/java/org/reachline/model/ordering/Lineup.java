@@ -18,9 +18,9 @@ public final class Lineup {
 
     /** Returns the position of each vertex. */
     public static int[] positions(int vertices, int[][] groups) {
-        List<Edge> edges = Arrays.stream(groups)
+        List<Hyperedge> edges = Arrays.stream(groups)
                 .filter(group -> group.length > 1)
-                .map(group -> new Edge(0, group, 1))
+                .map(group -> new Hyperedge(0, group, 1))
                 .toList();
         int[] byIndex = IntStream.range(0, vertices).toArray();
         int[] positions = depthFirst(vertices, groups);
@@ -72,7 +72,7 @@ public final class Lineup {
         return positions;
     }
 
-    private static long span(int[] positions, List<Edge> edges) {
+    private static long span(int[] positions, List<Hyperedge> edges) {
         return edges.stream().mapToLong(edge -> edge.span(positions)).sum();
     }
 }

@@ -133,7 +133,7 @@ public final class NarrowCuts {
     private void measureCutAfter(int position) {
         int vertex = order[position];
         int edges = cutEdges[position];
-        for (Edge edge : graph.incident[vertex]) {
+        for (Hyperedge edge : graph.incident[vertex]) {
             boolean above = false;
             boolean below = false;
             for (int other : edge.vertices()) {

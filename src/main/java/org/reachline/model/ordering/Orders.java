@@ -22,10 +22,10 @@ public final class Orders {
      *
      * @param tieOrder that of vertices which move to the same point
      */
-    static int[] pulled(int[] positions, List<Edge> edges, int[] tieOrder) {
+    static int[] pulled(int[] positions, List<Hyperedge> edges, int[] tieOrder) {
         double[] pulls = new double[positions.length];
         double[] weights = new double[positions.length];
-        for (Edge edge : edges) {
+        for (Hyperedge edge : edges) {
             double centre = edge.centre(positions);
             for (int vertex : edge.vertices()) {
                 pulls[vertex] += centre * edge.weight();

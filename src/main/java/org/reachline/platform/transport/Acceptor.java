@@ -17,7 +17,7 @@ final class Acceptor {
     private final Credentials credentials;
     private final LinkEncryption encryption;
     private final Handlers handlers;
-    private final BiConsumer<Link, Frame> onMessage;
+    private final BiConsumer<Link, LinkFrame> onMessage;
     private final Set<IncomingLink> links = new LinkedHashSet<>();
 
     Acceptor(
@@ -25,7 +25,7 @@ final class Acceptor {
             Credentials credentials,
             LinkEncryption encryption,
             Handlers handlers,
-            BiConsumer<Link, Frame> onMessage) {
+            BiConsumer<Link, LinkFrame> onMessage) {
         this.name = name;
         this.credentials = credentials;
         this.encryption = encryption;

@@ -28,12 +28,16 @@ final class Dialer {
     private final EventLoop ioThread;
     private final Credentials credentials;
     private final LinkEncryption encryption;
-    private final BiConsumer<Link, Frame> onMessage;
+    private final BiConsumer<Link, LinkFrame> onMessage;
 
     /** Ordered from the least recently used. */
     private final Map<Route, OutgoingLink> links = new LinkedHashMap<>(16, 0.75f, true);
 
-    Dialer(EventLoop ioThread, Credentials credentials, LinkEncryption encryption, BiConsumer<Link, Frame> onMessage) {
+    Dialer(
+            EventLoop ioThread,
+            Credentials credentials,
+            LinkEncryption encryption,
+            BiConsumer<Link, LinkFrame> onMessage) {
         this.ioThread = ioThread;
         this.credentials = credentials;
         this.encryption = encryption;

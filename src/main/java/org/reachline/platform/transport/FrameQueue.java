@@ -19,7 +19,7 @@ final class FrameQueue {
     /** A frame is taken while the queue holds less, so the largest payload fits. */
     private static final long LIMIT_BYTES = 64 << 20;
 
-    private record Entry(Frame frame, CompletableFuture<Void> sent) {}
+    private record Entry(LinkFrame frame, CompletableFuture<Void> sent) {}
 
     private final Deque<Entry> entries = new ArrayDeque<>();
     private long weight;
@@ -31,11 +31,11 @@ final class FrameQueue {
     }
 
     /** Returns false if the queue is full. */
-    boolean offer(Frame frame, CompletableFuture<Void> sent) {
+    boolean offer(LinkFrame frame, CompletableFuture<Void> sent) {
         if (weight >= LIMIT_BYTES) {
             return false;
         }
-        weight += Frame.weight(frame.payload());
+        weight += LinkFrame.weight(frame.payload());
         return entries.add(new Entry(frame, sent));
     }
 
@@ -44,7 +44,7 @@ final class FrameQueue {
         ByteBuf chunk = channel.alloc().ioBuffer((int) Math.min(CHUNK_BYTES, weight));
         List<Entry> finished = new ArrayList<>();
         while (!entries.isEmpty()
-                && chunk.isWritable(Frame.HEADER_BYTES)
+                && chunk.isWritable(LinkFrame.HEADER_BYTES)
                 && copy(entries.getFirst().frame(), chunk)) {
             finished.add(entries.removeFirst());
         }
@@ -66,7 +66,7 @@ final class FrameQueue {
     }
 
     /** Copies as much as fits, and tells whether that was the rest of the frame. */
-    private boolean copy(Frame frame, ByteBuf chunk) {
+    private boolean copy(LinkFrame frame, ByteBuf chunk) {
         if (!headerWritten) {
             frame.writeHeader(chunk);
             headerWritten = true;
@@ -79,7 +79,7 @@ final class FrameQueue {
         }
         headerWritten = false;
         payloadBytesWritten = 0;
-        weight -= Frame.weight(frame.payload());
+        weight -= LinkFrame.weight(frame.payload());
         return true;
     }
 }

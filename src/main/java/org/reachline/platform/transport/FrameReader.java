@@ -8,20 +8,20 @@ import org.jspecify.annotations.Nullable;
 /** Copies arriving bytes straight into their frame's payload, so that no buffer grows with a frame. Not thread-safe. */
 final class FrameReader {
     private final ByteBuf header =
-            Unpooled.wrappedBuffer(new byte[Frame.HEADER_BYTES]).clear();
-    private @Nullable Frame partial;
+            Unpooled.wrappedBuffer(new byte[LinkFrame.HEADER_BYTES]).clear();
+    private @Nullable LinkFrame partial;
     private int filledBytes;
 
     /** Returns the next whole frame, or null once the input is used up. */
     @Nullable
-    Frame next(ByteBuf input) throws IOException {
-        Frame frame = partial;
+    LinkFrame next(ByteBuf input) throws IOException {
+        LinkFrame frame = partial;
         if (frame == null) {
             header.writeBytes(input, Math.min(header.writableBytes(), input.readableBytes()));
             if (header.isWritable()) {
                 return null;
             }
-            frame = Frame.readHeader(header);
+            frame = LinkFrame.readHeader(header);
             header.clear();
             filledBytes = 0;
         }

@@ -19,14 +19,14 @@ final class IncomingLink extends Link {
     private static final int ALIVE_TICKS = 3;
 
     private static final int MAX_OPEN_REQUESTS = 1 << 17;
-    private static final Frame ALIVE = new Frame(Frame.Kind.ALIVE, Topic.SCHEDULE, 0, new byte[0]);
+    private static final LinkFrame ALIVE = new LinkFrame(LinkFrame.Kind.ALIVE, Topic.SCHEDULE, 0, new byte[0]);
 
     /** The time for a handshake runs from the connection's start, also if it moves to another lane. */
     private static final AttributeKey<Integer> SILENT_TICKS = AttributeKey.valueOf("silentTicks");
 
     private final String origin;
     private final Handlers handlers;
-    private final BiConsumer<Link, Frame> onMessage;
+    private final BiConsumer<Link, LinkFrame> onMessage;
     private final Executor ioThread;
     private final Consumer<IncomingLink> onClose;
     private int openRequests;
@@ -35,7 +35,7 @@ final class IncomingLink extends Link {
     private int owingTicks;
 
     IncomingLink(
-            Channel channel, Handlers handlers, BiConsumer<Link, Frame> onMessage, Consumer<IncomingLink> onClose) {
+            Channel channel, Handlers handlers, BiConsumer<Link, LinkFrame> onMessage, Consumer<IncomingLink> onClose) {
         origin = String.valueOf(channel.remoteAddress());
         this.handlers = handlers;
         this.onMessage = onMessage;
@@ -51,7 +51,7 @@ final class IncomingLink extends Link {
     }
 
     @Override
-    void received(Frame frame) throws IOException {
+    void received(LinkFrame frame) throws IOException {
         switch (frame.kind()) {
             case MESSAGE -> onMessage.accept(this, frame);
             case REQUEST -> answer(frame.topic(), frame.call(), frame.payload());
@@ -60,7 +60,7 @@ final class IncomingLink extends Link {
     }
 
     @Override
-    void send(Frame frame, CompletableFuture<Void> sent) {
+    void send(LinkFrame frame, CompletableFuture<Void> sent) {
         if (offer(frame, sent)) {
             heardSinceSent = false;
             owingTicks = 0;
@@ -106,9 +106,9 @@ final class IncomingLink extends Link {
                             openRequests--;
                             reply(
                                     failure == null
-                                            ? new Frame(Frame.Kind.REPLY, topic, call, payload)
-                                            : new Frame(
-                                                    Frame.Kind.FAILURE,
+                                            ? new LinkFrame(LinkFrame.Kind.REPLY, topic, call, payload)
+                                            : new LinkFrame(
+                                                    LinkFrame.Kind.FAILURE,
                                                     topic,
                                                     call,
                                                     Throwables.getRootCause(failure)
@@ -118,7 +118,7 @@ final class IncomingLink extends Link {
                         ioThread);
     }
 
-    private void reply(Frame frame) {
+    private void reply(LinkFrame frame) {
         send(frame, new CompletableFuture<>());
     }
 }

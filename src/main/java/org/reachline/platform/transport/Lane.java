@@ -71,7 +71,7 @@ final class Lane {
                     var _ = send(self, topic, answer);
                 });
             } else {
-                dialer.link(to, topic).send(Frame.message(topic, payload), sent);
+                dialer.link(to, topic).send(LinkFrame.message(topic, payload), sent);
             }
         });
     }
@@ -108,12 +108,12 @@ final class Lane {
         }
     }
 
-    private void deliver(Link link, Frame message) {
+    private void deliver(Link link, LinkFrame message) {
         Topic topic = message.topic();
         handlers.deliver(topic, message.payload(), new WayBack() {
             @Override
             public void accept(byte[] answer) {
-                var _ = submit(topic, answer, sent -> link.send(Frame.message(topic, answer), sent));
+                var _ = submit(topic, answer, sent -> link.send(LinkFrame.message(topic, answer), sent));
             }
 
             @Override
@@ -131,7 +131,7 @@ final class Lane {
         }
         CompletableFuture<Void> sent = new CompletableFuture<>();
         AtomicLong unsent = requireNonNull(unsentBytes.get(topic));
-        long weight = Frame.weight(payload);
+        long weight = LinkFrame.weight(payload);
         var _ = sent.whenComplete((_, _) -> unsent.addAndGet(-weight));
         try {
             if (unsent.getAndAdd(weight) >= TOPIC_LIMIT_BYTES) {

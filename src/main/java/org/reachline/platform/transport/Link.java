@@ -46,10 +46,10 @@ abstract sealed class Link extends SimpleChannelInboundHandler<ByteBuf> permits 
     /** Tells that bytes have arrived from the proven other end. */
     abstract void heard();
 
-    abstract void received(Frame frame) throws IOException;
+    abstract void received(LinkFrame frame) throws IOException;
 
     /** Queues a frame, or fails its future. */
-    abstract void send(Frame frame, CompletableFuture<Void> sent);
+    abstract void send(LinkFrame frame, CompletableFuture<Void> sent);
 
     abstract void tick();
 
@@ -74,7 +74,7 @@ abstract sealed class Link extends SimpleChannelInboundHandler<ByteBuf> permits 
     }
 
     /** Queues a frame, or fails its future and returns false if the link is closed or full. */
-    final boolean offer(Frame frame, CompletableFuture<Void> sent) {
+    final boolean offer(LinkFrame frame, CompletableFuture<Void> sent) {
         if (closed || !queue.offer(frame, sent)) {
             sent.completeExceptionally(new IOException(this + (closed ? " is closed" : " is full")));
             return false;
@@ -128,7 +128,7 @@ abstract sealed class Link extends SimpleChannelInboundHandler<ByteBuf> permits 
             return;
         }
         heard();
-        for (Frame frame = reader.next(input); frame != null && !closed; frame = reader.next(input)) {
+        for (LinkFrame frame = reader.next(input); frame != null && !closed; frame = reader.next(input)) {
             received(frame);
         }
     }

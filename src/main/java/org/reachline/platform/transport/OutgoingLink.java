@@ -18,7 +18,7 @@ final class OutgoingLink extends Link {
 
     private final Peer peer;
     private final Topic topic;
-    private final BiConsumer<Link, Frame> onMessage;
+    private final BiConsumer<Link, LinkFrame> onMessage;
     private final Runnable onClose;
     private final Map<Integer, CompletableFuture<byte[]>> openCalls = new ConcurrentHashMap<>();
     private int lastCall;
@@ -26,7 +26,7 @@ final class OutgoingLink extends Link {
     private int silentTicks;
     private int idleTicks;
 
-    OutgoingLink(Peer peer, Topic topic, BiConsumer<Link, Frame> onMessage, Runnable onClose) {
+    OutgoingLink(Peer peer, Topic topic, BiConsumer<Link, LinkFrame> onMessage, Runnable onClose) {
         this.peer = peer;
         this.topic = topic;
         this.onMessage = onMessage;
@@ -34,7 +34,7 @@ final class OutgoingLink extends Link {
     }
 
     @Override
-    void send(Frame frame, CompletableFuture<Void> sent) {
+    void send(LinkFrame frame, CompletableFuture<Void> sent) {
         if (offer(frame, sent)) {
             sentSinceHeard = true;
             idleTicks = 0;
@@ -49,7 +49,7 @@ final class OutgoingLink extends Link {
         int call = ++lastCall;
         openCalls.put(call, reply);
         var _ = reply.whenComplete((_, _) -> openCalls.remove(call));
-        send(new Frame(Frame.Kind.REQUEST, topic, call, payload), sent);
+        send(new LinkFrame(LinkFrame.Kind.REQUEST, topic, call, payload), sent);
     }
 
     /** Tells whether closing would lose nothing. */
@@ -64,7 +64,7 @@ final class OutgoingLink extends Link {
     }
 
     @Override
-    void received(Frame frame) throws IOException {
+    void received(LinkFrame frame) throws IOException {
         CompletableFuture<byte[]> reply = openCalls.get(frame.call());
         switch (frame.kind()) {
             case MESSAGE -> onMessage.accept(this, frame);

@@ -30,7 +30,7 @@ public final class Interpreter {
     private static final int REFINEMENT = 32;
 
     private final Model model;
-    private final List<Supplier<Net>> nets;
+    private final List<Supplier<InterpretedNet>> nets;
     private final List<List<Integer>> switchesFrom;
     private final @Nullable SearchBudget budget;
 
@@ -39,7 +39,8 @@ public final class Interpreter {
         budget = null;
         nets = new ArrayList<>();
         switchesFrom = model.switchesBySource();
-        model.configurations().forEach(configuration -> nets.add(Suppliers.memoize(() -> new Net(configuration))));
+        model.configurations()
+                .forEach(configuration -> nets.add(Suppliers.memoize(() -> new InterpretedNet(configuration))));
     }
 
     private Interpreter(Interpreter plain, SearchBudget budget) {
@@ -90,7 +91,7 @@ public final class Interpreter {
      * a window. They have every step and switch that any edge has, however long the waits are.
      */
     public void forEachEdgeAtBounds(State state, Consumer<Edge> visitor) {
-        anyEdge(state, Waits.among(bounds(state)), edge -> {
+        anyEdge(state, WaitChoice.among(bounds(state)), edge -> {
             visitor.accept(edge);
             return false;
         });
@@ -103,17 +104,17 @@ public final class Interpreter {
     public boolean anyEdgeBoundsFirst(State state, Predicate<Edge> wanted) {
         NavigableSet<Long> bounds = bounds(state);
         bounds.addAll(bounds.stream().map(bound -> bound - 1).toList());
-        boolean found = anyEdge(state, Waits.among(bounds), wanted);
+        boolean found = anyEdge(state, WaitChoice.among(bounds), wanted);
         for (long stride = lastMoment(state); !found && stride > 1; ) {
             stride = Math.ceilDiv(stride, REFINEMENT);
-            found = anyEdge(state, Waits.multiplesOf(stride), wanted);
+            found = anyEdge(state, WaitChoice.multiplesOf(stride), wanted);
         }
         return found;
     }
 
     /** Shows the edges of a state that are switches to a test, until it accepts one. */
     public boolean anySwitch(State state, Predicate<Edge> wanted) {
-        return anySwitch(state, Waits.ALL, lastMoment(state), wanted);
+        return anySwitch(state, WaitChoice.ALL, lastMoment(state), wanted);
     }
 
     /**
@@ -138,8 +139,9 @@ public final class Interpreter {
         Predicate<Edge> wanted = edge -> edge.target().equals(target) && found.add(edge.move());
         long lastMoment = lastMoment(source);
         if (source.configuration() != target.configuration()
-                || !anyStep(source, starter -> mayLeadTo(starter, target), Waits.among(waits), lastMoment, wanted)) {
-            anySwitch(source, Waits.among(waits), lastMoment, wanted);
+                || !anyStep(
+                        source, starter -> mayLeadTo(starter, target), WaitChoice.among(waits), lastMoment, wanted)) {
+            anySwitch(source, WaitChoice.among(waits), lastMoment, wanted);
         }
         return found.stream().findFirst();
     }
@@ -163,7 +165,7 @@ public final class Interpreter {
     }
 
     private NavigableSet<Long> bounds(State state) {
-        Net net = net(state);
+        InterpretedNet net = net(state);
         NavigableSet<Long> bounds = new TreeSet<>(List.of(0L, lastMoment(state)));
         for (int transition = 0; net.hasTransition(transition); transition++) {
             Window window = Window.of(net, transition, state);
@@ -242,7 +244,7 @@ public final class Interpreter {
 
     /** Whether an edge from a state fires a transition that falls due. */
     boolean movesByItself(State state) {
-        Net net = net(state);
+        InterpretedNet net = net(state);
         long opens = Window.NEVER;
         for (int transition : net.fallingDue()) {
             opens = Math.min(opens, Window.of(net, transition, state).opens());
@@ -266,7 +268,7 @@ public final class Interpreter {
 
     /** Returns the wait after which time cannot pass, or {@code Long.MAX_VALUE} if the state is at rest. */
     public long longestWait(State state) {
-        Net net = net(state);
+        InterpretedNet net = net(state);
         long wait = isUrgent(state) ? 0 : Window.NEVER;
         for (int transition : net.fallingDue()) {
             wait = Math.min(
@@ -297,16 +299,17 @@ public final class Interpreter {
 
     /** Shows the edges of a state to a test, until it accepts one. */
     public boolean anyEdge(State state, Predicate<Edge> wanted) {
-        return anyEdge(state, Waits.ALL, wanted);
+        return anyEdge(state, WaitChoice.ALL, wanted);
     }
 
-    private boolean anyEdge(State state, Waits waits, Predicate<Edge> wanted) {
+    private boolean anyEdge(State state, WaitChoice waits, Predicate<Edge> wanted) {
         long lastMoment = lastMoment(state);
         return anyStep(state, _ -> true, waits, lastMoment, wanted) || anySwitch(state, waits, lastMoment, wanted);
     }
 
-    private boolean anyStep(State state, IntPredicate mayStart, Waits waits, long longestWait, Predicate<Edge> wanted) {
-        Net net = net(state);
+    private boolean anyStep(
+            State state, IntPredicate mayStart, WaitChoice waits, long longestWait, Predicate<Edge> wanted) {
+        InterpretedNet net = net(state);
         List<Integer> candidates = new ArrayList<>();
         List<Window> windows = new ArrayList<>();
         for (int transition : net.spontaneous()) {
@@ -332,7 +335,7 @@ public final class Interpreter {
         return false;
     }
 
-    private boolean anySwitch(State state, Waits waits, long longestWait, Predicate<Edge> wanted) {
+    private boolean anySwitch(State state, WaitChoice waits, long longestWait, Predicate<Edge> wanted) {
         for (int index : switchesFrom.get(state.configuration())) {
             long last = isOpen(state, index) ? Math.min(longestWait, timeToSettle(state, index)) : -1;
             for (long delay = waits.from(0); delay <= last; delay = waits.from(delay + 1)) {
@@ -382,7 +385,7 @@ public final class Interpreter {
         return new State(change.target(), marking, clocks);
     }
 
-    Net net(State state) {
+    InterpretedNet net(State state) {
         return nets.get(state.configuration()).get();
     }
 }

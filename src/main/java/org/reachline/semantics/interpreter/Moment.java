@@ -6,7 +6,7 @@ import org.reachline.model.Rules;
 import org.reachline.model.State;
 
 /** A state after a wait: decides which sets of transitions are feasible, and which are steps. */
-record Moment(Net net, State state, long delay) {
+record Moment(InterpretedNet net, State state, long delay) {
     boolean feasibleAlone(int transition) {
         return Window.of(net, transition, state).contains(delay);
     }

@@ -15,8 +15,9 @@ import org.reachline.platform.concurrent.Interruption;
  *
  * @param bounds by place, the most that can be taken from it, where that has been asked
  */
-record Threats(Net net, int[] marking, TransitionSet chosen, TransitionSet possible, Map<Integer, Long> bounds) {
-    Threats(Net net, int[] marking, TransitionSet chosen, TransitionSet possible) {
+record Threats(
+        InterpretedNet net, int[] marking, TransitionSet chosen, TransitionSet possible, Map<Integer, Long> bounds) {
+    Threats(InterpretedNet net, int[] marking, TransitionSet chosen, TransitionSet possible) {
         this(net, marking, chosen, possible, new HashMap<>());
     }
 

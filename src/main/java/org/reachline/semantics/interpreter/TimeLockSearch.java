@@ -92,7 +92,7 @@ public final class TimeLockSearch {
     /** Returns an interpreter of a part of the net that has such a loop. Its configuration has the index 0. */
     private Optional<Interpreter> frozenCone(State start) {
         Configuration configuration = model.configurations().get(start.configuration());
-        Net net = interpreter.net(start);
+        InterpretedNet net = interpreter.net(start);
         IntStream due = IntStream.of(net.fallingDue())
                 .filter(transition ->
                         Window.of(net, transition, start).due(model.rules().timing()) == 0);
@@ -163,7 +163,7 @@ public final class TimeLockSearch {
                 && anyClockRuns(interpreter.net(state), state, IntStream.range(0, state.marking().length));
     }
 
-    private static boolean anyClockRuns(Net net, State state, IntStream places) {
+    private static boolean anyClockRuns(InterpretedNet net, State state, IntStream places) {
         return places.anyMatch(place -> net.timeToStop(state, place) > 0);
     }
 
@@ -214,7 +214,7 @@ public final class TimeLockSearch {
     }
 
     private static Edge dueStep(Interpreter stepper, State state) {
-        Net net = stepper.net(state);
+        InterpretedNet net = stepper.net(state);
         List<Edge> found = new ArrayList<>();
         stepper.anyEdge(
                 state,

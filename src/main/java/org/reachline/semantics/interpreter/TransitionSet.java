@@ -12,11 +12,11 @@ import org.reachline.model.Transition;
 
 /** A set of transitions that grows, with the tokens that they take from each place between them. Not thread-safe. */
 final class TransitionSet {
-    private final Net net;
+    private final InterpretedNet net;
     private final BitSet members = new BitSet();
     private final long[] taken;
 
-    TransitionSet(Net net, BitSet transitions) {
+    TransitionSet(InterpretedNet net, BitSet transitions) {
         this.net = net;
         taken = new long[net.placeCount()];
         for (int member = transitions.nextSetBit(0); member >= 0; member = transitions.nextSetBit(member + 1)) {

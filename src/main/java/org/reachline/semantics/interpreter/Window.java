@@ -11,7 +11,7 @@ record Window(long opens, long closes) {
     private static final Window NONE = new Window(NEVER, -1);
 
     /** Clock stops play no part here: a clock stops only where each arc's verdict on it is final. */
-    static Window of(Net net, int transition, State state) {
+    static Window of(InterpretedNet net, int transition, State state) {
         long opens = 0;
         long closes = NEVER;
         for (Transition.Take take : net.takes(transition)) {

@@ -33,7 +33,7 @@ final class ActionSearch {
     private final List<Integer> fired = new ArrayList<>();
     private final List<Literal> needs = new ArrayList<>();
     private final List<Rival> rivals = new ArrayList<>();
-    private final List<Action> found = new ArrayList<>();
+    private final List<ComponentAction> found = new ArrayList<>();
 
     /** The positions of the candidates whose tokens a later one could take away. */
     private final BitSet contested = new BitSet();
@@ -64,7 +64,7 @@ final class ActionSearch {
         }
     }
 
-    List<Action> actions() {
+    List<ComponentAction> actions() {
         decide(0);
         return found;
     }
@@ -94,7 +94,7 @@ final class ActionSearch {
                 unless.add(rival.literals());
             }
         }
-        Action.of(starters > 0 ? Action.Kind.START : Action.Kind.REACT, fired, needs, unless)
+        ComponentAction.of(starters > 0 ? ComponentAction.Kind.START : ComponentAction.Kind.REACT, fired, needs, unless)
                 .ifPresent(found::add);
     }
 

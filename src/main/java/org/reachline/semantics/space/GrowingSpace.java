@@ -25,10 +25,10 @@ public final class GrowingSpace {
     private final LocalNet net;
     private final List<Integer> driversFirst;
     private final List<State> states;
-    private final List<Action> actions;
+    private final List<ComponentAction> actions;
     private final List<int[]> storedMoves;
     private final Map<State, Integer> stateNumbers = new HashMap<>();
-    private final Map<Action, Integer> actionNumbers = new HashMap<>();
+    private final Map<ComponentAction, Integer> actionNumbers = new HashMap<>();
 
     /** Starts with the declared state alone, as number 0. */
     public GrowingSpace(Component component) {
@@ -56,7 +56,7 @@ public final class GrowingSpace {
         return actions.size();
     }
 
-    public Action action(int number) {
+    public ComponentAction action(int number) {
         return actions.get(number);
     }
 
@@ -74,7 +74,7 @@ public final class GrowingSpace {
      */
     public int[] steps(int number, BitSet possible) {
         if (number < storedMoves.size()) {
-            return stored(number, action -> action.kind() != Action.Kind.WAIT && within(action, possible));
+            return stored(number, action -> action.kind() != ComponentAction.Kind.WAIT && within(action, possible));
         }
         State state = states.get(number);
         List<Integer> candidates = new ArrayList<>();
@@ -83,7 +83,7 @@ public final class GrowingSpace {
                 candidates.add(index);
             }
         }
-        List<Action> found = new ActionSearch(net, state, candidates).actions();
+        List<ComponentAction> found = new ActionSearch(net, state, candidates).actions();
         if (areTooLarge(found.size())) {
             throw new SpaceLimitException("a component has too many moves in one state");
         }
@@ -98,7 +98,7 @@ public final class GrowingSpace {
     /** Returns a state's tick as an action and a target, or no pair if a transition is due whatever the inputs. */
     public int[] tick(int number) {
         if (number < storedMoves.size()) {
-            return stored(number, action -> action.kind() == Action.Kind.WAIT);
+            return stored(number, action -> action.kind() == ComponentAction.Kind.WAIT);
         }
         State state = states.get(number);
         boolean windows = net.rules().timing() == Rules.Timing.WINDOWS;
@@ -111,7 +111,7 @@ public final class GrowingSpace {
                 due.add(transition.conditions());
             }
         }
-        return Action.of(Action.Kind.WAIT, List.of(), List.of(), due)
+        return ComponentAction.of(ComponentAction.Kind.WAIT, List.of(), List.of(), due)
                 .map(action -> new int[] {intern(action, actions, actionNumbers), later(number, 1)})
                 .orElse(NO_MOVES);
     }
@@ -142,7 +142,7 @@ public final class GrowingSpace {
         return count * State.heapBytes(states.getFirst().marking().length) > MOST_UNCOUNTED_BYTES;
     }
 
-    private int[] stored(int number, Predicate<Action> wanted) {
+    private int[] stored(int number, Predicate<ComponentAction> wanted) {
         int[] all = storedMoves.get(number);
         int[] moves = new int[all.length];
         int length = 0;
@@ -155,7 +155,7 @@ public final class GrowingSpace {
         return Arrays.copyOf(moves, length);
     }
 
-    private static boolean within(Action action, BitSet possible) {
+    private static boolean within(ComponentAction action, BitSet possible) {
         for (int transition : action.fired()) {
             if (!possible.get(transition)) {
                 return false;

@@ -11,7 +11,7 @@ import org.reachline.model.State;
  * @param moves for each state, pairs of an index into {@code actions} and a target state. The move that fires nothing
  *     is among them, and so is the tick, unless a transition is due whatever the inputs.
  */
-public record Space(List<State> states, List<Action> actions, List<int[]> moves) {
+public record Space(List<State> states, List<ComponentAction> actions, List<int[]> moves) {
     public int size() {
         return states.size();
     }
@@ -21,7 +21,7 @@ public record Space(List<State> states, List<Action> actions, List<int[]> moves)
         for (int state = 0; state < size(); state++) {
             int[] pairs = moves.get(state);
             for (int index = 0; index < pairs.length; index += 2) {
-                if (pairs[index + 1] == state && actions.get(pairs[index]).kind() == Action.Kind.WAIT) {
+                if (pairs[index + 1] == state && actions.get(pairs[index]).kind() == ComponentAction.Kind.WAIT) {
                     return true;
                 }
             }

@@ -17,7 +17,8 @@ import org.reachline.model.State;
 /** The stored form of a space and of its key. Written by hand since it is read on the way to every first answer. */
 final class SpaceFormat {
     private static final byte[] KIND_AND_VERSION = "space 2\n".getBytes(StandardCharsets.US_ASCII);
-    private static final List<Action.Kind> KINDS = List.of(Action.Kind.START, Action.Kind.REACT, Action.Kind.WAIT);
+    private static final List<ComponentAction.Kind> KINDS =
+            List.of(ComponentAction.Kind.START, ComponentAction.Kind.REACT, ComponentAction.Kind.WAIT);
 
     private SpaceFormat() {}
 
@@ -32,7 +33,7 @@ final class SpaceFormat {
         return out.toByteArray();
     }
 
-    static byte[] write(Survey survey) {
+    static byte[] write(SpaceOutcome survey) {
         ByteArrayDataOutput out = ByteStreams.newDataOutput();
         out.writeInt(survey.maxStates());
         out.writeBoolean(survey.space().isPresent());
@@ -44,16 +45,16 @@ final class SpaceFormat {
         return out.toByteArray();
     }
 
-    static Survey read(byte[] bytes, LocalNet net) {
+    static SpaceOutcome read(byte[] bytes, LocalNet net) {
         ByteBuffer in = ByteBuffer.wrap(bytes);
         int maxStates = in.getInt();
         if (in.get() == 0) {
-            return new Survey(maxStates, Optional.empty());
+            return new SpaceOutcome(maxStates, Optional.empty());
         }
         List<State> states = readList(in, () -> readState(in, net.tokens().size()));
-        List<Action> actions = readList(in, () -> readAction(in));
+        List<ComponentAction> actions = readList(in, () -> readAction(in));
         List<int[]> moves = readList(in, () -> Ints.toArray(readList(in, in::getInt)));
-        return new Survey(maxStates, Optional.of(new Space(states, actions, moves)));
+        return new SpaceOutcome(maxStates, Optional.of(new Space(states, actions, moves)));
     }
 
     private static void writeTransition(ByteArrayDataOutput out, LocalTransition transition) {
@@ -104,15 +105,15 @@ final class SpaceFormat {
         return new State(0, marking, clocks);
     }
 
-    private static void writeAction(ByteArrayDataOutput out, Action action) {
+    private static void writeAction(ByteArrayDataOutput out, ComponentAction action) {
         out.writeByte(KINDS.indexOf(action.kind()));
         writeList(out, action.fired(), out::writeInt);
         writeLiterals(out, action.needs());
         writeList(out, action.unless(), literals -> writeLiterals(out, literals));
     }
 
-    private static Action readAction(ByteBuffer in) {
-        return new Action(
+    private static ComponentAction readAction(ByteBuffer in) {
+        return new ComponentAction(
                 KINDS.get(in.get()), readList(in, in::getInt), readLiterals(in), readList(in, () -> readLiterals(in)));
     }
 

@@ -18,7 +18,7 @@ public final class Spaces {
     private static final int MAX_PLACES_TIMES_STATES = 2 << 20;
 
     private final Store store;
-    private final Cache<LocalNet, Survey> recent = CacheBuilder.newBuilder()
+    private final Cache<LocalNet, SpaceOutcome> recent = CacheBuilder.newBuilder()
             .concurrencyLevel(1)
             .maximumWeight(CACHED_BYTES)
             .weigher(Spaces::weigh)
@@ -41,10 +41,10 @@ public final class Spaces {
         LocalNet net = component.net();
         int limit = Math.min(
                 maxStates, MAX_PLACES_TIMES_STATES / Math.max(1, net.tokens().size()));
-        Optional<Survey> known = Optional.ofNullable(recent.getIfPresent(net))
+        Optional<SpaceOutcome> known = Optional.ofNullable(recent.getIfPresent(net))
                 .or(() -> store.get(SpaceFormat.key(net)).map(bytes -> SpaceFormat.read(bytes, net)))
                 .filter(survey -> survey.settles(limit));
-        Survey survey = known.orElseGet(() -> Survey.of(component, limit, progress));
+        SpaceOutcome survey = known.orElseGet(() -> SpaceOutcome.of(component, limit, progress));
         if (known.isEmpty()) {
             store.put(SpaceFormat.key(net), SpaceFormat.write(survey));
         }
@@ -52,7 +52,7 @@ public final class Spaces {
         return survey.within(limit).map(space -> new Found(space, known.isEmpty()));
     }
 
-    private static int weigh(LocalNet net, Survey survey) {
+    private static int weigh(LocalNet net, SpaceOutcome survey) {
         int states =
                 survey.space().map(Space::size).orElse(0) + net.transitions().size() + 1;
         return Ints.saturatedCast(states

@@ -39,7 +39,7 @@ public final class ClockGuard {
     }
 
     /** Replaces its intervals by the windows of some transitions. */
-    public void restrictTo(Net net, int[] transitions) {
+    public void restrictTo(IndexedNet net, int[] transitions) {
         truncate(0);
         for (int transition : transitions) {
             for (Take take : net.timedTakes(transition)) {

@@ -17,7 +17,7 @@ public final class Nets {
     private static final int LIKELY_AT_ONCE = 16;
 
     private final Task task;
-    private final List<Net> nets;
+    private final List<IndexedNet> nets;
     private final List<List<Integer>> switchesBySource = new ArrayList<>();
     private final List<List<Switch>> urgentBySource = new ArrayList<>();
     private final Map<Integer, Switcher> switchers = new HashMap<>();
@@ -26,7 +26,7 @@ public final class Nets {
         this.task = task;
         Model model = task.model();
         nets = model.configurations().stream()
-                .map(configuration -> new Net(configuration, model.rules()))
+                .map(configuration -> new IndexedNet(configuration, model.rules()))
                 .toList();
         for (int configuration = 0; configuration < nets.size(); configuration++) {
             switchesBySource.add(new ArrayList<>());
@@ -53,13 +53,13 @@ public final class Nets {
         return nets.size();
     }
 
-    public Net get(int configuration) {
+    public IndexedNet get(int configuration) {
         return nets.get(configuration);
     }
 
     /** Returns how many places the largest configuration has. */
     public int mostPlaces() {
-        return nets.stream().mapToInt(Net::placeCount).max().orElse(0);
+        return nets.stream().mapToInt(IndexedNet::placeCount).max().orElse(0);
     }
 
     public State declared(int configuration) {
@@ -88,7 +88,7 @@ public final class Nets {
 
     /** Returns about the most edges that can leave a state of a configuration without clocks, at least 1. */
     public long roughEdgeLimit(int configuration) {
-        Net net = get(configuration);
+        IndexedNet net = get(configuration);
         int starters = net.spontaneous().length;
         long starts = net.concurrent() ? 1L << Math.min(starters, LIKELY_AT_ONCE) : starters;
         return 1 + starts + switchesFrom(configuration).size();

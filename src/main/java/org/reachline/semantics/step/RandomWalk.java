@@ -21,7 +21,7 @@ public final class RandomWalk {
     private static final int REMEMBERED_STEPS = 64;
 
     private final Nets nets;
-    private final Successors successors;
+    private final SuccessorLister successors;
     private final Stepper[] steppers;
     private final List<Step> steps = new ArrayList<>();
     private final SplittableRandom random = new SplittableRandom(0);
@@ -35,7 +35,7 @@ public final class RandomWalk {
 
     public RandomWalk(Nets nets) {
         this.nets = nets;
-        successors = new Successors(nets);
+        successors = new SuccessorLister(nets);
         steppers = new Stepper[nets.size()];
         Arrays.setAll(steppers, configuration -> new Stepper(nets.get(configuration)));
         Arrays.fill(history, nets.declared(nets.task().entries().getFirst()));
@@ -54,7 +54,7 @@ public final class RandomWalk {
     public boolean step() {
         State next = stepsInVain < REMEMBERED_STEPS ? takeOrdinaryStep(state()) : null;
         if (next == null) {
-            List<Successors.Edge> edges = successors.some(state(), MOST_EDGES);
+            List<SuccessorLister.Edge> edges = successors.some(state(), MOST_EDGES);
             if (edges.isEmpty()) {
                 position = Math.floorMod(position - random.nextInt(1, REMEMBERED_STEPS), REMEMBERED_STEPS);
                 return false;
@@ -69,7 +69,7 @@ public final class RandomWalk {
         return stepsInVain == 0;
     }
 
-    /** See {@link Successors#wastedTries}. */
+    /** See {@link SuccessorLister#wastedTries}. */
     public long wastedTries() {
         return successors.wastedTries() + wastedTries;
     }

@@ -24,7 +24,7 @@ final class StepBuilder {
 
     private static final int FREE_DEAD_ENDS_PER_STEP = 4;
 
-    private final Net net;
+    private final IndexedNet net;
     private final int[] members;
     private final boolean[] isMember;
     private final long[] taken;
@@ -50,7 +50,7 @@ final class StepBuilder {
     private final @Nullable TokenReads reads;
 
     /** {@code inWindow} tells whether the clock of a timed arc's place lies in its interval. */
-    StepBuilder(Net net, Predicate<Take> inWindow, @Nullable TokenReads reads) {
+    StepBuilder(IndexedNet net, Predicate<Take> inWindow, @Nullable TokenReads reads) {
         this.reads = reads;
         this.net = net;
         this.inWindow = inWindow;
@@ -237,7 +237,7 @@ final class StepBuilder {
 
     /** Whether the set triggers a transition, or would with all candidates in it. */
     private boolean isTriggered(int transition, boolean withCandidates) {
-        Net.Arcs arcs = net.arcs(transition);
+        IndexedNet.Arcs arcs = net.arcs(transition);
         for (int[] drivers : arcs.triggers()) {
             if (containsAny(drivers, withCandidates) != arcs.needsAll()) {
                 return !arcs.needsAll();

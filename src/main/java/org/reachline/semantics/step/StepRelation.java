@@ -18,7 +18,7 @@ import org.reachline.platform.concurrent.Interruption;
 public final class StepRelation {
     private static final int NO_PLACE = -1;
 
-    private final Net net;
+    private final IndexedNet net;
     private final StepBuilder builder;
     private final ClockGuard guard = new ClockGuard();
     /** The guard, and the sides of the bounds that stay out of it. */
@@ -43,7 +43,7 @@ public final class StepRelation {
     }
 
     /** Its answers depend on the marking only through the comparisons that {@code reads} is told of. */
-    public StepRelation(Net net, TokenReads reads) {
+    public StepRelation(IndexedNet net, TokenReads reads) {
         this.net = net;
         builder = new StepBuilder(net, this::inWindow, reads);
     }

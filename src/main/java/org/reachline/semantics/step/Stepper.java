@@ -11,7 +11,7 @@ public final class Stepper {
     /** Steps are visited at every moment of a wait up to this long, even if only some are asked for. */
     static final int SHORT_WAIT = 64;
 
-    private final Net net;
+    private final IndexedNet net;
     private final StepBuilder builder;
 
     /** The spontaneous transitions that are feasible after some wait, and the least and greatest such wait of each. */
@@ -34,7 +34,7 @@ public final class Stepper {
         AT_BOUNDS
     }
 
-    public Stepper(Net net) {
+    public Stepper(IndexedNet net) {
         this.net = net;
         builder = new StepBuilder(net, this::inWindow, null);
         starters = new int[net.spontaneous().length];
@@ -54,9 +54,9 @@ public final class Stepper {
 
     long visitSteps(State state, boolean urgent, Selection selection, StepVisitor visitor) {
         starterCount = 0;
-        firstOpening = Waits.FOREVER;
+        firstOpening = WaitRange.FOREVER;
         lastClosing = 0;
-        horizon = urgent ? 0 : Waits.FOREVER;
+        horizon = urgent ? 0 : WaitRange.FOREVER;
         for (int transition : net.spontaneous()) {
             if (selection != Selection.WITHOUT_ANYTIME || !net.anytime(transition)) {
                 consider(transition, state.marking(), state.clocks());
@@ -66,7 +66,7 @@ public final class Stepper {
         builder.moveTo(state.marking());
         clocks = state.clocks();
         StepBuilder.Completion completion = (transitions, count) -> visitor.step(wait, transitions, count);
-        long lastWait = more && horizon == Waits.FOREVER ? Math.min(lastClosing, timeToStop(state)) : horizon;
+        long lastWait = more && horizon == WaitRange.FOREVER ? Math.min(lastClosing, timeToStop(state)) : horizon;
         boolean jumps = selection == Selection.AT_BOUNDS && lastWait - firstOpening > SHORT_WAIT;
         for (wait = firstOpening; more && wait <= lastWait; wait = jumps ? nextBound(lastWait) : nextWait()) {
             more = start(0, completion);
@@ -101,7 +101,7 @@ public final class Stepper {
         long[] clocks = target.clocks();
         System.arraycopy(source.marking(), 0, marking, 0, marking.length);
         for (int place : net.timedPlaces()) {
-            clocks[place] = marking[place] == 0 ? 0 : Waits.advance(source.clocks()[place], wait, net.stop(place));
+            clocks[place] = marking[place] == 0 ? 0 : WaitRange.advance(source.clocks()[place], wait, net.stop(place));
         }
         for (int index = 0; index < count; index++) {
             for (Take take : net.arcs(transitions[index]).takes()) {
@@ -124,10 +124,10 @@ public final class Stepper {
         if (!net.isEnabled(transition, marking)) {
             return;
         }
-        long opening = Waits.opening(net.timedTakes(transition), clocks);
-        long closing = Waits.closing(net.timedTakes(transition), clocks);
+        long opening = WaitRange.opening(net.timedTakes(transition), clocks);
+        long closing = WaitRange.closing(net.timedTakes(transition), clocks);
         if (opening <= closing) {
-            horizon = Math.min(horizon, Waits.due(net, transition, opening, closing));
+            horizon = Math.min(horizon, WaitRange.due(net, transition, opening, closing));
             lastClosing = Math.max(lastClosing, closing);
             closings[starterCount] = closing;
             firstOpening = Math.min(firstOpening, opening);
@@ -136,9 +136,9 @@ public final class Stepper {
         }
     }
 
-    /** Returns the next wait at which a starter is open, or {@link Waits#FOREVER}. */
+    /** Returns the next wait at which a starter is open, or {@link WaitRange#FOREVER}. */
     private long nextWait() {
-        long next = Waits.FOREVER;
+        long next = WaitRange.FOREVER;
         for (int index = 0; index < starterCount && next > wait + 1; index++) {
             if (closings[index] > wait) {
                 next = Math.min(next, Math.max(openings[index], wait + 1));
@@ -147,9 +147,9 @@ public final class Stepper {
         return next;
     }
 
-    /** Returns the next wait at which a starter opens or closes, or the last, and after that {@link Waits#FOREVER}. */
+    /** Returns the next wait at which a starter opens or closes, or the last, and after that {@link WaitRange#FOREVER}. */
     private long nextBound(long lastWait) {
-        long next = wait < lastWait ? lastWait : Waits.FOREVER;
+        long next = wait < lastWait ? lastWait : WaitRange.FOREVER;
         for (int index = 0; index < starterCount; index++) {
             long bound = openings[index] > wait ? openings[index] : closings[index];
             next = bound > wait ? Math.min(next, bound) : next;

@@ -6,11 +6,11 @@ import org.reachline.model.Switch;
 
 /** Computes where one switch inside a task leads. Immutable. */
 public final class Switcher {
-    private final Net source;
+    private final IndexedNet source;
     private final Switch.KeptPlace[] kept;
     private final State declared;
 
-    public Switcher(Model model, Switch declaration, Net source) {
+    public Switcher(Model model, Switch declaration, IndexedNet source) {
         this.source = source;
         kept = declaration.kept().toArray(new Switch.KeptPlace[0]);
         declared = State.declared(model, declaration.target());
@@ -34,7 +34,7 @@ public final class Switcher {
             int from = place.source();
             marking[place.target()] = state.marking()[from];
             if (place.keepsClock() && state.marking()[from] > 0) {
-                clocks[place.target()] = Waits.advance(state.clocks()[from], wait, source.stop(from));
+                clocks[place.target()] = WaitRange.advance(state.clocks()[from], wait, source.stop(from));
             }
         }
         return new State(declared.configuration(), marking, clocks);

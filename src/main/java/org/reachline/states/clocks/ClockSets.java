@@ -202,8 +202,8 @@ public final class ClockSets {
         return backward;
     }
 
-    public Members members() {
-        return new Members(store, stack);
+    public SetMembers members() {
+        return new SetMembers(store, stack);
     }
 
     /** Returns a set with one more level on top, which holds a number. */

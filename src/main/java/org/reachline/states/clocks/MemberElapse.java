@@ -20,7 +20,7 @@ final class MemberElapse {
 
     private final NodeStore store;
     private final Unions unions;
-    private final Members members;
+    private final SetMembers members;
     private final int set;
     private final int levels;
     /** Unions of 2^n members' moments, the largest first. */
@@ -32,7 +32,7 @@ final class MemberElapse {
         this.store = store;
         this.unions = unions;
         this.set = set;
-        members = new Members(store, stack);
+        members = new SetMembers(store, stack);
         levels = store.depth(set);
     }
 

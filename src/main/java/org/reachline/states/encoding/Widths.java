@@ -1,8 +1,8 @@
 package org.reachline.states.encoding;
 
 import java.util.function.IntUnaryOperator;
-import org.reachline.states.encoding.field.Field;
-import org.reachline.states.encoding.kernel.Frame;
+import org.reachline.states.encoding.field.TokenField;
+import org.reachline.states.encoding.kernel.StatePrefix;
 import org.reachline.states.encoding.probe.Probe;
 
 /** Turns the tokens that a probe has seen into bits for each configuration and place. */
@@ -14,12 +14,12 @@ final class Widths {
 
     /** Returns just enough for what was seen. */
     static int[][] exact(Probe probe) {
-        return map(probe, Frame::bitsFor);
+        return map(probe, StatePrefix::bitsFor);
     }
 
     /** Leaves room for twice what was seen, but takes a place that never had two tokens to be safe. */
     static int[][] guess(Probe probe) {
-        return map(probe, tokens -> tokens <= 1 ? 1 : Frame.bitsFor(2L * tokens));
+        return map(probe, tokens -> tokens <= 1 ? 1 : StatePrefix.bitsFor(2L * tokens));
     }
 
     /** Doubles the bits of the places that outgrew theirs. */
@@ -30,7 +30,8 @@ final class Widths {
             for (int place = 0; place < widths[configuration].length; place++) {
                 int old = encoding.widths()[configuration][place];
                 int grown = needed[configuration][place] > old ? 2 * old : old + encoding.widenings() / PATIENCE;
-                widths[configuration][place] = Math.clamp(grown, widths[configuration][place], Field.Count.MAX_WIDTH);
+                widths[configuration][place] =
+                        Math.clamp(grown, widths[configuration][place], TokenField.Count.MAX_WIDTH);
             }
         }
         return widths;
@@ -40,7 +41,7 @@ final class Widths {
         int[][] widths = probe.mostTokens();
         for (int[] places : widths) {
             for (int place = 0; place < places.length; place++) {
-                places[place] = Math.min(width.applyAsInt(places[place]), Field.Count.MAX_WIDTH);
+                places[place] = Math.min(width.applyAsInt(places[place]), TokenField.Count.MAX_WIDTH);
             }
         }
         return widths;

@@ -10,15 +10,15 @@ import org.reachline.model.Switch;
 import org.reachline.model.Transition.Take;
 import org.reachline.platform.concurrent.Interruption;
 import org.reachline.platform.memory.MemoryAccount;
-import org.reachline.semantics.step.Net;
+import org.reachline.semantics.step.IndexedNet;
 import org.reachline.states.clocks.ClockSets;
 import org.reachline.states.clocks.Interval;
 import org.reachline.states.clocks.Prefetch;
 import org.reachline.states.symbolic.marking.MarkingCodec;
-import org.reachline.states.symbolic.marking.Words;
+import org.reachline.states.symbolic.marking.PackedWords;
 
 /**
- * Finds the {@link Timing} of a layout and a shape, and the {@link Action}s of effects under it. One thread uses it at a time.
+ * Finds the {@link Timing} of a layout and a shape, and the {@link ClockAction}s of effects under it. One thread uses it at a time.
  *
  * <p>Each is found by a key that speaks of levels and bounds, not of places, so many shapes share one. It is built from
  * that key alone. Bounds stand in keys as unsigned ints.
@@ -36,11 +36,11 @@ final class ClockEffects {
     private static final int NO_EFFECT = 0;
 
     private final ClockSets sets;
-    private final Layouts layouts;
+    private final ClockLayouts layouts;
     private final MarkingCodec codec;
     private final Effects effects;
     private final Instances<Timing> timings;
-    private final Instances<Action> actions;
+    private final Instances<ClockAction> actions;
 
     /** The number of the action or timing for a layout, a shape and an effect. */
     private final KeyTable numbers;
@@ -50,13 +50,13 @@ final class ClockEffects {
     private final KeySearches searches = new KeySearches(KEY_WORDS);
     private final Prefetch prefetch = new Prefetch();
 
-    /** The clocks of a move's target: the stop of each, and the place whose clock it goes on from or {@link Action#RESET}. */
+    /** The clocks of a move's target: the stop of each, and the place whose clock it goes on from or {@link ClockAction#RESET}. */
     record Targets(long[] stops, int[] places) {}
 
     /** One of those, whose source is a place or a level. */
     private record Clock(long stop, int source) {}
 
-    ClockEffects(ClockSets sets, Layouts layouts, MarkingCodec codec, Effects effects, MemoryAccount memory) {
+    ClockEffects(ClockSets sets, ClockLayouts layouts, MarkingCodec codec, Effects effects, MemoryAccount memory) {
         this.sets = sets;
         this.layouts = layouts;
         this.codec = codec;
@@ -66,7 +66,7 @@ final class ClockEffects {
         actions = new Instances<>(memory);
     }
 
-    Timing timing(int layout, Shape shape) {
+    Timing timing(int layout, TimingShape shape) {
         int known = numbers.value(find(layout, shape.id, NO_EFFECT));
         if (known != 0) {
             return timings.get(known);
@@ -76,7 +76,7 @@ final class ClockEffects {
         return timing;
     }
 
-    Action action(int layout, Shape shape, int effect) {
+    ClockAction action(int layout, TimingShape shape, int effect) {
         int known = numbers.value(find(layout, shape.id, effect));
         return known != 0 ? actions.get(known) : addAction(layout, shape, effect);
     }
@@ -88,7 +88,7 @@ final class ClockEffects {
         }
         for (int index = 0; index < count; index++) {
             writeKey(from, moves, indexes[index]);
-            searches.set(index, numbers, key[0], Words.hash(key, 0, KEY_WORDS));
+            searches.set(index, numbers, key[0], PackedWords.hash(key, 0, KEY_WORDS));
         }
         searches.fetch(count);
         int known = 0;
@@ -100,7 +100,7 @@ final class ClockEffects {
         searches.end(count);
         int read = 0;
         for (int index = 0; index < known; index++) {
-            Action action = actions.get(found[index]);
+            ClockAction action = actions.get(found[index]);
             read += action.timing.id + action.normalisation.joined();
         }
         prefetch.use(read);
@@ -121,10 +121,10 @@ final class ClockEffects {
         return numbers.find(key, 0);
     }
 
-    private Action addAction(int layout, Shape shape, int effect) {
+    private ClockAction addAction(int layout, TimingShape shape, int effect) {
         Interruption.poll();
         Effect wanted = effects.get(effect);
-        Action action = wanted.kind() == Effect.Kind.SWITCH
+        ClockAction action = wanted.kind() == Effect.Kind.SWITCH
                 ? ofSwitch(timing(layout, shape), shape, wanted)
                 : ofStep(timing(layout, shape), shape, wanted);
         numbers.add(find(layout, shape.id, effect), key, 0, actions.lastId());
@@ -132,7 +132,7 @@ final class ClockEffects {
     }
 
     /** Returns the timing under which no time passes. */
-    private Timing instant(Layout layout) {
+    private Timing instant(ClockLayout layout) {
         timings.beginKey();
         timings.write(layout.id);
         timings.write(INSTANT);
@@ -140,8 +140,8 @@ final class ClockEffects {
         return internTiming(layout);
     }
 
-    private Timing waiting(Layout layout, Shape shape) {
-        Net net = codec.nets().get(shape.configuration);
+    private Timing waiting(ClockLayout layout, TimingShape shape) {
+        IndexedNet net = codec.nets().get(shape.configuration);
         timings.beginKey();
         timings.write(layout.id);
         timings.write(WAITING);
@@ -162,8 +162,8 @@ final class ClockEffects {
     }
 
     /** Returns the places whose clocks a switch may keep. It leads elsewhere at each moment until they have stopped. */
-    private int[] keptClocks(Shape shape) {
-        Net net = codec.nets().get(shape.configuration);
+    private int[] keptClocks(TimingShape shape) {
+        IndexedNet net = codec.nets().get(shape.configuration);
         return codec.nets().switchesFrom(shape.configuration).stream()
                 .flatMap(index -> codec.nets().switchAt(index).kept().stream())
                 .filter(Switch.KeptPlace::keepsClock)
@@ -174,7 +174,7 @@ final class ClockEffects {
     }
 
     /** The key names only the clocks that the step ends or starts, so its length does not grow with the plant. */
-    private Action ofStep(Timing timing, Shape shape, Effect effect) {
+    private ClockAction ofStep(Timing timing, TimingShape shape, Effect effect) {
         beginAction(timing, effect.kind(), effect.guard().length);
         for (Effect.Window window : effect.guard()) {
             int level = timing.layout.levels[clocksBefore(shape, window.place())];
@@ -189,20 +189,20 @@ final class ClockEffects {
     }
 
     /** A switch that keeps no running clock leads to the same state at every moment, so it needs no wait. */
-    private Action ofSwitch(Timing own, Shape shape, Effect effect) {
+    private ClockAction ofSwitch(Timing own, TimingShape shape, Effect effect) {
         Targets targets = targetsOf(shape, effect);
-        boolean keeps = Arrays.stream(targets.places()).anyMatch(place -> place != Action.RESET);
+        boolean keeps = Arrays.stream(targets.places()).anyMatch(place -> place != ClockAction.RESET);
         Timing timing = keeps ? own : instant(own.layout);
         beginAction(timing, Effect.Kind.SWITCH, 0);
         for (int clock = 0; clock < targets.stops().length; clock++) {
             int place = targets.places()[clock];
             actions.write((int) targets.stops()[clock]);
-            actions.write(place == Action.RESET ? place : own.layout.levels[clocksBefore(shape, place)]);
+            actions.write(place == ClockAction.RESET ? place : own.layout.levels[clocksBefore(shape, place)]);
         }
         return internAction(timing);
     }
 
-    Targets targetsOf(Shape shape, Effect effect) {
+    Targets targetsOf(TimingShape shape, Effect effect) {
         List<Clock> clocks = effect.kind() == Effect.Kind.SWITCH
                 ? clocksAfterSwitch(shape, codec.nets().switchAt(effect.switchIndex()))
                 : clocksAfterStep(shape, effect);
@@ -211,8 +211,8 @@ final class ClockEffects {
                 clocks.stream().mapToInt(Clock::source).toArray());
     }
 
-    private List<Clock> clocksAfterStep(Shape shape, Effect effect) {
-        Net net = codec.nets().get(shape.configuration);
+    private List<Clock> clocksAfterStep(TimingShape shape, Effect effect) {
+        IndexedNet net = codec.nets().get(shape.configuration);
         List<Clock> clocks = new ArrayList<>();
         for (int place : shape.clocks) {
             clocks.add(new Clock(net.stop(place), place));
@@ -224,9 +224,9 @@ final class ClockEffects {
         return clocks;
     }
 
-    private List<Clock> clocksAfterSwitch(Shape shape, Switch change) {
-        Net source = codec.nets().get(change.source());
-        Net target = codec.nets().get(change.target());
+    private List<Clock> clocksAfterSwitch(TimingShape shape, Switch change) {
+        IndexedNet source = codec.nets().get(change.source());
+        IndexedNet target = codec.nets().get(change.target());
         Switch.KeptPlace[] kept = new Switch.KeptPlace[target.placeCount()];
         change.kept().forEach(place -> kept[place.target()] = place);
         List<Clock> clocks = new ArrayList<>();
@@ -237,7 +237,7 @@ final class ClockEffects {
                     : shape.isMarked(from.source());
             if (marked && target.stop(place) > 0) {
                 boolean runsOn = from != null && from.keepsClock() && source.stop(from.source()) > 0;
-                clocks.add(new Clock(target.stop(place), runsOn ? from.source() : Action.RESET));
+                clocks.add(new Clock(target.stop(place), runsOn ? from.source() : ClockAction.RESET));
             }
         }
         return clocks;
@@ -249,7 +249,7 @@ final class ClockEffects {
             clocks.remove(index);
         }
         if (stop != 0) {
-            clocks.add(index, new Clock(stop, Action.RESET));
+            clocks.add(index, new Clock(stop, ClockAction.RESET));
         }
     }
 
@@ -261,7 +261,7 @@ final class ClockEffects {
     }
 
     /** Returns how many of a shape's clocks stand before that of a timed place. */
-    private int clocksBefore(Shape shape, int place) {
+    private int clocksBefore(TimingShape shape, int place) {
         int[] positions = codec.order().positions(shape.configuration);
         int index = IntArrays.binarySearch(
                 shape.clocks, place, (one, other) -> Integer.compare(positions[one], positions[other]));
@@ -274,7 +274,7 @@ final class ClockEffects {
         key.write((int) Math.min(high, INFINITY));
     }
 
-    private Timing internTiming(Layout layout) {
+    private Timing internTiming(ClockLayout layout) {
         Timing known = timings.find();
         if (known != null) {
             return known;
@@ -290,12 +290,12 @@ final class ClockEffects {
         return timings.add(new Timing(timings.nextId(), sets, layout, kind == INSTANT ? null : starters, watched));
     }
 
-    private Action internAction(Timing timing) {
-        Action known = actions.find();
+    private ClockAction internAction(Timing timing) {
+        ClockAction known = actions.find();
         return known != null ? known : actions.add(newAction(timing));
     }
 
-    private Action newAction(Timing timing) {
+    private ClockAction newAction(Timing timing) {
         List<Timing.Window> guard = windowsAt(actions, 2);
         Effect.Kind kind = Effect.Kind.of(actions.keyWord(1));
         int start = 3 + WINDOW_WORDS * guard.size();
@@ -306,12 +306,12 @@ final class ClockEffects {
             stops[clock] = clocks.get(clock).stop();
             sources[clock] = clocks.get(clock).source();
         }
-        Action.Target target = new Action.Target(stops, sources, kind);
-        return new Action(sets, layouts, timing, timing.narrow(timing.everything(), guard), target);
+        ClockAction.Target target = new ClockAction.Target(stops, sources, kind);
+        return new ClockAction(sets, layouts, timing, timing.narrow(timing.everything(), guard), target);
     }
 
     /** Each edit is the index of a clock and whether that one ends, and then the stop of one that starts there, or 0. */
-    private List<Clock> editedClocks(Layout layout, int start) {
+    private List<Clock> editedClocks(ClockLayout layout, int start) {
         List<Clock> clocks = new ArrayList<>();
         for (int clock = 0; clock < layout.levels.length; clock++) {
             clocks.add(new Clock(layout.stops[clock], layout.levels[clock]));

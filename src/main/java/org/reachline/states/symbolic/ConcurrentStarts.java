@@ -7,7 +7,7 @@ import java.util.Arrays;
 import org.reachline.model.Transition.Take;
 import org.reachline.platform.memory.MemoryAccount;
 import org.reachline.semantics.step.ClockGuard;
-import org.reachline.semantics.step.Net;
+import org.reachline.semantics.step.IndexedNet;
 import org.reachline.states.symbolic.marking.Fields;
 
 /**
@@ -21,12 +21,12 @@ final class ConcurrentStarts {
     /** Stands for the tree of a start that takes more tokens than a place can ever hold. */
     private static final int IMPOSSIBLE = -1;
 
-    private final Net net;
+    private final IndexedNet net;
     private final Fields fields;
     private final StepTables tables;
     private final TreeWalk walk;
     private final Effects effects;
-    private final Images images;
+    private final MoveImages images;
     private final MemoryAccount memory;
     private final Instances<int[]> lists;
     private final Start empty = new Start(new int[0], 0, 0, new Int2ObjectOpenHashMap<>());

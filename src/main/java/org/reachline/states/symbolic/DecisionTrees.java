@@ -1,11 +1,11 @@
 package org.reachline.states.symbolic;
 
 import org.reachline.platform.memory.MemoryAccount;
-import org.reachline.states.symbolic.marking.Field;
+import org.reachline.states.symbolic.marking.MarkingField;
 
 /**
  * Remembers results that depend on a few fields of a packed marking, in trees that ask for the fields in the order in
- * which they were read. A result is a <i>leaf</i>: some bits of a shape's key, and a list of {@link Steps}. One thread uses
+ * which they were read. A result is a <i>leaf</i>: some bits of a shape's key, and a list of {@link StepLists}. One thread uses
  * it at a time.
  *
  * <p>A node is a question and then a <i>branch</i> for each answer. A branch is a leaf itself, or refers to a node. Its
@@ -34,7 +34,7 @@ final class DecisionTrees {
     private int used = 1;
 
     /** One question: the whole of a field if {@code tokens} is 0, or else whether a counter holds at least so many. */
-    record Question(Field field, int tokens) {}
+    record Question(MarkingField field, int tokens) {}
 
     DecisionTrees(MemoryAccount memory) {
         this.memory = memory;
@@ -43,7 +43,7 @@ final class DecisionTrees {
 
     static long leaf(int bits, int firstStep) {
         return (long) bits << Integer.SIZE
-                | Integer.toUnsignedLong(firstStep == Steps.NONE ? -1 : firstStep << FLAG_BITS | IS_LEAF);
+                | Integer.toUnsignedLong(firstStep == StepLists.NONE ? -1 : firstStep << FLAG_BITS | IS_LEAF);
     }
 
     static boolean hasSteps(long leaf) {
@@ -115,7 +115,7 @@ final class DecisionTrees {
     }
 
     private int newNode(Question question) {
-        Field field = question.field();
+        MarkingField field = question.field();
         int node = allocate(BRANCHES + (question.tokens() == 0 ? field.mask + 1 : 2));
         cells[node + FIELD] = (long) field.mask << Integer.SIZE | field.word * Integer.SIZE + field.shift;
         if (question.tokens() > 0) {

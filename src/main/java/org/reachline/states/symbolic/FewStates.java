@@ -7,17 +7,17 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.LongPredicate;
-import org.reachline.semantics.step.Net;
-import org.reachline.semantics.step.Waits;
+import org.reachline.semantics.step.IndexedNet;
+import org.reachline.semantics.step.WaitRange;
 import org.reachline.states.clocks.Interval;
 
 /**
  * The states of a small set, each with the waits that its shape allows. It answers what a {@link Timing} and its {@link
- * Action}s would, and needs neither. One thread uses it at a time.
+ * ClockAction}s would, and needs neither. One thread uses it at a time.
  */
 final class FewStates {
-    private final Shape shape;
-    private final Net net;
+    private final TimingShape shape;
+    private final IndexedNet net;
     private final List<Member> members = new ArrayList<>();
 
     /**
@@ -27,7 +27,7 @@ final class FewStates {
      */
     private record Member(long[] clocks, long horizon, long lastWait, boolean stuck) {}
 
-    FewStates(SingleStates singles, int set, Shape shape, Net net) {
+    FewStates(SingleStates singles, int set, TimingShape shape, IndexedNet net) {
         this.shape = shape;
         this.net = net;
         singles.allMatch(set, clocks -> members.add(memberOf(clocks)));
@@ -40,17 +40,17 @@ final class FewStates {
             clocks[shape.clocks[clock]] = values[clock];
             untilStopped = Math.max(untilStopped, net.stop(shape.clocks[clock]) - values[clock]);
         }
-        long horizon = shape.instant ? 0 : Waits.FOREVER;
+        long horizon = shape.instant ? 0 : WaitRange.FOREVER;
         boolean stuck = !shape.instant;
         for (int starter : shape.starters) {
-            long opening = Waits.opening(net.timedTakes(starter), clocks);
-            long closing = Waits.closing(net.timedTakes(starter), clocks);
+            long opening = WaitRange.opening(net.timedTakes(starter), clocks);
+            long closing = WaitRange.closing(net.timedTakes(starter), clocks);
             if (opening <= closing) {
-                horizon = Math.min(horizon, Waits.due(net, starter, opening, closing));
+                horizon = Math.min(horizon, WaitRange.due(net, starter, opening, closing));
                 stuck = false;
             }
         }
-        return new Member(clocks, horizon, horizon == Waits.FOREVER ? untilStopped : horizon, stuck);
+        return new Member(clocks, horizon, horizon == WaitRange.FOREVER ? untilStopped : horizon, stuck);
     }
 
     /** See {@link Timing#countStuck}. */
@@ -61,7 +61,7 @@ final class FewStates {
     /** See {@link Timing#countAtRest}. */
     long countAtRest() {
         return members.stream()
-                .filter(member -> member.horizon() == Waits.FOREVER)
+                .filter(member -> member.horizon() == WaitRange.FOREVER)
                 .count();
     }
 
@@ -102,9 +102,9 @@ final class FewStates {
         }
         return singles.setOf(
                 targets.stops(),
-                (edge, clock) -> targets.places()[clock] == Action.RESET
+                (edge, clock) -> targets.places()[clock] == ClockAction.RESET
                         ? 0
-                        : Waits.advance(
+                        : WaitRange.advance(
                                 members.get(sources.getInt(edge)).clocks()[targets.places()[clock]],
                                 delays.getLong(edge),
                                 targets.stops()[clock]),
@@ -129,7 +129,7 @@ final class FewStates {
     private static long untilStopped(Member member, ClockEffects.Targets targets) {
         long longest = 0;
         for (int clock = 0; clock < targets.places().length; clock++) {
-            if (targets.places()[clock] != Action.RESET) {
+            if (targets.places()[clock] != ClockAction.RESET) {
                 longest = Math.max(longest, targets.stops()[clock] - member.clocks()[targets.places()[clock]]);
             }
         }

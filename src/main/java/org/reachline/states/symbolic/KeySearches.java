@@ -2,7 +2,7 @@ package org.reachline.states.symbolic;
 
 import java.util.Arrays;
 import org.reachline.states.clocks.Prefetch;
-import org.reachline.states.symbolic.marking.Words;
+import org.reachline.states.symbolic.marking.PackedWords;
 
 /**
  * A few searches in {@link KeyTable}s that wait for memory together. See {@link Prefetch}. The addresses are worked out
@@ -70,7 +70,7 @@ public final class KeySearches {
      * moves to the free one. The newest keys are sought the most, and would otherwise have the longest searches.
      */
     public void add(int index, KeyTable table, int free, int[] keys, int at, int value) {
-        Words.copy(table.cells, homes[index], table.cells, free, words);
+        PackedWords.copy(table.cells, homes[index], table.cells, free, words);
         table.setValue(free, table.value(homes[index]));
         table.add(homes[index], keys, at, value);
     }

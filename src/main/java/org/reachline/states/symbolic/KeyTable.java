@@ -5,10 +5,10 @@ import static com.google.common.base.Preconditions.checkState;
 import java.util.function.IntPredicate;
 import java.util.function.IntUnaryOperator;
 import org.reachline.platform.memory.MemoryAccount;
-import org.reachline.states.symbolic.marking.Words;
+import org.reachline.states.symbolic.marking.PackedWords;
 
 /**
- * Keys of a fixed number of {@link Words}, such as markings, each with a value that is not 0. Whole keys are compared. One
+ * Keys of a fixed number of {@link PackedWords}, such as markings, each with a value that is not 0. Whole keys are compared. One
  * thread uses it at a time.
  *
  * <p>It is an open hash table with linear probing. A <i>slot</i> is the index of a key's words in {@link #cells}, which
@@ -44,7 +44,7 @@ public final class KeyTable {
         return size;
     }
 
-    /** Returns the slot at which the search for a key with this {@link Words#hash hash} begins. */
+    /** Returns the slot at which the search for a key with this {@link PackedWords#hash hash} begins. */
     int home(long hash) {
         return (int) ((((hash * seed) >>> Integer.SIZE) * slots) >>> Integer.SIZE) * (words + 1);
     }
@@ -61,7 +61,7 @@ public final class KeyTable {
         int slot = start;
         while (table[slot + words] != 0
                 && (((table[slot] ^ first) | (table[slot + 1] ^ second)) != 0
-                        || !Words.restEquals(table, slot, keys, at, words))) {
+                        || !PackedWords.restEquals(table, slot, keys, at, words))) {
             slot += words + 1;
             slot = slot == table.length ? 0 : slot;
         }
@@ -69,7 +69,7 @@ public final class KeyTable {
     }
 
     public int find(int[] keys, int at) {
-        return find(keys, at, Words.hash(keys, at, words));
+        return find(keys, at, PackedWords.hash(keys, at, words));
     }
 
     /** Returns 0 for a free slot. */
@@ -83,7 +83,7 @@ public final class KeyTable {
 
     /** Puts a key into the slot that was found for it, which is free or has just been vacated. */
     public void add(int slot, int[] keys, int at, int value) {
-        Words.copy(keys, at, cells, slot, words);
+        PackedWords.copy(keys, at, cells, slot, words);
         setValue(slot, value);
         if (++size > mostSize) {
             makeRoom();
@@ -154,12 +154,12 @@ public final class KeyTable {
         int[] table = allocate(newSlots);
         for (int from = 0; from < old.length; from += words + 1) {
             if (old[from + words] != 0) {
-                int slot = home(Words.hash(old, from, words));
+                int slot = home(PackedWords.hash(old, from, words));
                 while (table[slot + words] != 0) {
                     slot += words + 1;
                     slot = slot == table.length ? 0 : slot;
                 }
-                Words.copy(old, from, table, slot, words);
+                PackedWords.copy(old, from, table, slot, words);
                 table[slot + words] = old[from + words];
             }
         }

@@ -9,7 +9,7 @@ import org.reachline.states.clocks.Prefetch;
 import org.reachline.states.symbolic.marking.MarkingCodec;
 
 /**
- * Sets of a marking's clock values, each {@link ClockSets#label labelled} with its {@link Layout}. Markings share
+ * Sets of a marking's clock values, each {@link ClockSets#label labelled} with its {@link ClockLayout}. Markings share
  * interned sets, and memos answer most questions about those. One thread uses it at a time.
  */
 public final class LabelledSets {
@@ -27,7 +27,7 @@ public final class LabelledSets {
     final MemoPolicy policy = new MemoPolicy();
     private final PairMemo pairs;
     private final ClockSets sets;
-    private final Layouts layouts;
+    private final ClockLayouts layouts;
     private final MemoryAccount memory;
     private final long[] keys = new long[Prefetch.AT_ONCE];
 
@@ -40,7 +40,7 @@ public final class LabelledSets {
     LabelledSets(MarkingCodec codec, Effects effects, MemoryAccount memory) {
         this.memory = memory;
         sets = new ClockSets(memory);
-        layouts = new Layouts(sets, memory);
+        layouts = new ClockLayouts(sets, memory);
         actions = new ClockEffects(sets, layouts, codec, effects, memory);
         smallSets = new SmallSets(this, effects, actions, codec.nets(), memory);
         images = new ShapeMemo(memory);
@@ -52,7 +52,7 @@ public final class LabelledSets {
         return sets;
     }
 
-    public Layouts layouts() {
+    public ClockLayouts layouts() {
         return layouts;
     }
 
@@ -218,7 +218,7 @@ public final class LabelledSets {
         return sets.intern(sets.label(UNIT, layouts.of(stops, new int[stops.length]).id));
     }
 
-    Layout layoutOf(int set) {
+    ClockLayout layoutOf(int set) {
         return layouts.get(sets.labelOf(set));
     }
 
@@ -241,11 +241,11 @@ public final class LabelledSets {
         if (own == theirs) {
             return set;
         }
-        Layouts.Conversion conversion = layouts.join(own, theirs);
+        ClockLayouts.Conversion conversion = layouts.join(own, theirs);
         return conversion.joined() == own ? set : convert(sets.unlabel(set), conversion);
     }
 
-    int convert(int unlabelled, Layouts.Conversion conversion) {
+    int convert(int unlabelled, ClockLayouts.Conversion conversion) {
         return sets.label(layouts.convert(unlabelled, conversion), conversion.joined());
     }
 }

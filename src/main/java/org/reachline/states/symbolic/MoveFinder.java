@@ -8,12 +8,12 @@ import org.reachline.states.symbolic.marking.MarkingCodec;
 
 /** Finds the shapes and moves of markings of one configuration, a stage at a time. One thread uses it at a time. */
 final class MoveFinder {
-    private final Shapes shapes;
+    private final TimingShapes shapes;
     private final StepTables tables;
     private final SwitchTable[] switches;
     private final @Nullable ConcurrentStarts concurrent;
     private final TreeWalk walk;
-    private final Steps steps;
+    private final StepLists steps;
     private final MarkingBlock block = new MarkingBlock();
 
     /** For each part, the word of the key that it gives bits of, and then 0 for the trees of starts. */
@@ -22,12 +22,12 @@ final class MoveFinder {
     /** What the finders of all configurations use together. */
     record Shared(
             MarkingCodec codec,
-            List<Shape> shapes,
+            List<TimingShape> shapes,
             DecisionTrees trees,
-            Steps steps,
+            StepLists steps,
             TreeWalk walk,
             Effects effects,
-            Images images,
+            MoveImages images,
             @Nullable SwitchTable[] switches,
             MemoryAccount memory) {}
 
@@ -35,7 +35,7 @@ final class MoveFinder {
         MarkingCodec codec = shared.codec();
         walk = shared.walk();
         steps = shared.steps();
-        shapes = new Shapes(codec, configuration, shared.shapes(), shared.memory());
+        shapes = new TimingShapes(codec, configuration, shared.shapes(), shared.memory());
         tables = new StepTables(shared, configuration, shapes);
         keyWords = new int[shapes.parts.size() + 1];
         for (int part = 0; part < shapes.parts.size(); part++) {
@@ -103,8 +103,8 @@ final class MoveFinder {
         for (int index = 0; index < count; index++) {
             int step = TreeWalk.indexOf(found[index]);
             int position = TreeWalk.positionOf(found[index]);
-            int effect = cells[step + Steps.EFFECT];
-            int next = cells[step + Steps.NEXT];
+            int effect = cells[step + StepLists.EFFECT];
+            int next = cells[step + StepLists.NEXT];
             moves.set(first + index, members[position], effect, step);
             leastEffect = Math.min(leastEffect, effect);
             found[rests] = TreeWalk.entryOf(next, position);
@@ -124,8 +124,8 @@ final class MoveFinder {
                 int step = tables.stepsOfSet(moves.changes[move], from, source);
                 int last = --moves.size;
                 moves.set(move, moves.sources[last], moves.effects[last], moves.changes[last]);
-                for (; step != Steps.NONE; step = steps.cells[step + Steps.NEXT]) {
-                    moves.add(source, steps.cells[step + Steps.EFFECT], step);
+                for (; step != StepLists.NONE; step = steps.cells[step + StepLists.NEXT]) {
+                    moves.add(source, steps.cells[step + StepLists.EFFECT], step);
                 }
             }
         }
@@ -149,11 +149,11 @@ final class MoveFinder {
 
     private void addSwitch(SwitchTable change, StateSets from, int source, int position, Moves moves) {
         from.openSwitches[source]++;
-        walk.keys[0][position] |= change.urgent ? Shapes.INSTANT : 0;
+        walk.keys[0][position] |= change.urgent ? TimingShapes.INSTANT : 0;
         if (change.leadsOutside) {
             from.exits[source]++;
         } else {
-            walk.keys[0][position] |= change.keepsClock(walk.keys, position) ? Shapes.EVERY_MOMENT : 0;
+            walk.keys[0][position] |= change.keepsClock(walk.keys, position) ? TimingShapes.EVERY_MOMENT : 0;
             moves.add(source, change.effect, ~change.index);
         }
     }

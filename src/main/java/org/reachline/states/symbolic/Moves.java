@@ -7,7 +7,7 @@ import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 import org.reachline.platform.memory.MemoryAccount;
 import org.reachline.states.symbolic.marking.MarkingCodec;
-import org.reachline.states.symbolic.marking.Words;
+import org.reachline.states.symbolic.marking.PackedWords;
 
 /**
  * The steps and switches of some {@link StateSets}, by their indexes. Many have no image, so their targets are written only
@@ -57,7 +57,7 @@ public final class Moves {
 
     /** Returns the number of a move's step. See {@link SetGraph#transitionsOf}. */
     public int step(int move) {
-        return changes[move] < 0 ? SWITCH : stepCells[changes[move] + Steps.NUMBER];
+        return changes[move] < 0 ? SWITCH : stepCells[changes[move] + StepLists.NUMBER];
     }
 
     void add(int source, int effect, int change) {
@@ -71,7 +71,7 @@ public final class Moves {
         changes[move] = change;
     }
 
-    /** Takes apart the answers of {@link Images}, which its edges hold for now, and drops the moves that have no image. */
+    /** Takes apart the answers of {@link MoveImages}, which its edges hold for now, and drops the moves that have no image. */
     void unpackAnswers() {
         int kept = 0;
         for (int move = 0; move < size; move++) {
@@ -95,10 +95,10 @@ public final class Moves {
                 clockHashes[move] = writeSwitched(~step, markings, source * words, move * words);
                 continue;
             }
-            clockHashes[move] = from.clockHash(source) + cells[step + Steps.CLOCK_HASH_CHANGE];
-            targets[move * words] = markings[source * words] + cells[step + Steps.FIRST_CHANGES];
-            targets[move * words + 1] = markings[source * words + 1] + cells[step + Steps.FIRST_CHANGES + 1];
-            if (words > Words.FEWEST) {
+            clockHashes[move] = from.clockHash(source) + cells[step + StepLists.CLOCK_HASH_CHANGE];
+            targets[move * words] = markings[source * words] + cells[step + StepLists.FIRST_CHANGES];
+            targets[move * words + 1] = markings[source * words + 1] + cells[step + StepLists.FIRST_CHANGES + 1];
+            if (words > PackedWords.FEWEST) {
                 writeRest(step, markings, source * words, move * words);
             }
         }
@@ -108,8 +108,9 @@ public final class Moves {
     }
 
     private void writeRest(int step, int[] markings, int at, int target) {
-        System.arraycopy(markings, at + Words.FEWEST, targets, target + Words.FEWEST, words - Words.FEWEST);
-        for (int change = step + Steps.END + 1; change < stepCells[step + Steps.END]; change += 2) {
+        System.arraycopy(
+                markings, at + PackedWords.FEWEST, targets, target + PackedWords.FEWEST, words - PackedWords.FEWEST);
+        for (int change = step + StepLists.END + 1; change < stepCells[step + StepLists.END]; change += 2) {
             targets[target + stepCells[change]] += stepCells[change + 1];
         }
     }

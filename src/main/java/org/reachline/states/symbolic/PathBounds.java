@@ -11,9 +11,9 @@ import org.reachline.model.Switch;
 import org.reachline.model.Transition;
 import org.reachline.model.Transition.Take;
 import org.reachline.semantics.interpreter.Interpreter;
-import org.reachline.semantics.step.Net;
+import org.reachline.semantics.step.IndexedNet;
 import org.reachline.semantics.step.Nets;
-import org.reachline.semantics.step.Waits;
+import org.reachline.semantics.step.WaitRange;
 import org.reachline.states.clocks.Interval;
 
 /**
@@ -52,15 +52,15 @@ final class PathBounds {
 
     /** If no transition falls due, the state leaves by a switch to movement, which asks nothing of the clocks. */
     private Interval[] ofMovement(State state) {
-        Net net = nets.get(state.configuration());
+        IndexedNet net = nets.get(state.configuration());
         Interval[] bounds = unbounded(state);
         for (int transition : net.spontaneous()) {
             Take[] takes = net.timedTakes(transition);
-            long opening = Waits.opening(takes, state.clocks());
+            long opening = WaitRange.opening(takes, state.clocks());
             if (!net.anytime(transition)
                     && net.isEnabled(transition, state.marking())
-                    && opening <= (isUrgent(state) ? 0 : Waits.FOREVER)
-                    && opening <= Waits.closing(takes, state.clocks())) {
+                    && opening <= (isUrgent(state) ? 0 : WaitRange.FOREVER)
+                    && opening <= WaitRange.closing(takes, state.clocks())) {
                 for (Take take : takes) {
                     bounds[take.place()] = sideOf(take, take.earliest());
                 }
@@ -73,7 +73,7 @@ final class PathBounds {
 
     /** The same start has the same step while each arc that may join it stays on the same side of its bounds. */
     private Interval[] beforeStep(Interval[] after, State source, Move.Fire fire) {
-        Net net = nets.get(source.configuration());
+        IndexedNet net = nets.get(source.configuration());
         Interval[] bounds = after.clone();
         BitSet mayJoin = new BitSet();
         for (int index : fire.transitions()) {
@@ -110,7 +110,7 @@ final class PathBounds {
         }
         int bounded = 0;
         long highestLow = 0;
-        long longestWait = Waits.FOREVER;
+        long longestWait = WaitRange.FOREVER;
         for (int place = 0; place < bounds.length; place++) {
             bounded += bounds[place].isAll() ? 0 : 1;
             highestLow = Math.max(highestLow, bounds[place].low());
@@ -118,7 +118,7 @@ final class PathBounds {
                 longestWait = Math.min(longestWait, bounds[place].high() - state.clocks()[place]);
             }
         }
-        boolean anyWaitServes = bounded <= 1 || longestWait == Waits.FOREVER;
+        boolean anyWaitServes = bounded <= 1 || longestWait == WaitRange.FOREVER;
         long shift = highestLow <= wait ? wait : longestWait;
         for (int place = 0; place < bounds.length; place++) {
             long high = bounds[place].high();

@@ -10,13 +10,13 @@ import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 import org.reachline.model.State;
 import org.reachline.platform.memory.MemoryAccount;
-import org.reachline.semantics.step.Net;
+import org.reachline.semantics.step.IndexedNet;
 import org.reachline.states.clocks.Box;
 import org.reachline.states.clocks.ClockSets;
 import org.reachline.states.clocks.Interval;
 import org.reachline.states.graph.OutgrownException;
-import org.reachline.states.symbolic.marking.Field;
 import org.reachline.states.symbolic.marking.MarkingCodec;
+import org.reachline.states.symbolic.marking.MarkingField;
 
 /**
  * A task's edges, from and to sets of states that share a marking. Such a set is a packed marking and one of the {@link
@@ -35,7 +35,7 @@ public final class SetGraph {
     private final MemoryAccount memory;
     private final Effects effects;
     private final LabelledSets sets;
-    private final Images images;
+    private final MoveImages images;
     private final MoveFinder.Shared shared;
     private final @Nullable MoveFinder[] finders;
     private final boolean hasCounters;
@@ -53,13 +53,13 @@ public final class SetGraph {
         this.memory = memory;
         effects = new Effects(memory);
         sets = new LabelledSets(codec, effects, memory);
-        images = new Images(sets);
+        images = new MoveImages(sets);
         DecisionTrees trees = new DecisionTrees(memory);
         shared = new MoveFinder.Shared(
                 codec,
                 new ArrayList<>(),
                 trees,
-                new Steps(memory),
+                new StepLists(memory),
                 new TreeWalk(trees),
                 effects,
                 images,
@@ -86,8 +86,8 @@ public final class SetGraph {
         return new Moves(codec, shared.switches(), memory);
     }
 
-    public Preimages newPreimages() {
-        return new Preimages(sets, effects, shared.shapes(), memory);
+    public MovePreimages newPreimages() {
+        return new MovePreimages(sets, effects, shared.shapes(), memory);
     }
 
     /** Gives a configuration's declared state. */
@@ -164,7 +164,7 @@ public final class SetGraph {
         boolean overflows = hasCounters && codec.anyOverflows(moves.targets, moves.size);
         for (int move = 0; overflows && move < moves.size; move++) {
             int source = moves.sources[move];
-            Field full = codec.overflowing(moves.targets, move * from.words);
+            MarkingField full = codec.overflowing(moves.targets, move * from.words);
             if (full != null) {
                 throw full.mask == Integer.MAX_VALUE
                         ? codec.nets().get(from.configuration(source)).overflow(full.places[0])
@@ -216,7 +216,7 @@ public final class SetGraph {
 
     /** Whether they have one at rest that is no deadlock. */
     boolean anyRestingWithEdge(StateSets from, int source, int subset) {
-        Shape shape = from.shapes[source];
+        TimingShape shape = from.shapes[source];
         return from.openSwitches[source] > 0
                 ? anyAtRest(from, source, subset)
                 : shape.hasAnytime && images.countAtRest(subset, shape) > images.countStuck(subset, shape);
@@ -257,7 +257,7 @@ public final class SetGraph {
     }
 
     int[] clockPlaces(State state) {
-        Net net = codec.nets().get(state.configuration());
+        IndexedNet net = codec.nets().get(state.configuration());
         return Arrays.stream(codec.order().places(state.configuration()))
                 .filter(place -> net.stop(place) > 0 && state.marking()[place] > 0)
                 .toArray();

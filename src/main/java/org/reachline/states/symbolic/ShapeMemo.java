@@ -8,7 +8,7 @@ import org.reachline.states.clocks.HashSlots;
 import org.reachline.states.clocks.Prefetch;
 
 /**
- * Remembers answers about an interned set in the markings of one {@link Shape}, and may forget any. Whole questions are
+ * Remembers answers about an interned set in the markings of one {@link TimingShape}, and may forget any. Whole questions are
  * compared. One thread uses it at a time.
  *
  * <p>All answers for a set and a shape lie in one <i>record</i>, so a marking waits for memory twice, however many moves it

@@ -9,8 +9,8 @@ import java.util.List;
 import java.util.function.ToIntFunction;
 import org.reachline.model.State;
 import org.reachline.platform.memory.MemoryAccount;
-import org.reachline.semantics.step.Net;
-import org.reachline.semantics.step.Successors;
+import org.reachline.semantics.step.IndexedNet;
+import org.reachline.semantics.step.SuccessorLister;
 import org.reachline.states.graph.OutgrownException;
 import org.reachline.states.symbolic.marking.MarkingCodec;
 
@@ -36,7 +36,7 @@ public final class SingleStateSearch {
 
     private final SetGraph graph;
     private final MarkingCodec codec;
-    private final Successors successors;
+    private final SuccessorLister successors;
     private final SingleStates singles;
     private final long mostWork;
     /** A key is the tokens and then the configuration. The field counts from 1 among {@link #markings}. */
@@ -63,7 +63,7 @@ public final class SingleStateSearch {
         final IntArrayList unexpanded = new IntArrayList();
         int visited = UNKNOWN;
 
-        Marking(int index, State state, int[] packed, int[] clockPlaces, Net net) {
+        Marking(int index, State state, int[] packed, int[] clockPlaces, IndexedNet net) {
             this.index = index;
             this.state = state;
             this.packed = packed;
@@ -74,7 +74,7 @@ public final class SingleStateSearch {
     }
 
     /** It gives no memory back, so the account should be its own. */
-    public SingleStateSearch(SetGraph graph, Successors successors, MemoryAccount memory, long mostWork) {
+    public SingleStateSearch(SetGraph graph, SuccessorLister successors, MemoryAccount memory, long mostWork) {
         this.graph = graph;
         this.successors = successors;
         this.mostWork = mostWork;
@@ -172,7 +172,7 @@ public final class SingleStateSearch {
         for (int clock = 0; clock < marking.stops.length; clock++) {
             state.clocks()[marking.clockPlaces[clock]] = values[clock];
         }
-        List<Successors.Edge> edges = successors.of(state, affordable);
+        List<SuccessorLister.Edge> edges = successors.of(state, affordable);
         work += price * Math.max(1, edges.size());
         if (edges.size() == affordable) {
             return -1;

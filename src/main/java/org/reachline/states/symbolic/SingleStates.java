@@ -9,7 +9,7 @@ import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.reachline.platform.concurrent.Interruption;
 import org.reachline.states.clocks.ClockSets;
-import org.reachline.states.clocks.Members;
+import org.reachline.states.clocks.SetMembers;
 import org.reachline.states.clocks.Sets;
 
 /**
@@ -22,7 +22,7 @@ public final class SingleStates {
 
     private final LabelledSets sets;
     private final ClockSets diagrams;
-    private final Members members;
+    private final SetMembers members;
     private long[] member = {};
 
     public SingleStates(LabelledSets sets) {
@@ -33,7 +33,7 @@ public final class SingleStates {
 
     /** Whether all states of a set that is not empty pass a test. */
     public boolean allMatch(int set, Predicate<long[]> test) {
-        Layout layout = sets.layoutOf(set);
+        ClockLayout layout = sets.layoutOf(set);
         return members.allMatch(
                 diagrams.unlabel(set), layout.levelCount(), values -> test.test(layout.clocksOf(values)));
     }
@@ -50,7 +50,7 @@ public final class SingleStates {
 
     /** The set is not empty. The array may be longer than the state. */
     public boolean contains(int set, long[] clocks) {
-        Layout layout = sets.layoutOf(set);
+        ClockLayout layout = sets.layoutOf(set);
         if (member.length < layout.levelCount()) {
             member = new long[layout.levelCount()];
         }
@@ -58,18 +58,18 @@ public final class SingleStates {
     }
 
     /** Returns the set of some states, at least one, in a layout with as few levels as they seem to allow. */
-    int setOf(long[] stops, Members.Table states, int count) {
+    int setOf(long[] stops, SetMembers.Table states, int count) {
         int[] leaders = findLeaders(stops, states, count);
         int[] levelOfLeader = new int[stops.length];
         int[] levels = new int[stops.length];
         IntArrayList leaderOfLevel = new IntArrayList();
         for (int clock = 0; clock < stops.length; clock++) {
             int leader = leaders[clock];
-            if (leader != NO_LEADER && levelOfLeader[leader] == Layout.ZERO) {
+            if (leader != NO_LEADER && levelOfLeader[leader] == ClockLayout.ZERO) {
                 leaderOfLevel.add(leader);
                 levelOfLeader[leader] = leaderOfLevel.size();
             }
-            levels[clock] = leader == NO_LEADER ? Layout.ZERO : levelOfLeader[leader];
+            levels[clock] = leader == NO_LEADER ? ClockLayout.ZERO : levelOfLeader[leader];
         }
         int[] columns = leaderOfLevel.toIntArray();
         int set = members.setOf((state, level) -> states.value(state, columns[level]), count, columns.length);
@@ -77,7 +77,7 @@ public final class SingleStates {
     }
 
     /** Returns for each clock one that it equals until it stops, and that stops no sooner, unless it is always 0. */
-    private static int[] findLeaders(long[] stops, Members.Table states, int count) {
+    private static int[] findLeaders(long[] stops, SetMembers.Table states, int count) {
         int[] byStop = IntStream.range(0, stops.length).toArray();
         IntArrays.stableSort(byStop, (one, other) -> Long.compare(stops[other], stops[one]));
         int[] leaders = new int[stops.length];
@@ -109,7 +109,7 @@ public final class SingleStates {
         return leaders;
     }
 
-    private static boolean follows(int clock, int leader, long stop, Members.Table states, int count) {
+    private static boolean follows(int clock, int leader, long stop, SetMembers.Table states, int count) {
         for (int state = 0; state < count; state++) {
             if (states.value(state, clock) != (leader == NO_LEADER ? 0 : Math.min(states.value(state, leader), stop))) {
                 return false;

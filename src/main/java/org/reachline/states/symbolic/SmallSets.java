@@ -5,7 +5,7 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import org.jspecify.annotations.Nullable;
 import org.reachline.platform.concurrent.Interruption;
 import org.reachline.platform.memory.MemoryAccount;
-import org.reachline.semantics.step.Net;
+import org.reachline.semantics.step.IndexedNet;
 import org.reachline.semantics.step.Nets;
 import org.reachline.states.clocks.ClockSets;
 import org.reachline.states.clocks.Sets;
@@ -65,7 +65,7 @@ final class SmallSets {
         heldValues = 0;
     }
 
-    int image(int set, Shape shape, int effect) {
+    int image(int set, TimingShape shape, int effect) {
         FewStates states = statesOf(set, shape);
         if (states == null) {
             return DECLINED;
@@ -79,20 +79,20 @@ final class SmallSets {
                 : states.image(wanted, actions, singles, values -> afford(set, shape, values));
     }
 
-    long edges(int set, Shape shape, int effect) {
+    long edges(int set, TimingShape shape, int effect) {
         FewStates states = statesOf(set, shape);
         return states == null ? DECLINED : states.edges(effects.get(effect), actions);
     }
 
     /** Returns null if the set is better taken as a whole. */
     @Nullable
-    FewStates statesOf(int set, Shape shape) {
+    FewStates statesOf(int set, TimingShape shape) {
         if (shape.clocks.length < LEAST_CLOCKS && shape.widestWindow < LEAST_WINDOW) {
             return null;
         }
         // Each move of a marking comes by here, and may then cost a pass over all its clocks.
         Interruption.poll();
-        Net net = nets.get(shape.configuration);
+        IndexedNet net = nets.get(shape.configuration);
         long values = Math.min(diagrams.size(set), Integer.MAX_VALUE) * net.placeCount();
         if (values > Math.min(MOST_VALUES, memory.roomBytes() / (4 * Long.BYTES) + heldValues)) {
             return null;
@@ -111,12 +111,12 @@ final class SmallSets {
         return states;
     }
 
-    private long keyOf(int set, Shape shape) {
+    private long keyOf(int set, TimingShape shape) {
         return (long) diagrams.intern(set) << Integer.SIZE | shape.id;
     }
 
     /** Whether so many values of single states cost less than the diagrams would. */
-    private boolean afford(int set, Shape shape, long values) {
+    private boolean afford(int set, TimingShape shape, long values) {
         if (values <= Math.min(MOST_VALUES, shape.widestWindow / UNITS_PER_VALUE)) {
             return true;
         }

@@ -3,7 +3,7 @@ package org.reachline.states.symbolic;
 import java.util.Arrays;
 import org.reachline.states.clocks.Prefetch;
 import org.reachline.states.clocks.Sets;
-import org.reachline.states.symbolic.marking.Words;
+import org.reachline.states.symbolic.marking.PackedWords;
 
 /**
  * A few markings, each with a set of its clock values, that are worked on together. Going through them a stage at a time
@@ -25,7 +25,7 @@ public final class StateSets {
     public final boolean[] counted;
 
     // These are known once their moves have been found.
-    final Shape[] shapes;
+    final TimingShape[] shapes;
     final int[] shapeIds;
     final int[] clockHashes;
     final int[] openSwitches;
@@ -42,7 +42,7 @@ public final class StateSets {
         markings = new int[capacity * words];
         sets = new int[capacity];
         counted = new boolean[capacity];
-        shapes = new Shape[capacity];
+        shapes = new TimingShape[capacity];
         shapeIds = new int[capacity];
         clockHashes = new int[capacity];
         records = new int[capacity];
@@ -57,7 +57,7 @@ public final class StateSets {
 
     /** Adds the marking whose words begin at {@code at}. */
     public void add(int[] source, int at, int set) {
-        Words.copy(source, at, markings, size * words, words);
+        PackedWords.copy(source, at, markings, size * words, words);
         sets[size++] = set;
     }
 

@@ -10,15 +10,15 @@ import java.util.Set;
 import java.util.function.Predicate;
 import org.reachline.model.Transition;
 import org.reachline.semantics.step.ClockGuard;
-import org.reachline.semantics.step.Net;
+import org.reachline.semantics.step.IndexedNet;
 import org.reachline.semantics.step.StepRelation;
 import org.reachline.states.symbolic.DecisionTrees.Question;
-import org.reachline.states.symbolic.marking.Field;
 import org.reachline.states.symbolic.marking.Fields;
 import org.reachline.states.symbolic.marking.MarkingCodec;
+import org.reachline.states.symbolic.marking.MarkingField;
 
 /**
- * Runs the step rules of one configuration on a marking, writes its {@link Steps},
+ * Runs the step rules of one configuration on a marking, writes its {@link StepLists},
  * and notes all that they depend on. One thread uses it at a time.
  */
 final class StepLearner {
@@ -29,17 +29,17 @@ final class StepLearner {
 
     private final MarkingCodec codec;
     private final int configuration;
-    private final Net net;
+    private final IndexedNet net;
     private final Fields fields;
     private final Effects effects;
-    private final Steps steps;
+    private final StepLists steps;
     private final StepRelation relation;
     private final Set<Question> questions = new LinkedHashSet<>();
     private int[] tokens = {};
     private int cases;
     private int list;
 
-    StepLearner(MarkingCodec codec, int configuration, Effects effects, Steps steps) {
+    StepLearner(MarkingCodec codec, int configuration, Effects effects, StepLists steps) {
         this.steps = steps;
         this.codec = codec;
         this.configuration = configuration;
@@ -102,7 +102,7 @@ final class StepLearner {
         Int2LongAVLTreeMap changes = changesOf(transitions, count);
         List<Effect.Reset> resets = new ArrayList<>();
         int clockHashChange = 0;
-        Set<Field> changed = new LinkedHashSet<>();
+        Set<MarkingField> changed = new LinkedHashSet<>();
         for (Int2LongMap.Entry change : changes.int2LongEntrySet()) {
             int place = codec.order().places(configuration)[change.getIntKey()];
             if (net.stop(place) > 0) {
@@ -115,13 +115,13 @@ final class StepLearner {
         }
         list = steps.add(
                 list, effects.ofStep(guard, resets), effects.numberOfStep(transitions, count), clockHashChange);
-        for (Field field : changed) {
+        for (MarkingField field : changed) {
             steps.addChange(list, field.word, increment(field, changes));
         }
     }
 
     /** Returns what some changes add to a field's word. */
-    private int increment(Field field, Int2LongMap changes) {
+    private int increment(MarkingField field, Int2LongMap changes) {
         int[] positions = codec.order().positions(configuration);
         if (field.isCounter()) {
             long change = changes.get(positions[field.places[0]]);
@@ -145,7 +145,7 @@ final class StepLearner {
     }
 
     private void ask(int place, long least) {
-        Field field = fields.of(place);
+        MarkingField field = fields.of(place);
         if (field.isCounter() ? least > 0 && least <= field.mask : field.mask != 0) {
             questions.add(new Question(field, field.isCounter() ? (int) least : 0));
         }

@@ -4,31 +4,31 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import org.reachline.semantics.step.Net;
+import org.reachline.semantics.step.IndexedNet;
 
 /**
  * The steps of one configuration as {@link DecisionTrees}, which learn from the step rules whenever a marking has no leaf.
  * One thread uses it at a time.
  *
- * <p>Each {@link Shapes.Part} has a tree. Its leaves give the part's bits of the shape and, under single firing, the steps
+ * <p>Each {@link TimingShapes.Part} has a tree. Its leaves give the part's bits of the shape and, under single firing, the steps
  * that start with its transitions. Under concurrent firing, each start has a tree for its steps. Trees are numbered, those
  * of the parts first, and keep their numbers when they are forgotten.
  */
 final class StepTables {
     private static final int NO_TREE = 0;
 
-    private final Net net;
-    private final Shapes shapes;
+    private final IndexedNet net;
+    private final TimingShapes shapes;
     private final DecisionTrees trees;
-    private final Steps steps;
+    private final StepLists steps;
     private final Effects effects;
-    private final Images images;
+    private final MoveImages images;
     private final StepLearner learner;
     private final IntArrayList treeOfNumber = new IntArrayList();
     private final List<int[]> starts = new ArrayList<>();
     private int loaded;
 
-    StepTables(MoveFinder.Shared shared, int configuration, Shapes shapes) {
+    StepTables(MoveFinder.Shared shared, int configuration, TimingShapes shapes) {
         this.shapes = shapes;
         trees = shared.trees();
         steps = shared.steps();
@@ -69,7 +69,7 @@ final class StepTables {
             load(from, source);
             leaf = number < shapes.parts.size()
                     ? learn(shapes.parts.get(number))
-                    : DecisionTrees.leaf(0, learner.addSteps(starts.get(number - shapes.parts.size()), Steps.NONE));
+                    : DecisionTrees.leaf(0, learner.addSteps(starts.get(number - shapes.parts.size()), StepLists.NONE));
             trees.add(treeOf(number), from.markings, source * from.words, learner.questions(), leaf);
         }
         return leaf;
@@ -79,20 +79,20 @@ final class StepTables {
     int stepsOfSet(int step, StateSets from, int source) {
         load(from, source);
         return learner.addSteps(
-                effects.transitionsOf(steps.cells[step + Steps.NUMBER]),
+                effects.transitionsOf(steps.cells[step + StepLists.NUMBER]),
                 guard -> images.passes(from, source, effects.ofTest(guard)),
-                Steps.NONE);
+                StepLists.NONE);
     }
 
-    private long learn(Shapes.Part part) {
+    private long learn(TimingShapes.Part part) {
         int bits = 0;
-        int list = Steps.NONE;
+        int list = StepLists.NONE;
         for (int place : part.places()) {
             bits |= learner.isMarked(place) ? shapes.bitOfPlace(place) : 0;
         }
         for (int transition : part.transitions()) {
             if (learner.isEnabled(transition)) {
-                bits |= shapes.bitOfTransition(transition) | (net.isInstant(transition) ? Shapes.INSTANT : 0);
+                bits |= shapes.bitOfTransition(transition) | (net.isInstant(transition) ? TimingShapes.INSTANT : 0);
                 list = net.concurrent() ? list : learner.addSteps(new int[] {transition}, list);
             }
         }

@@ -3,11 +3,11 @@ package org.reachline.states.symbolic;
 import java.util.ArrayList;
 import java.util.List;
 import org.reachline.model.Switch;
-import org.reachline.semantics.step.Net;
+import org.reachline.semantics.step.IndexedNet;
 import org.reachline.states.symbolic.marking.Condition;
-import org.reachline.states.symbolic.marking.Field;
 import org.reachline.states.symbolic.marking.MarkingCodec;
-import org.reachline.states.symbolic.marking.Words;
+import org.reachline.states.symbolic.marking.MarkingField;
+import org.reachline.states.symbolic.marking.PackedWords;
 
 /** One switch, on packed markings. Immutable. */
 final class SwitchTable {
@@ -25,13 +25,13 @@ final class SwitchTable {
     private final int[] declared;
 
     /** Each kept field in the source, and then in the target. Both have the same values. */
-    private final Field[] kept;
+    private final MarkingField[] kept;
 
-    SwitchTable(MarkingCodec codec, int index, Shapes shapes, Effects effects) {
+    SwitchTable(MarkingCodec codec, int index, TimingShapes shapes, Effects effects) {
         this.codec = codec;
         this.index = index;
         Switch change = codec.nets().switchAt(index);
-        Net net = codec.nets().get(change.source());
+        IndexedNet net = codec.nets().get(change.source());
         guard = Condition.of(change.guard(), codec.fields(change.source()));
         urgent = change.urgent();
         leadsOutside = change.target() == Switch.OUTSIDE;
@@ -43,15 +43,15 @@ final class SwitchTable {
                 ? new int[0]
                 : codec.pack(
                         change.target(), codec.nets().declared(change.target()).marking());
-        List<Field> pairs = new ArrayList<>();
+        List<MarkingField> pairs = new ArrayList<>();
         for (Switch.KeptPlace place : change.kept()) {
-            Field target = codec.fields(change.target()).of(place.target());
+            MarkingField target = codec.fields(change.target()).of(place.target());
             if (target.places[0] == place.target()) {
                 pairs.addAll(List.of(codec.fields(change.source()).of(place.source()), target));
                 declared[target.word] &= ~(target.mask << target.shift);
             }
         }
-        kept = pairs.toArray(Field[]::new);
+        kept = pairs.toArray(MarkingField[]::new);
     }
 
     /** Whether it keeps a running clock of the shape whose key is at a position of a {@link TreeWalk}. */
@@ -65,9 +65,9 @@ final class SwitchTable {
 
     /** Writes where it leads from a marking in which it is open, and returns that target's clock hash. */
     int writeTarget(int[] markings, int from, int[] targets, int to) {
-        Words.copy(declared, 0, targets, to, declared.length);
+        PackedWords.copy(declared, 0, targets, to, declared.length);
         for (int pair = 0; pair < kept.length; pair += 2) {
-            Field target = kept[pair + 1];
+            MarkingField target = kept[pair + 1];
             targets[to + target.word] |= kept[pair].valueIn(markings, from) << target.shift;
         }
         return codec.clockHash(targets, to);

@@ -2,7 +2,7 @@ package org.reachline.states.symbolic;
 
 import static org.reachline.states.clocks.Sets.EMPTY;
 import static org.reachline.states.clocks.Sets.INFINITY;
-import static org.reachline.states.symbolic.Layout.ZERO;
+import static org.reachline.states.symbolic.ClockLayout.ZERO;
 
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -23,7 +23,7 @@ import org.reachline.states.clocks.WaitRule;
  */
 final class Timing {
     final int id;
-    final Layout layout;
+    final ClockLayout layout;
 
     /** The layout's level at each position, and the position of each level, or -1 for zeros that stay 0. */
     final int[] levelAt;
@@ -60,7 +60,7 @@ final class Timing {
      * @param starters is null if no time passes
      * @param watched where moments are wanted though no starter is feasible. Each state's last moment always is.
      */
-    Timing(int id, ClockSets sets, Layout layout, @Nullable List<Starter> starters, List<Window> watched) {
+    Timing(int id, ClockSets sets, ClockLayout layout, @Nullable List<Starter> starters, List<Window> watched) {
         this.id = id;
         this.sets = sets;
         this.layout = layout;

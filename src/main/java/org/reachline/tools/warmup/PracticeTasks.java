@@ -8,7 +8,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.reachline.cluster.protocol.AttemptSpec;
-import org.reachline.cluster.protocol.Order;
+import org.reachline.cluster.protocol.LeaderOrder;
 import org.reachline.cluster.protocol.TaskEnding;
 import org.reachline.cluster.protocol.TaskSpec;
 import org.reachline.cluster.worker.Engine;
@@ -45,11 +45,11 @@ final class PracticeTasks implements Engine.TaskRequests {
     }
 
     @Override
-    public synchronized CompletableFuture<Order.Reply> ask(TaskSpec task, boolean needed) {
+    public synchronized CompletableFuture<LeaderOrder.Reply> ask(TaskSpec task, boolean needed) {
         wanted.add(task.run());
         CompletableFuture<TaskEnding> ending = last.thenComposeAsync(_ -> attempt(task));
         last = ending;
-        return ending.thenApply(ended -> new Order.Reply(OWNER, task.run(), ended, false));
+        return ending.thenApply(ended -> new LeaderOrder.Reply(OWNER, task.run(), ended, false));
     }
 
     @Override

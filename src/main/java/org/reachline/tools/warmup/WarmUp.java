@@ -10,8 +10,8 @@ import java.time.Duration;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import org.reachline.check.Status;
-import org.reachline.cluster.protocol.Message;
 import org.reachline.cluster.protocol.Packet;
+import org.reachline.cluster.protocol.SessionMessage;
 import org.reachline.cluster.protocol.TaskEnding;
 import org.reachline.cluster.worker.Engine;
 import org.reachline.platform.store.Cbor;
@@ -66,7 +66,7 @@ public final class WarmUp implements AutoCloseable {
         Stopwatch watch = Stopwatch.createStarted();
         try {
             // No exercise has a session with a leader.
-            List.of(Packet.class, Message.class, TaskEnding.class).forEach(Cbor::prepare);
+            List.of(Packet.class, SessionMessage.class, TaskEnding.class).forEach(Cbor::prepare);
             HeapKeeper keeper = new HeapKeeper(memoryBytes);
             BooleanSupplier undisturbed = () -> idle.getAsBoolean() && !thread.isInterrupted();
             awaitLull();

@@ -7,16 +7,16 @@ import java.util.Set;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.reachline.catalog.protocol.Group;
+import org.reachline.catalog.protocol.MemberStanding;
 import org.reachline.catalog.protocol.Origin;
 import org.reachline.catalog.protocol.Position;
 import org.reachline.catalog.protocol.Roster;
-import org.reachline.catalog.protocol.Standing;
 import org.reachline.testing.MemoryNetwork;
 
 class SurveyTest {
     private static final Group FIVE = new Group(
             1, Stream.of("a", "b", "c", "d", "e").map(MemoryNetwork::peer).toList());
-    private static final Standing OWN = standing("a", 1, 10, false, false);
+    private static final MemberStanding OWN = standing("a", 1, 10, false, false);
 
     @Test
     void aLeaderThatAMajorityOfOthersConfirmsSetsTheFloor() {
@@ -91,20 +91,20 @@ class SurveyTest {
         assertThat(candidate.forElection(8, "voter")).isEqualTo(voter.ticket());
     }
 
-    private static Survey survey(Standing... others) {
+    private static Survey survey(MemberStanding... others) {
         return new Survey(OWN, List.of(others), Set.of());
     }
 
-    private static Standing leader(String name, long term, long index) {
+    private static MemberStanding leader(String name, long term, long index) {
         return standing(name, term, index, true, true);
     }
 
-    private static Standing follower(String name, long term, long index) {
+    private static MemberStanding follower(String name, long term, long index) {
         return standing(name, term, index, true, false);
     }
 
-    private static Standing standing(String name, long term, long index, boolean admitted, boolean leads) {
-        return new Standing(
+    private static MemberStanding standing(String name, long term, long index, boolean admitted, boolean leads) {
+        return new MemberStanding(
                 MemoryNetwork.peer(name),
                 new Roster(Set.of("certificate"), false, FIVE, FIVE.start(), Set.of(), Origin.NONE),
                 FIVE,

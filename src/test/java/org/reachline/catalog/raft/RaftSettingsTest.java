@@ -18,7 +18,7 @@ class RaftSettingsTest {
         Copy copy = new Copy(Path.of("cannot-be-listed", "7"));
         Path files = RaftServers.files(copy, new Group(7, List.of(MemoryNetwork.peer("a"))));
 
-        File folder = RaftServerConfigKeys.storageDir(RaftSettings.of(copy, Tuning.DEFAULT))
+        File folder = RaftServerConfigKeys.storageDir(RaftSettings.of(copy, MemberTuning.DEFAULT))
                 .getFirst();
 
         assertThat(folder.listFiles()).containsExactly(files.getParent().toFile());

@@ -359,7 +359,7 @@ final class ConclusionTest {
     private static Conclusion concluded(String text) {
         ParsedModel parsed = ModelReader.parse(Models.sources(text));
         BuiltInProperties properties = new BuiltInProperties(parsed);
-        Agenda agenda = new Agenda(properties, List.of(), new TraceBudget(Witness.MAX_MOVES));
+        TaskPlan agenda = new TaskPlan(properties, List.of(), new TraceBudget(Witness.MAX_MOVES));
         ModelPart part = agenda.cut(agenda.plan().getFirst().entries());
         agenda.answered(
                 part,

@@ -68,7 +68,7 @@ final class OpenFaultsTest {
                         DenseModels.sampleOfWholeLanguage(seed).text(), new Random(seed));
                 ParsedModel parsed = ModelReader.parse(Models.sources(text));
                 if (PlainExplorer.tryExplore(Task.of(parsed.model()), 1_000).isPresent()) {
-                    Set<Doubt> expected = byDefinition(parsed);
+                    Set<UndecidedProperty> expected = byDefinition(parsed);
                     NoVerdictException.unlessOverBudget(() -> found(parsed, engine))
                             .ifPresent(found -> {
                                 assertThat(found).as(text).isEqualTo(expected);
@@ -80,22 +80,24 @@ final class OpenFaultsTest {
         assertThat(FAULTS).allMatch(fault -> met.count(fault) >= SEEDS / 60);
     }
 
-    private static Set<Doubt> byDefinition(ParsedModel parsed) {
+    private static Set<UndecidedProperty> byDefinition(ParsedModel parsed) {
         WholeGraph graph = new WholeGraph(parsed);
-        Set<Doubt> faults = new HashSet<>();
+        Set<UndecidedProperty> faults = new HashSet<>();
         graph.unplannedStandstills()
-                .forEach(state -> faults.add(new Doubt(Allowance.NO_STANDSTILL, state.configuration())));
-        graph.timeLocks().forEach(state -> faults.add(new Doubt(Allowance.NO_TIME_LOCK, state.configuration())));
+                .forEach(state -> faults.add(new UndecidedProperty(Allowance.NO_STANDSTILL, state.configuration())));
+        graph.timeLocks()
+                .forEach(state -> faults.add(new UndecidedProperty(Allowance.NO_TIME_LOCK, state.configuration())));
         graph.zeroTimeCycles()
-                .forEach(state -> faults.add(new Doubt(Allowance.ZERO_TIME_CYCLE, state.configuration())));
+                .forEach(state -> faults.add(new UndecidedProperty(Allowance.ZERO_TIME_CYCLE, state.configuration())));
         return faults;
     }
 
-    private static Set<Doubt> found(ParsedModel parsed, Function<byte[], Outcome> engine) {
+    private static Set<UndecidedProperty> found(ParsedModel parsed, Function<byte[], Outcome> engine) {
         Model model = parsed.model();
-        List<Doubt> doubts = IntStream.range(0, model.configurations().size())
+        List<UndecidedProperty> doubts = IntStream.range(
+                        0, model.configurations().size())
                 .boxed()
-                .flatMap(index -> FAULTS.stream().map(fault -> new Doubt(fault, index)))
+                .flatMap(index -> FAULTS.stream().map(fault -> new UndecidedProperty(fault, index)))
                 .toList();
         KeepGroups groups = new KeepGroups(model, false);
         OpenFaults faults = new OpenFaults(parsed, new TraceBudget(Witness.MAX_MOVES));
@@ -108,10 +110,10 @@ final class OpenFaultsTest {
                                     new TraceBudget(Witness.MAX_MOVES)::admit));
         }
         assertThat(faults.witnesses()).allMatch(witness -> PlainExplorer.confirms(model, witness));
-        Set<Doubt> found = new HashSet<>();
+        Set<UndecidedProperty> found = new HashSet<>();
         faults.witnesses().stream()
                 .map(Witness::goal)
-                .forEach(goal -> found.add(new Doubt(
+                .forEach(goal -> found.add(new UndecidedProperty(
                         goal.kind() == Goal.Kind.TIME_LOCK ? Allowance.NO_TIME_LOCK : Allowance.NO_STANDSTILL,
                         goal.configuration())));
         doubts.stream()

@@ -54,7 +54,7 @@ final class OverdueConclusionTest {
     private static Result.Complete concludeTooLate(String text) {
         ParsedModel parsed = ModelReader.parse(Models.sources(text));
         BuiltInProperties properties = new BuiltInProperties(parsed);
-        Agenda agenda = new Agenda(properties, List.of(), new TraceBudget(Witness.MAX_MOVES));
+        TaskPlan agenda = new TaskPlan(properties, List.of(), new TraceBudget(Witness.MAX_MOVES));
         ModelPart part = agenda.cut(agenda.plan().getFirst().entries());
         ScriptedRunner runner = new ScriptedRunner(0);
         var answer =

@@ -18,8 +18,8 @@ import org.reachline.check.Result;
 import org.reachline.check.ScriptedRunner;
 import org.reachline.explore.forward.ClockSetSpace;
 import org.reachline.explore.node.LocalExplorer;
-import org.reachline.explore.shard.Portions;
 import org.reachline.explore.shard.Sighting;
+import org.reachline.explore.shard.WorkLimits;
 import org.reachline.explore.witness.Tracer;
 import org.reachline.model.State;
 import org.reachline.model.canonical.CanonicalTask;
@@ -88,7 +88,7 @@ final class SmallLimitsTest {
 
     private Result.Complete check(ParsedModel parsed, long seed) {
         Random random = new Random(new Random(seed).nextLong());
-        Portions portions = new Portions(1 + random.nextInt(4), 32 << random.nextInt(3));
+        WorkLimits portions = new WorkLimits(1 + random.nextInt(4), 32 << random.nextInt(3));
         try (LocalExplorer explorer = new LocalExplorer(
                 folder, new MemoryPool(1 << 30), task -> new ClockSetSpace(CanonicalTask.decode(task), portions))) {
             ScriptedRunner runner = new ScriptedRunner(random.nextLong(), task -> {

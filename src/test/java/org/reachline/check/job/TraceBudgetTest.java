@@ -23,7 +23,7 @@ import org.reachline.testing.PlainExplorer;
 final class TraceBudgetTest {
     @Test
     void theLongTracesOfEarlierAnswersGiveWayToShorterOnes() {
-        Agenda agenda = answered("""
+        TaskPlan agenda = answered("""
                 configuration A { instance o : Order(100)  invariant some : o.todo }
                 configuration B { instance o : Order(80)  invariant some : o.todo }
                 configuration C { instance o : Order(60)  invariant some : o.todo }
@@ -100,8 +100,8 @@ final class TraceBudgetTest {
     }
 
     /** Answers three configurations in their order, with room for traces of 100 moves. */
-    private static Agenda answered(String configurations) {
-        Agenda agenda = new Agenda(new BuiltInProperties(parse(configurations)), List.of(), new TraceBudget(100));
+    private static TaskPlan answered(String configurations) {
+        TaskPlan agenda = new TaskPlan(new BuiltInProperties(parse(configurations)), List.of(), new TraceBudget(100));
 
         for (int entry = 0; entry < 3; entry++) {
             ModelPart part = agenda.cut(Set.of(entry));

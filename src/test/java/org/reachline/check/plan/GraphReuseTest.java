@@ -380,7 +380,7 @@ final class GraphReuseTest {
         }
 
         try (StoredResults results = new StoredResults(store)) {
-            assertThat(results.graph(Dynamics.of(task)).orElseThrow().diagrams())
+            assertThat(results.graph(TaskDynamics.of(task)).orElseThrow().diagrams())
                     .isNotEmpty();
         }
     }

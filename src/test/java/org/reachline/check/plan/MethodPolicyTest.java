@@ -21,8 +21,8 @@ final class MethodPolicyTest {
             long composed = 0;
             long searched = 0;
             while (composed < composeMillis && searched < searchMillis) {
-                Standing standing =
-                        new Standing(composed, (long) (states * composed / composeMillis), false, searched, (long)
+                RaceStanding standing =
+                        new RaceStanding(composed, (long) (states * composed / composeMillis), false, searched, (long)
                                 (states * searched / searchMillis));
                 if (searched < policy.startMillis()) {
                     searched += SLICE_MILLIS;
@@ -68,7 +68,7 @@ final class MethodPolicyTest {
     @Test
     void aNearMissSoonGetsOneMoreTrialWithASearchForItsOrder() {
         MethodPolicy first = MethodPolicy.first(true, Optional.empty());
-        Standing nearMiss = withLead(2, 2_500);
+        RaceStanding nearMiss = withLead(2, 2_500);
 
         assertThat(first.seeksOrder()).isFalse();
         assertThat(first.next(nearMiss)).isEqualTo(new MethodPolicy(true, nearMiss.searchedMillis(), 0, 2_500, true));
@@ -76,8 +76,8 @@ final class MethodPolicyTest {
         assertThat(first.next(withLead(1, 2_500)).startMillis()).isGreaterThan(3 * nearMiss.searchedMillis());
     }
 
-    private static Standing withLead(int factor, long composedMillis) {
-        return new Standing(composedMillis, factor * composedMillis * 20_000, false, 30_000, 30_000 * 20_000);
+    private static RaceStanding withLead(int factor, long composedMillis) {
+        return new RaceStanding(composedMillis, factor * composedMillis * 20_000, false, 30_000, 30_000 * 20_000);
     }
 
     @Test
@@ -103,7 +103,7 @@ final class MethodPolicyTest {
     @Test
     void noForecastKeepsAGroupIdleForLong() {
         MethodPolicy policy = MethodPolicy.first(true, Optional.of(new Forecast(true, 275_000, 1)));
-        Standing standing = new Standing(11_000, 0, false, 0, 0);
+        RaceStanding standing = new RaceStanding(11_000, 0, false, 0, 0);
 
         assertThat(policy.compositionLeadsGroups(standing)).isFalse();
         assertThat(policy.maySearch(standing, 400)).isTrue();
@@ -113,7 +113,7 @@ final class MethodPolicyTest {
     @Test
     void aGroupThatIsUnderWayIsNotStoppedForALateTrial() {
         MethodPolicy policy = MethodPolicy.first(true, Optional.of(new Forecast(false, 100_000, 40)));
-        Standing farAhead = new Standing(2_000, 10_000_000_000L, false, 400_000, 1_000_000_000);
+        RaceStanding farAhead = new RaceStanding(2_000, 10_000_000_000L, false, 400_000, 1_000_000_000);
 
         assertThat(policy.compositionLeadsGroups(farAhead)).isFalse();
         assertThat(policy.maySearch(farAhead, 40)).isTrue();
@@ -124,9 +124,9 @@ final class MethodPolicyTest {
     void noSearchStartsJustBeforeACompositionEnds() {
         MethodPolicy policy = MethodPolicy.first(true, Optional.empty());
 
-        assertThat(policy.maySearch(new Standing(4_000, 200_000_000, true, 0, 0), 1))
+        assertThat(policy.maySearch(new RaceStanding(4_000, 200_000_000, true, 0, 0), 1))
                 .isFalse();
-        assertThat(policy.maySearch(new Standing(6_000, 200_000_000, true, 0, 0), 1))
+        assertThat(policy.maySearch(new RaceStanding(6_000, 200_000_000, true, 0, 0), 1))
                 .isTrue();
     }
 
@@ -134,9 +134,9 @@ final class MethodPolicyTest {
     void aSearchIsTriedEvenBehindACompositionThatIsFarAhead() {
         MethodPolicy policy = MethodPolicy.first(true, Optional.empty());
 
-        assertThat(policy.maySearch(new Standing(10_000, Long.MAX_VALUE, false, 0, 0), 1))
+        assertThat(policy.maySearch(new RaceStanding(10_000, Long.MAX_VALUE, false, 0, 0), 1))
                 .isTrue();
-        assertThat(policy.maySearch(new Standing(10_000, Long.MAX_VALUE, false, 1_000, 1), 1))
+        assertThat(policy.maySearch(new RaceStanding(10_000, Long.MAX_VALUE, false, 1_000, 1), 1))
                 .isFalse();
     }
 }

@@ -110,8 +110,8 @@ final class WarmStoreTest {
         Task task = CanonicalTask.decode(pusher);
         try (StoredResults from = new StoredResults(store);
                 StoredResults to = new StoredResults(new MemoryStore())) {
-            List<MarkingDiagram> diagrams =
-                    new ArrayList<>(from.graph(Dynamics.of(task)).orElseThrow().diagrams());
+            List<MarkingDiagram> diagrams = new ArrayList<>(
+                    from.graph(TaskDynamics.of(task)).orElseThrow().diagrams());
             diagrams.add(new MarkingDiagram(0, MarkingDiagram.Kind.AT_REST, 1, new byte[4 << 20]));
             new GraphReuse(to, new MemoryPool(0), 0)
                     .keep(pusher, new Answer(right, Source.EXPLORED, List.of()), 0, diagrams);
@@ -143,7 +143,7 @@ final class WarmStoreTest {
         MemoryStore spoiled = new MemoryStore();
         try (StoredResults from = new StoredResults(store);
                 StoredResults to = new StoredResults(spoiled)) {
-            List<MarkingDiagram> diagrams = from.graph(Dynamics.of(CanonicalTask.decode(pusher)))
+            List<MarkingDiagram> diagrams = from.graph(TaskDynamics.of(CanonicalTask.decode(pusher)))
                     .orElseThrow()
                     .diagrams();
             new GraphReuse(to, memory, 0)

@@ -8,8 +8,8 @@ import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.reachline.check.Against;
 import org.reachline.check.Result;
+import org.reachline.check.RevisionComparison;
 import org.reachline.check.Status;
 import org.reachline.cli.exit.ExitCode;
 import org.reachline.cluster.local.LocalChecker;
@@ -61,18 +61,18 @@ final class UndecidedReportsTest {
 
     @Test
     void whatIsUndecidedIsNeitherFixedNorSurelyNew() {
-        Against mended =
+        RevisionComparison mended =
                 compare(undecided(HEALTHY), HEALTHY, check(LOCKED), LOCKED).against();
-        Against broken =
+        RevisionComparison broken =
                 compare(check(LOCKED), LOCKED, undecided(HEALTHY), HEALTHY).against();
 
         assertThat(mended.fixed()).isEmpty();
         assertThat(mended.unchecked()).containsExactly("no_time_lock in Cell");
-        assertThat(broken.verdict(Status.COMPLETE)).isEqualTo(Against.Verdict.UNSURE);
+        assertThat(broken.verdict(Status.COMPLETE)).isEqualTo(RevisionComparison.Verdict.UNSURE);
     }
 
     private static Result compare(Result result, String text, Result old, String oldText) {
-        return Against.add(result, old, Models.sources(text).withAgainst(Models.sources(oldText)));
+        return RevisionComparison.add(result, old, Models.sources(text).withAgainst(Models.sources(oldText)));
     }
 
     private Result undecided(String text) {

@@ -16,7 +16,7 @@ import org.reachline.check.job.DriverThreads;
 import org.reachline.check.plan.Planner;
 import org.reachline.cluster.Submission;
 import org.reachline.cluster.protocol.JobSpec;
-import org.reachline.cluster.protocol.Order;
+import org.reachline.cluster.protocol.LeaderOrder;
 import org.reachline.cluster.protocol.TaskSpec;
 import org.reachline.cluster.worker.Engine;
 import org.reachline.model.language.Sources;
@@ -78,7 +78,7 @@ class ClusterJobTest {
 
     private final class Unanswered implements Engine.TaskRequests {
         @Override
-        public CompletableFuture<Order.Reply> ask(TaskSpec task, boolean needed) {
+        public CompletableFuture<LeaderOrder.Reply> ask(TaskSpec task, boolean needed) {
             if (asked.add(task.run()) && asked.size() == 2) {
                 askedTwice.complete(null);
             }

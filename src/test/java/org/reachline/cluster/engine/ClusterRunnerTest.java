@@ -14,7 +14,7 @@ import org.reachline.check.Answer;
 import org.reachline.check.Source;
 import org.reachline.check.TaskRun;
 import org.reachline.check.plan.Planner;
-import org.reachline.cluster.protocol.Order;
+import org.reachline.cluster.protocol.LeaderOrder;
 import org.reachline.cluster.protocol.Packed;
 import org.reachline.cluster.protocol.TaskEnding;
 import org.reachline.cluster.protocol.TaskSpec;
@@ -34,11 +34,11 @@ final class ClusterRunnerTest {
     private final List<String> runs = new ArrayList<>();
     private final List<String> confirmed = new ArrayList<>();
     private final List<String> withdrawn = new ArrayList<>();
-    private final List<CompletableFuture<Order.Reply>> replies = new ArrayList<>();
+    private final List<CompletableFuture<LeaderOrder.Reply>> replies = new ArrayList<>();
 
     private final Engine.TaskRequests leader = new Engine.TaskRequests() {
         @Override
-        public CompletableFuture<Order.Reply> ask(TaskSpec spec, boolean needed) {
+        public CompletableFuture<LeaderOrder.Reply> ask(TaskSpec spec, boolean needed) {
             runs.add(spec.run());
             replies.add(new CompletableFuture<>());
             return replies.getLast();
@@ -176,7 +176,7 @@ final class ClusterRunnerTest {
     private void reply(boolean shared, boolean askedForGraph) {
         Answer answer = new Answer(PlainExplorer.explore(CanonicalTask.decode(task)), Source.EXPLORED, List.of());
         replies.getLast()
-                .complete(new Order.Reply(
+                .complete(new LeaderOrder.Reply(
                         "job",
                         runs.getLast(),
                         new TaskEnding.Answered(1, Packed.ofCargo(answer), askedForGraph),

@@ -14,14 +14,14 @@ import org.reachline.catalog.CatalogMember;
 import org.reachline.catalog.protocol.Listing;
 import org.reachline.check.Status;
 import org.reachline.cluster.Submission;
-import org.reachline.cluster.protocol.Environment;
+import org.reachline.cluster.protocol.ClusterEnvironment;
 import org.reachline.cluster.protocol.JobSpec;
 import org.reachline.cluster.protocol.Packet;
 import org.reachline.platform.transport.Peer;
 import org.reachline.testing.MemoryNetwork;
 
 /** A ledger on a real catalog of one member, with clocks that the test moves. For one thread. */
-final class TestLedger implements Environment, AutoCloseable {
+final class TestLedger implements ClusterEnvironment, AutoCloseable {
     private static final Duration STEP = Duration.ofSeconds(5);
 
     final Catalog.Lead lead;

@@ -6,12 +6,12 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.reachline.cluster.jobs.CheckpointLedger;
-import org.reachline.cluster.jobs.Numbering;
+import org.reachline.cluster.jobs.LeadNumbering;
 import org.reachline.cluster.protocol.AttemptSpec;
-import org.reachline.cluster.protocol.Frame;
-import org.reachline.cluster.protocol.Order;
+import org.reachline.cluster.protocol.LeaderOrder;
 import org.reachline.cluster.protocol.Packet;
 import org.reachline.cluster.protocol.Report;
+import org.reachline.cluster.protocol.SessionFrame;
 import org.reachline.cluster.protocol.TaskEnding;
 import org.reachline.cluster.protocol.Vitals;
 import org.reachline.platform.store.Cbor;
@@ -46,22 +46,22 @@ final class FenceWatch {
         this.time = time;
     }
 
-    void sending(Frame<Order> frame) {
+    void sending(SessionFrame<LeaderOrder> frame) {
         long term = termOf(frame);
-        for (Order order : frame.messages()) {
-            if (order instanceof Order.Start(AttemptSpec attempt, var _)) {
+        for (LeaderOrder order : frame.messages()) {
+            if (order instanceof LeaderOrder.Start(AttemptSpec attempt, var _)) {
                 latest.merge(
                         new RunInTerm(attempt.task().run(), term),
                         new Started(attempt.number(), time.steps()),
                         (known, next) -> next.attempt() > known.attempt() ? next : known);
-            } else if (order instanceof Order.Reply reply && reply.ending() instanceof TaskEnding.Answered) {
+            } else if (order instanceof LeaderOrder.Reply reply && reply.ending() instanceof TaskEnding.Answered) {
                 accepting(reply, term);
             }
         }
     }
 
     /** Notes which answers reach a leader before it replaces their attempt. It may pass those on at any later time. */
-    void arriving(Frame<Report> frame) {
+    void arriving(SessionFrame<Report> frame) {
         if (frame.first() > reportsInOrder.getOrDefault(frame.session(), 0L)) {
             // A leader drops what follows a gap, so only a later copy counts.
             return;
@@ -89,7 +89,7 @@ final class FenceWatch {
                 byte[] answer = Cbor.read(Arrays.copyOfRange(value, 1, value.length), Note.class)
                         .answer();
                 if (answer != null) {
-                    notedInTerm.merge(accepting(Cbor.read(answer, Order.Reply.class), term), term, Math::min);
+                    notedInTerm.merge(accepting(Cbor.read(answer, LeaderOrder.Reply.class), term), term, Math::min);
                 }
             }
         });
@@ -99,7 +99,7 @@ final class FenceWatch {
      * Gives each report the number of its run's latest attempt, which is what a leader with no fence would take it for.
      */
     Packet disguise(Packet packet) {
-        if (!(packet instanceof Packet.Reports(Frame<Report> frame, Vitals vitals))) {
+        if (!(packet instanceof Packet.Reports(SessionFrame<Report> frame, Vitals vitals))) {
             return packet;
         }
         List<Report> reports = frame.messages().stream()
@@ -111,11 +111,12 @@ final class FenceWatch {
                     default -> report;
                 })
                 .toList();
-        return new Packet.Reports(new Frame<>(frame.session(), frame.received(), frame.first(), reports), vitals);
+        return new Packet.Reports(
+                new SessionFrame<>(frame.session(), frame.received(), frame.first(), reports), vitals);
     }
 
     /** Checks an answer that a leader passes on or records, and returns its attempt. */
-    private long accepting(Order.Reply reply, long term) {
+    private long accepting(LeaderOrder.Reply reply, long term) {
         long attempt = ((TaskEnding.Answered) reply.ending())
                 .answer()
                 .unpack(SimulatedAttempt.Count.class)
@@ -128,7 +129,7 @@ final class FenceWatch {
         return attempt;
     }
 
-    private long latest(String run, Frame<?> frame, long otherwise) {
+    private long latest(String run, SessionFrame<?> frame, long otherwise) {
         return latest.getOrDefault(new RunInTerm(run, termOf(frame)), new Started(otherwise, 0))
                 .attempt();
     }
@@ -138,7 +139,7 @@ final class FenceWatch {
         return newest != null && newest.attempt() > attempt && newest.step() < time.steps();
     }
 
-    private static long termOf(Frame<?> frame) {
-        return frame.session() >> Numbering.COUNT_BITS;
+    private static long termOf(SessionFrame<?> frame) {
+        return frame.session() >> LeadNumbering.COUNT_BITS;
     }
 }

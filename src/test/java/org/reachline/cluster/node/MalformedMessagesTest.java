@@ -16,10 +16,10 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.reachline.cluster.ClusterFile;
 import org.reachline.cluster.protocol.Channel;
-import org.reachline.cluster.protocol.Frame;
-import org.reachline.cluster.protocol.Order;
+import org.reachline.cluster.protocol.LeaderOrder;
 import org.reachline.cluster.protocol.Packet;
 import org.reachline.cluster.protocol.Report;
+import org.reachline.cluster.protocol.SessionFrame;
 import org.reachline.platform.store.Cbor;
 import org.reachline.platform.transport.NettyTransport;
 import org.reachline.platform.transport.Peer;
@@ -58,7 +58,7 @@ class MalformedMessagesTest {
 
     @Test
     void aFrameThatAcknowledgesWhatWasNeverSentIsDropped() {
-        Frame<Order> frame = new Frame<>(1, 7, 0, List.of(new Order.DropJob("j")));
+        SessionFrame<LeaderOrder> frame = new SessionFrame<>(1, 7, 0, List.of(new LeaderOrder.DropJob("j")));
 
         assertThat(new Channel<Report>(1).receive(frame, 0)).isEmpty();
     }
@@ -67,9 +67,9 @@ class MalformedMessagesTest {
         List<byte[]> messages = new ArrayList<>(List.of(new byte[] {(byte) 0xf6}, Cbor.write(Map.of()), new byte[0]));
         for (Class<?> family : List.of(
                 Packet.class,
-                Request.class,
+                ClientRequest.class,
                 Class.forName("org.reachline.platform.store.StoreRequest"),
-                org.reachline.catalog.protocol.Request.class)) {
+                org.reachline.catalog.protocol.CatalogRequest.class)) {
             for (Class<?> kind : family.getPermittedSubclasses()) {
                 messages.add(Cbor.write(Map.of("@type", kind.getSimpleName())));
             }

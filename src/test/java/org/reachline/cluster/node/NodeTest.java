@@ -43,8 +43,8 @@ import org.reachline.cluster.UnknownJobException;
 import org.reachline.cluster.protocol.JobService;
 import org.reachline.cluster.protocol.JobSpec;
 import org.reachline.cluster.protocol.JobUpdates;
-import org.reachline.cluster.protocol.Message;
 import org.reachline.cluster.protocol.PackedSources;
+import org.reachline.cluster.protocol.SessionMessage;
 import org.reachline.model.language.Sources;
 import org.reachline.model.task.CheckOptions;
 import org.reachline.model.task.Share;
@@ -142,7 +142,7 @@ class NodeTest {
 
     @Test
     void aSubmissionThatCanNeverBeTakenIsToldApartFromOverload() {
-        byte[] noise = new byte[Message.MAX_CARGO_BYTES + 1];
+        byte[] noise = new byte[SessionMessage.MAX_CARGO_BYTES + 1];
         new SplittableRandom(1).nextBytes(noise);
         assertThatThrownBy(() -> submit(new Sources("m", Map.of("m", noise)), CheckOptions.DEFAULT))
                 .hasCauseInstanceOf(TooLargeException.class);

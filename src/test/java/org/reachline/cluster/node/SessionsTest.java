@@ -13,7 +13,7 @@ import org.reachline.cluster.ClusterStatus;
 import org.reachline.cluster.ConflictException;
 import org.reachline.cluster.RefusedException;
 import org.reachline.cluster.Submission;
-import org.reachline.cluster.leader.Desk;
+import org.reachline.cluster.leader.ClientRequestHandler;
 import org.reachline.cluster.protocol.JobSpec;
 import org.reachline.model.task.CheckOptions;
 import org.reachline.platform.transport.Peer;
@@ -150,7 +150,7 @@ class SessionsTest {
         Simulation cluster = Simulation.settled(5);
         cluster.nodes.getLast().crash();
         cluster.time.pass(10_000);
-        Desk desk = cluster.node(cluster.catalog.leader())
+        ClientRequestHandler desk = cluster.node(cluster.catalog.leader())
                 .life()
                 .roles
                 .term()

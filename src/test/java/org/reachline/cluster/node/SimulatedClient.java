@@ -12,7 +12,7 @@ import org.reachline.cluster.RefusedException;
 import org.reachline.cluster.Submission;
 import org.reachline.cluster.UnavailableException;
 import org.reachline.cluster.UnknownJobException;
-import org.reachline.cluster.leader.Desk;
+import org.reachline.cluster.leader.ClientRequestHandler;
 import org.reachline.cluster.protocol.JobSpec;
 import org.reachline.cluster.protocol.Packed;
 import org.reachline.model.language.Sources;
@@ -74,7 +74,7 @@ final class SimulatedClient {
         }
     }
 
-    private void ask(Desk desk) {
+    private void ask(ClientRequestHandler desk) {
         if (acknowledged) {
             boolean askedAfterEnd = result.isPresent();
             var _ = (cancelling ? desk.cancel(job.id()) : desk.result(job.id()))

@@ -12,7 +12,7 @@ import org.reachline.check.Status;
 import org.reachline.cluster.protocol.AttemptSpec;
 import org.reachline.cluster.protocol.JobEnding;
 import org.reachline.cluster.protocol.JobSpec;
-import org.reachline.cluster.protocol.Order;
+import org.reachline.cluster.protocol.LeaderOrder;
 import org.reachline.cluster.protocol.TaskEnding;
 import org.reachline.cluster.protocol.TaskSpec;
 import org.reachline.cluster.protocol.Vitals;
@@ -91,14 +91,14 @@ final class SimulatedEngine implements Engine {
     }
 
     private CompletableFuture<JobEnding> pursue(JobSpec job, TaskRequests requests) {
-        List<CompletableFuture<Order.Reply>> replies = new ArrayList<>();
+        List<CompletableFuture<LeaderOrder.Reply>> replies = new ArrayList<>();
         for (SimulatedTask task : Cbor.read(job.unpack().sources().files().get("main"), SimulatedTask[].class)) {
             if (!task.entered() && !simulation.speculating) {
                 continue;
             }
             TaskSpec spec = TaskSpec.of(
                     Cbor.write(task), job.options(), job.options().reuse() ? "" : job.id(), task.estimate());
-            CompletableFuture<Order.Reply> reply = requests.ask(spec, task.entered());
+            CompletableFuture<LeaderOrder.Reply> reply = requests.ask(spec, task.entered());
             if (task.entered()) {
                 replies.add(reply);
             } else {
@@ -110,10 +110,10 @@ final class SimulatedEngine implements Engine {
                         job, replies.stream().map(CompletableFuture::join).toList())));
     }
 
-    private Result result(JobSpec job, List<Order.Reply> replies) {
+    private Result result(JobSpec job, List<LeaderOrder.Reply> replies) {
         long states = 0;
         long explored = 0;
-        for (Order.Reply reply : replies) {
+        for (LeaderOrder.Reply reply : replies) {
             if (!(reply.ending() instanceof TaskEnding.Answered answered)) {
                 return new Result.Unanswered(
                         job.model(), job.id(), Status.FAILED, reply.ending().toString());

@@ -9,10 +9,10 @@ import java.util.Optional;
 import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import org.reachline.cluster.protocol.Environment;
+import org.reachline.cluster.protocol.ClusterEnvironment;
 import org.reachline.cluster.protocol.Packet;
 import org.reachline.cluster.protocol.Report;
-import org.reachline.cluster.worker.Worker;
+import org.reachline.cluster.worker.NodeWorker;
 import org.reachline.platform.transport.Peer;
 
 /** A machine with a disk, and the real {@link Roles} in a process that can be paused, killed and started again. */
@@ -105,13 +105,13 @@ final class SimulatedNode {
     }
 
     /** One process. Its events run in order, and not while it is paused. */
-    final class Life implements Environment {
+    final class Life implements ClusterEnvironment {
         final Roles roles;
 
         /** The threads that each attempt has here. */
         final Map<SimulatedAttempt, Integer> seated = new HashMap<>();
 
-        private final Worker worker;
+        private final NodeWorker worker;
         private final Queue<Runnable> ready = new ArrayDeque<>();
         private boolean alive = true;
         private long pausedUntilMillis;
@@ -120,7 +120,7 @@ final class SimulatedNode {
         private boolean hungUp;
 
         private Life() {
-            worker = new Worker(
+            worker = new NodeWorker(
                     new Report.Hello(peer, threads, memoryBytes(), release, retentionMillis),
                     simulation.members,
                     simulation.time.random.nextLong(),

@@ -192,7 +192,7 @@ class AllocatorTest {
             long stateMillis,
             long steadyMillis) {
         Outlook outlook = new Outlook(expectedMillis, progress.cpuMillis(), new SpeedUp(1e-6));
-        return new Demand(owner, needed, outlook, progress, 1, heldCores, 0, stateMillis, steadyMillis, Turn.FIRST);
+        return new Demand(owner, needed, outlook, progress, 1, heldCores, 0, stateMillis, steadyMillis, TaskTurn.FIRST);
     }
 
     private static Demand waitingPerPeer(double waiting, Demand linear) {
@@ -208,7 +208,7 @@ class AllocatorTest {
                 0,
                 linear.stateMillis(),
                 linear.steadyMillis(),
-                Turn.FIRST);
+                TaskTurn.FIRST);
     }
 
     private static Demand lost(Demand running) {
@@ -222,7 +222,7 @@ class AllocatorTest {
                 running.heldCores(),
                 0,
                 0,
-                Turn.FIRST);
+                TaskTurn.FIRST);
     }
 
     private static Demand waiting(String owner, double cpuSeconds) {

@@ -22,7 +22,7 @@ class TurnMeterTest {
         assertThat(turnAfterRestoring(21_000).millis(3_000)).isEqualTo(80_000);
     }
 
-    private Turn turnAfterRestoring(long millis) {
+    private TaskTurn turnAfterRestoring(long millis) {
         meter.beginAttempt();
         meter.spend(Phase.RESTORING, millis);
         return meter.turn();

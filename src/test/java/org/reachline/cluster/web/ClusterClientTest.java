@@ -311,6 +311,6 @@ class ClusterClientTest {
         List<Peer> members = IntStream.of(apiPorts)
                 .mapToObj(port -> new Peer("n" + port, "127.0.0.1", port - 1, "here"))
                 .toList();
-        return new ClusterClient(new ClusterFile(1, members, credentials), new Patience(nanoClock));
+        return new ClusterClient(new ClusterFile(1, members, credentials), new ClientPatience(nanoClock));
     }
 }

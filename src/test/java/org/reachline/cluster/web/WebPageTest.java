@@ -29,8 +29,8 @@ import org.openqa.selenium.WebElement;
 import org.openqa.selenium.chrome.ChromeDriver;
 import org.openqa.selenium.chrome.ChromeDriverService;
 import org.openqa.selenium.chrome.ChromeOptions;
-import org.reachline.check.Against;
 import org.reachline.check.Result;
+import org.reachline.check.RevisionComparison;
 import org.reachline.check.Status;
 import org.reachline.cluster.Submission;
 import org.reachline.cluster.local.LocalChecker;
@@ -83,7 +83,9 @@ class WebPageTest {
             Sources compared = JOBS.submissions.get("revised").sources().withAgainst(Models.sources(Models.PUSHER));
             JOBS.submissions.put(
                     "revised", new Submission("revised", "adam", "r1/main.tnces", compared, CheckOptions.DEFAULT));
-            JOBS.results.put("revised", Against.add(JOBS.results.get("revised"), JOBS.results.get("pusher"), compared));
+            JOBS.results.put(
+                    "revised",
+                    RevisionComparison.add(JOBS.results.get("revised"), JOBS.results.get("pusher"), compared));
             add(checker, "many", "r10/main.tnces", manyConfigurations());
             add(checker, "broken", "broken.tnces", "import \"" + MARKUP + "\"");
             CheckOptions failFast = new CheckOptions(false, CheckOptions.Method.AUTO, 0, 1_000, true, 5_000);
@@ -225,7 +227,7 @@ class WebPageTest {
     @Test
     void aJobThatStoppedAtAKnownPropertyIsUnsureAndShowsItsOwnerAndCause() {
         Sources sources = Models.sources(STANDSTILL);
-        addStandstill(Against.add(stoppedAtStandstill, standstill, sources.withAgainst(sources)));
+        addStandstill(RevisionComparison.add(stoppedAtStandstill, standstill, sources.withAgainst(sources)));
 
         open("/");
         assertThat(find(".tiles").getText()).contains("1\nunsure", "0\nnothing new");
@@ -241,8 +243,8 @@ class WebPageTest {
     @Test
     void aRevisionThatChecksLessIsUnsure() {
         Sources old = Models.sources(STANDSTILL + "\nproperty gone : AG 1 < 2");
-        addStandstill(
-                Against.add(standstill, standstill, Models.sources(STANDSTILL).withAgainst(old)));
+        addStandstill(RevisionComparison.add(
+                standstill, standstill, Models.sources(STANDSTILL).withAgainst(old)));
 
         open("/");
         assertThat(find(".tiles").getText()).contains("1\nunsure");
@@ -496,7 +498,7 @@ class WebPageTest {
     private void addCompared(String old, String revised) {
         Sources sources = Models.sources(revised).withAgainst(Models.sources(old));
         addJob(sources);
-        JOBS.results.put("job", Against.add(JOBS.results.get("job"), resultOf(sources.against()), sources));
+        JOBS.results.put("job", RevisionComparison.add(JOBS.results.get("job"), resultOf(sources.against()), sources));
     }
 
     private void addJob(Sources sources) {

@@ -18,7 +18,7 @@ class ForestTest {
 
     private final Forest forest = new Forest(new Meter(List.of(), () -> {}), 1 << 14);
     private final Relations relations = new Relations(forest);
-    private final Images images = new Images(forest);
+    private final RelationImages images = new RelationImages(forest);
     private final SplittableRandom random = new SplittableRandom(1);
 
     @Test

@@ -13,10 +13,10 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.reachline.explore.forward.ClockSetSpace;
 import org.reachline.explore.shard.BackwardShards;
-import org.reachline.explore.shard.Portions;
 import org.reachline.explore.shard.SetOrder;
 import org.reachline.explore.shard.ShardMap;
 import org.reachline.explore.shard.Shards;
+import org.reachline.explore.shard.WorkLimits;
 import org.reachline.model.Claim;
 import org.reachline.model.Model;
 import org.reachline.model.Move;
@@ -134,7 +134,7 @@ class OwnedSetsTest {
         long roomToSeekBytes = Long.MAX_VALUE;
 
         Owners(Task task, int count) {
-            ClockSetSpace space = new ClockSetSpace(task, new Portions(16, 1 << 10));
+            ClockSetSpace space = new ClockSetSpace(task, new WorkLimits(16, 1 << 10));
             ShardMap map = ShardMap.even(new byte[0], count);
             List<Shards> forward = new ArrayList<>();
             for (int self = 0; self < count; self++) {

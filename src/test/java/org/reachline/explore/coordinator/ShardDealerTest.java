@@ -9,7 +9,7 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import org.reachline.explore.message.Seat;
+import org.reachline.explore.message.SearchParty;
 import org.reachline.explore.shard.Division;
 import org.reachline.explore.shard.ShardMap;
 import org.reachline.platform.transport.Peer;
@@ -42,9 +42,9 @@ class ShardDealerTest {
 
     @Test
     void everyNodeGetsAnEqualPartOfEachGroupAndANewcomerMovesOnlyItsOwn() {
-        List<Seat> owners = Streams.mapWithIndex(
+        List<SearchParty> owners = Streams.mapWithIndex(
                         Stream.of("a", "a", "a", "b", "c", "d"),
-                        (node, number) -> new Seat((int) number, MemoryNetwork.peer(node)))
+                        (node, number) -> new SearchParty((int) number, MemoryNetwork.peer(node)))
                 .toList();
         short[] before = ShardDealer.dealEqually(owners.subList(0, 5)).owners();
 

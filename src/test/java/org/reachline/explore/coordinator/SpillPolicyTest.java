@@ -5,8 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.common.reflect.Reflection;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.reachline.explore.group.Environment;
-import org.reachline.explore.group.Session;
+import org.reachline.explore.group.SearchEnvironment;
+import org.reachline.explore.group.SearchSession;
 import org.reachline.explore.message.Plan;
 import org.reachline.model.task.Progress;
 import org.reachline.platform.memory.MemoryPool;
@@ -26,9 +26,9 @@ final class SpillPolicyTest {
 
     private static boolean goesToDisk(long states, long frontier) {
         MemoryPool memory = new MemoryPool(64 << 20);
-        Environment onlyMemory = Reflection.newProxy(Environment.class, (_, _, _) -> memory);
+        SearchEnvironment onlyMemory = Reflection.newProxy(SearchEnvironment.class, (_, _, _) -> memory);
         Plan plan = new Plan(new byte[0], MemoryNetwork.peer("a"), List.of());
-        return new SpillPolicy(new Session(onlyMemory, "run", 1, plan, _ -> {}), () -> true)
+        return new SpillPolicy(new SearchSession(onlyMemory, "run", 1, plan, _ -> {}), () -> true)
                 .ranOutOfMemory(new Progress(states, frontier, Progress.Phase.SEARCHING, 0, 1, 0));
     }
 }

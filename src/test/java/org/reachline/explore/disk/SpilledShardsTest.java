@@ -19,12 +19,12 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import org.reachline.explore.forward.ClockSetSpace;
-import org.reachline.explore.group.Limits;
+import org.reachline.explore.group.SearchLimits;
 import org.reachline.explore.shard.MemoryShards;
-import org.reachline.explore.shard.Portions;
 import org.reachline.explore.shard.Scout;
 import org.reachline.explore.shard.ShardMap;
 import org.reachline.explore.shard.StateSpace;
+import org.reachline.explore.shard.WorkLimits;
 import org.reachline.explore.untimed.PackedSpace;
 import org.reachline.model.task.Task;
 import org.reachline.platform.failure.NoVerdictException;
@@ -39,7 +39,7 @@ import org.reachline.testing.Models;
 class SpilledShardsTest {
     private final MemoryPool pool = new MemoryPool(2 << 20);
     private final MemoryFiles files = new MemoryFiles();
-    private int freeSwaps = Limits.DEFAULT.freeSwaps();
+    private int freeSwaps = SearchLimits.DEFAULT.freeSwaps();
     private int turns;
     private IntConsumer beforeTurn = _ -> {};
 
@@ -193,7 +193,7 @@ class SpilledShardsTest {
                   transition close : open + 300 * count -> closing
                   transition sealed : closing[20, 24] -> open }
                 configuration Plant { instance line : Line }
-                """)), new Portions(1 << 10, 1 << 12));
+                """)), new WorkLimits(1 << 10, 1 << 12));
         Scout scout =
                 space.scout(space.chooseEncoding(), new MemoryPool(256 << 20)).orElseThrow();
         try (scout) {
@@ -213,7 +213,7 @@ class SpilledShardsTest {
                         + IntStream.range(0, count)
                                 .mapToObj("instance c%d : Counter"::formatted)
                                 .collect(Collectors.joining("\n", "configuration C { ", " }"))));
-        return asSets ? new ClockSetSpace(task, new Portions(1 << 15, 1 << 16)) : new PackedSpace(task);
+        return asSets ? new ClockSetSpace(task, new WorkLimits(1 << 15, 1 << 16)) : new PackedSpace(task);
     }
 
     private Tally explore(StateSpace space) {

@@ -16,9 +16,9 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.reachline.explore.shard.Division;
-import org.reachline.explore.shard.Portions;
 import org.reachline.explore.shard.ShardMap;
 import org.reachline.explore.shard.Shards;
+import org.reachline.explore.shard.WorkLimits;
 import org.reachline.explore.tables.ShardFunction;
 import org.reachline.model.task.Share;
 import org.reachline.model.task.Task;
@@ -160,7 +160,7 @@ class ClockSetShardsTest {
     }
 
     private static Shards newOwner(long bytes, int ownerCount, int self) {
-        Shards shards = new ClockSetSpace(LOOP, new Portions(1 << 11, 1 << 12))
+        Shards shards = new ClockSetSpace(LOOP, new WorkLimits(1 << 11, 1 << 12))
                 .newShards(new byte[0], new MemoryPool(bytes), bytes + self);
         shards.assign(ShardMap.even(new byte[0], ownerCount), self);
         return shards;

@@ -12,11 +12,11 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
-import org.reachline.explore.shard.Portions;
 import org.reachline.explore.shard.Scout;
 import org.reachline.explore.shard.ShardMap;
 import org.reachline.explore.shard.Shards;
 import org.reachline.explore.shard.Stretches;
+import org.reachline.explore.shard.WorkLimits;
 import org.reachline.explore.tables.ShardFunction;
 import org.reachline.model.task.Task;
 import org.reachline.platform.memory.MemoryAccount;
@@ -30,7 +30,7 @@ import org.reachline.testing.Models;
 
 /** Lines whose counters make a long cycle, searched from seeds and in regions, against the search without those. */
 class DeepSearchTest {
-    private static final Portions PORTIONS = new Portions(1 << 10, 1 << 12);
+    private static final WorkLimits PORTIONS = new WorkLimits(1 << 10, 1 << 12);
     private static final byte[] PLAIN = {};
 
     /** Labels come in rolls of 101, and bottles leave in pallets of 300. */

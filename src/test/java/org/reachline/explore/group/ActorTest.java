@@ -5,15 +5,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.reachline.explore.message.Message;
+import org.reachline.explore.message.SearchMessage;
 
 class ActorTest {
     @Test
     void aDefectInHandlingAFailureEndsTheActorAndSparesItsThread() {
-        List<Message.Failure> failures = new ArrayList<>();
+        List<SearchMessage.Failure> failures = new ArrayList<>();
         Actor actor = new Actor() {
             @Override
-            protected void receive(Message message) {}
+            protected void receive(SearchMessage message) {}
 
             @Override
             protected long advance() {
@@ -21,7 +21,7 @@ class ActorTest {
             }
 
             @Override
-            protected void fail(Message.Failure failure) {
+            protected void fail(SearchMessage.Failure failure) {
                 failures.add(failure);
                 if (failures.size() == 1) {
                     throw new IllegalStateException("while explaining it");
@@ -31,6 +31,6 @@ class ActorTest {
         };
 
         assertThat(actor.doWork()).isEqualTo(Actor.ENDED);
-        assertThat(failures).extracting(Message.Failure::defect).containsExactly(false, true);
+        assertThat(failures).extracting(SearchMessage.Failure::defect).containsExactly(false, true);
     }
 }

@@ -24,8 +24,8 @@ import org.reachline.explore.CheckpointLog;
 import org.reachline.explore.Exploration;
 import org.reachline.explore.InterruptedAttemptException;
 import org.reachline.explore.message.Envelope;
-import org.reachline.explore.message.Message;
-import org.reachline.explore.message.Order;
+import org.reachline.explore.message.SearchMessage;
+import org.reachline.explore.message.WaveOrder;
 import org.reachline.model.task.Outcome;
 import org.reachline.model.task.Progress;
 import org.reachline.platform.memory.MemoryPool;
@@ -147,8 +147,8 @@ class NodeExplorerTest {
         CompletableFuture<Void> lost = new CompletableFuture<>();
         Transport losingDismissed = Reflection.newProxy(Transport.class, (_, method, arguments) -> {
             if (method.getName().equals("send")
-                    && Cbor.read((byte[]) arguments[2], Envelope.class).message() instanceof Message.Wave wave
-                    && wave.order() instanceof Order.Leave
+                    && Cbor.read((byte[]) arguments[2], Envelope.class).message() instanceof SearchMessage.Wave wave
+                    && wave.order() instanceof WaveOrder.Leave
                     && lost.complete(null)) {
                 network.leave("b");
             }

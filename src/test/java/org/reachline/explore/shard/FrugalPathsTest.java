@@ -50,7 +50,7 @@ class FrugalPathsTest {
     void statesThatExceedTheMemoryManyTimesCostNoPath(boolean timed, int kibibytes) {
         int tokens = timed ? 50 : 80;
         Task task = Task.of(Models.parse(tradingCounters(tokens, timed ? "[0, 5]" : "")));
-        StateSpace space = timed ? new ClockSetSpace(task, Portions.DEFAULT) : new PackedSpace(task);
+        StateSpace space = timed ? new ClockSetSpace(task, WorkLimits.DEFAULT) : new PackedSpace(task);
         byte[] encoding = timed ? new byte[MarkingCodec.WIDEST] : fittingEncoding(space, space.chooseEncoding());
         MemoryPool memory = new MemoryPool(1024L * kibibytes);
         MemoryFiles files = new MemoryFiles();
@@ -121,8 +121,8 @@ class FrugalPathsTest {
             """.formatted(tokens, window, tokens - 2);
     }
 
-    private static Portions portions(long seed) {
-        return new Portions(1 << 10, 16 << seed % 9);
+    private static WorkLimits portions(long seed) {
+        return new WorkLimits(1 << 10, 16 << seed % 9);
     }
 
     private static byte[] fittingEncoding(StateSpace space, byte[] encoding) {

@@ -11,7 +11,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.reachline.cluster.policy.RunHistory;
 import org.reachline.explore.Exploration;
 import org.reachline.explore.forward.ClockSetSpace;
-import org.reachline.explore.shard.Portions;
+import org.reachline.explore.shard.WorkLimits;
 import org.reachline.model.task.Estimate;
 import org.reachline.model.task.Progress;
 import org.reachline.model.task.Task;
@@ -84,7 +84,7 @@ class BusyWorkerTest {
     void aCountIsStuckOnlyIfItsWorkerHangs(int nodes, boolean hangs) {
         Simulation world = new Simulation(0, task, 0, nodes);
         world.space =
-                new SmallSpace(new ClockSetSpace(task, new Portions(2, 32)), 1, 0, true, (_, _) -> Optional.empty());
+                new SmallSpace(new ClockSetSpace(task, new WorkLimits(2, 32)), 1, 0, true, (_, _) -> Optional.empty());
         Exploration exploration = world.startCalmly(world.peers, List.of());
         runUntil(world, exploration, Progress.Phase.COUNTING);
         SimulatedNode node = world.node(world.peers.getLast());

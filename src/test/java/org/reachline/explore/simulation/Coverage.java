@@ -16,10 +16,10 @@ import java.util.stream.IntStream;
 import org.reachline.explore.forward.ClockSetSpace;
 import org.reachline.explore.message.Batch;
 import org.reachline.explore.message.Envelope;
-import org.reachline.explore.message.Message;
 import org.reachline.explore.message.Note;
-import org.reachline.explore.message.Order;
-import org.reachline.explore.message.Seat;
+import org.reachline.explore.message.SearchMessage;
+import org.reachline.explore.message.SearchParty;
+import org.reachline.explore.message.WaveOrder;
 import org.reachline.explore.shard.SetOrder;
 import org.reachline.property.SetOperation;
 
@@ -69,7 +69,7 @@ final class Coverage {
     private final Set<Long> inRounds = new HashSet<>();
     private final Set<Long> inStretches = new HashSet<>();
     private final Set<Long> judging = new HashSet<>();
-    private final Map<Long, Order.Assign> assignments = new HashMap<>();
+    private final Map<Long, WaveOrder.Assign> assignments = new HashMap<>();
 
     Coverage(Simulation world) {
         this.world = world;
@@ -83,12 +83,12 @@ final class Coverage {
 
     /** Sees the messages between nodes. */
     void sending(Envelope envelope) {
-        if (envelope.message() instanceof Message.Report report) {
+        if (envelope.message() instanceof SearchMessage.Report report) {
             note(Feature.LOST_A_FILE, !report.status().notesOf(Note.Lost.class).isEmpty());
             note(
                     Feature.WIDENED_TIMED,
                     isTimed() && !report.status().notesOf(Note.Outgrown.class).isEmpty());
-        } else if (envelope.message() instanceof Message.Bundle bundle) {
+        } else if (envelope.message() instanceof SearchMessage.Bundle bundle) {
             if (bundle.stageEnd() != null) {
                 lastRounds.put(bundle.epoch(), bundle.stageEnd().owner(), bundle.round());
             }
@@ -101,7 +101,7 @@ final class Coverage {
             note(
                     Feature.USED_GRID,
                     bundle.batches().stream().map(Batch::owner).distinct().count() > 1);
-        } else if (envelope.message() instanceof Message.Wave wave) {
+        } else if (envelope.message() instanceof SearchMessage.Wave wave) {
             see(envelope, wave.order());
         }
     }
@@ -110,8 +110,8 @@ final class Coverage {
         return world.space.real() instanceof ClockSetSpace;
     }
 
-    private void see(Envelope envelope, Order order) {
-        if (order instanceof Order.Join join) {
+    private void see(Envelope envelope, WaveOrder order) {
+        if (order instanceof WaveOrder.Join join) {
             joined.add(ByteBuffer.wrap(join.encoding()));
             if (join.spill() != null) {
                 spilling.add(envelope.attempt());
@@ -121,45 +121,47 @@ final class Coverage {
                 note(Feature.SPILLED_STRETCHES, join.spill() != null);
             }
         } else if (inStretches.contains(envelope.attempt())) {
-            note(Feature.RESUMED_STRETCHES, order instanceof Order.Load);
-            note(Feature.MOVED_STRETCHES, order instanceof Order.Assign assign && assign.epoch() > 1);
+            note(Feature.RESUMED_STRETCHES, order instanceof WaveOrder.Load);
+            note(Feature.MOVED_STRETCHES, order instanceof WaveOrder.Assign assign && assign.epoch() > 1);
         } else if (inRounds.contains(envelope.attempt()) && !spilling.contains(envelope.attempt())) {
-            note(Feature.SAVED_IN_ROUNDS, order instanceof Order.Save);
-            note(Feature.MOVED_IN_ROUNDS, order instanceof Order.Assign assign && assign.epoch() > 1);
+            note(Feature.SAVED_IN_ROUNDS, order instanceof WaveOrder.Save);
+            note(Feature.MOVED_IN_ROUNDS, order instanceof WaveOrder.Assign assign && assign.epoch() > 1);
         }
         if (spilledFiles > 0) {
             reached.add(Feature.SPILLED);
-            note(Feature.MOVED_SPILLED_SHARDS, order instanceof Order.Assign);
+            note(Feature.MOVED_SPILLED_SHARDS, order instanceof WaveOrder.Assign);
             note(
                     Feature.DIVIDED_SPILLED_GROUP,
-                    order instanceof Order.Assign assign
+                    order instanceof WaveOrder.Assign assign
                             && assign.owners().size() > 1
                             && assign.map().function().length > 0);
-            note(Feature.SAVED_SPILLED_SHARDS, order instanceof Order.Save);
+            note(Feature.SAVED_SPILLED_SHARDS, order instanceof WaveOrder.Save);
         }
-        if (order instanceof Order.Join && !called.add(List.of(envelope.attempt(), (long) envelope.to()))) {
+        if (order instanceof WaveOrder.Join && !called.add(List.of(envelope.attempt(), (long) envelope.to()))) {
             // Its node may have restarted in between.
             world.breaches.add("worker " + envelope.to() + " was asked to join twice");
-        } else if (order instanceof Order.Load && isTimed() && assignments.containsKey(envelope.attempt())) {
+        } else if (order instanceof WaveOrder.Load && isTimed() && assignments.containsKey(envelope.attempt())) {
             short[] owners = assignments.get(envelope.attempt()).map().owners();
             long changes = IntStream.range(1, owners.length)
                     .filter(shard -> owners[shard] != owners[shard - 1])
                     .count();
             note(Feature.KEPT_GROUPS_WHOLE_ON_RESUMING, changes > 0 && changes < owners.length / 16);
-        } else if (order instanceof Order.TurnBackward(Order.Assign counted)) {
+        } else if (order instanceof WaveOrder.TurnBackward(WaveOrder.Assign counted)) {
             judging.add(envelope.attempt());
-            note(Feature.JUDGED_ON_SEVERAL_NODES, Seat.nodesOf(counted.owners()).size() > 1);
+            note(
+                    Feature.JUDGED_ON_SEVERAL_NODES,
+                    SearchParty.nodesOf(counted.owners()).size() > 1);
             note(Feature.JUDGED_AGAIN, judging.size() > 1);
-        } else if (order instanceof Order.OnSets(List<SetOrder> orders)) {
+        } else if (order instanceof WaveOrder.OnSets(List<SetOrder> orders)) {
             note(Feature.WALKED_A_PATH, orders.getLast() instanceof SetOrder.Walk);
             note(Feature.FOLLOWED_IDLE_SWITCHES_AT_ONCE, orders.getLast() instanceof SetOrder.Progressing);
             note(
                     Feature.SOUGHT_TIME_LOCKS,
                     orders.getLast() instanceof SetOrder.Compute(int _, SetOperation.TimeLocked _));
-        } else if (order instanceof Order.Poll poll) {
+        } else if (order instanceof WaveOrder.Poll poll) {
             note(Feature.WITHHELD_CREDIT, poll.creditBytes() == 0);
-        } else if (order instanceof Order.Assign next) {
-            Order.Assign last = assignments.put(envelope.attempt(), next);
+        } else if (order instanceof WaveOrder.Assign next) {
+            WaveOrder.Assign last = assignments.put(envelope.attempt(), next);
             if (next.epoch() > 1 && (last == null || last.epoch() != next.epoch())) {
                 int growth =
                         next.owners().size() - (last == null ? 1 : last.owners().size());

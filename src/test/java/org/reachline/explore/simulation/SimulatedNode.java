@@ -3,13 +3,13 @@ package org.reachline.explore.simulation;
 import java.io.IOException;
 import java.util.function.Consumer;
 import org.reachline.explore.group.Actor;
-import org.reachline.explore.group.Environment;
-import org.reachline.explore.group.Limits;
 import org.reachline.explore.group.RunFiles;
+import org.reachline.explore.group.SearchEnvironment;
+import org.reachline.explore.group.SearchLimits;
 import org.reachline.explore.message.Envelope;
-import org.reachline.explore.node.Host;
+import org.reachline.explore.node.ActorHost;
 import org.reachline.explore.shard.StateSpaces;
-import org.reachline.explore.worker.Worker;
+import org.reachline.explore.worker.SearchWorker;
 import org.reachline.platform.memory.MemoryPool;
 import org.reachline.platform.store.Cbor;
 import org.reachline.platform.transport.Peer;
@@ -17,7 +17,7 @@ import org.reachline.platform.transport.Peer;
 /**
  * One life of a node, from its start to its crash. It runs the real host, coordinator and workers on simulated time.
  */
-final class SimulatedNode implements Environment {
+final class SimulatedNode implements SearchEnvironment {
     static final long MEMORY_BYTES = 1L << 30;
 
     private static final int STEP_MILLIS = 8;
@@ -29,7 +29,7 @@ final class SimulatedNode implements Environment {
     private static final int STRAGGLER_MILLIS = 4000;
     private static final int ONE_STRAGGLER_IN = 40;
 
-    final Host host = new Host(this);
+    final ActorHost host = new ActorHost(this);
     final SimulatedDisk disk;
     private final Simulation world;
     private final Timeline timeline;
@@ -143,7 +143,7 @@ final class SimulatedNode implements Environment {
     }
 
     @Override
-    public Limits limits() {
+    public SearchLimits limits() {
         return world.limits;
     }
 
@@ -157,7 +157,7 @@ final class SimulatedNode implements Environment {
         Driver driver = new Driver(actor, afterwards);
         actor.wakeBy(() -> driver.stepAfter(0));
         actor.meterBy(
-                actor instanceof Worker
+                actor instanceof SearchWorker
                         ? () -> workersHang ? 0 : timeline.nowNanos()
                         : () -> Math.min(timeline.nowNanos(), coordinatorOccupiedUntilNanos));
         driver.stepAfter(0);
@@ -187,14 +187,14 @@ final class SimulatedNode implements Environment {
             if (ended || wantedNanos != dueNanos) {
                 return;
             }
-            long freeNanos = actor instanceof Worker ? occupiedUntilNanos : coordinatorOccupiedUntilNanos;
+            long freeNanos = actor instanceof SearchWorker ? occupiedUntilNanos : coordinatorOccupiedUntilNanos;
             if (timeline.nowNanos() < freeNanos) {
                 later(freeNanos - timeline.nowNanos(), () -> step(wantedNanos));
                 return;
             }
             dueNanos = Long.MAX_VALUE;
             long restNanos = actor.doWork();
-            working = restNanos == 0 && actor instanceof Worker;
+            working = restNanos == 0 && actor instanceof SearchWorker;
             ended = restNanos == Actor.ENDED;
             if (ended) {
                 afterwards.run();

@@ -13,7 +13,7 @@ import java.util.stream.IntStream;
 import org.reachline.explore.Assignment;
 import org.reachline.explore.Exploration;
 import org.reachline.explore.InterruptedAttemptException;
-import org.reachline.explore.group.Limits;
+import org.reachline.explore.group.SearchLimits;
 import org.reachline.model.task.CheckOptions;
 import org.reachline.model.task.Outcome;
 import org.reachline.model.task.Task;
@@ -39,7 +39,7 @@ final class Simulation {
     boolean lastResort;
 
     int loans;
-    final Limits limits;
+    final SearchLimits limits;
     final List<Peer> peers;
     final SimulatedCatalog catalog = new SimulatedCatalog(this);
     final Coverage coverage = new Coverage(this);
@@ -69,13 +69,13 @@ final class Simulation {
         timeline = new Timeline(random);
         uneven = random.nextBoolean();
         space = SmallSpace.of(task, bytesPerState, scouts, random);
-        limits = new Limits(
+        limits = new SearchLimits(
                 8 << random.nextInt(8),
                 2 << random.nextInt(4),
                 timeline.delayNanos(100),
                 timeline.delayNanos(1000),
                 Integer.MAX_VALUE,
-                seed % 3 == 0 ? 0 : Limits.DEFAULT.forwardPathNanos());
+                seed % 3 == 0 ? 0 : SearchLimits.DEFAULT.forwardPathNanos());
         int machines = 1 + random.nextInt(nodeCount);
         peers = IntStream.range(0, nodeCount)
                 .mapToObj(index -> new Peer("n" + index, "", 0, "m" + index % machines))

@@ -10,12 +10,12 @@ import org.reachline.explore.forward.ClockSetSpace;
 import org.reachline.explore.shard.Division;
 import org.reachline.explore.shard.MemoryShards;
 import org.reachline.explore.shard.PathSearch;
-import org.reachline.explore.shard.Portions;
 import org.reachline.explore.shard.Sample;
 import org.reachline.explore.shard.Scout;
 import org.reachline.explore.shard.SpillFiles;
 import org.reachline.explore.shard.StateSpace;
 import org.reachline.explore.shard.Stretches;
+import org.reachline.explore.shard.WorkLimits;
 import org.reachline.explore.untimed.PackedSpace;
 import org.reachline.model.State;
 import org.reachline.model.task.Goal;
@@ -35,7 +35,7 @@ record SmallSpace(
         implements StateSpace {
     /** A third of the spaces are packed, where the task allows it. Their task is the given one without its windows. */
     static SmallSpace of(Task task, long bytesPerState, boolean scouts, SplittableRandom random) {
-        Portions portions = new Portions(2 << random.nextInt(7), 32 << random.nextInt(8));
+        WorkLimits portions = new WorkLimits(2 << random.nextInt(7), 32 << random.nextInt(8));
         Optional<Task> untimed =
                 random.nextInt(3) > 0 || !task.claims().isEmpty() ? Optional.empty() : UntimedTasks.of(task);
         StateSpace real = untimed.<StateSpace>map(packable -> new PackedSpace(
@@ -54,7 +54,7 @@ record SmallSpace(
                 random.nextBoolean(),
                 // Smaller portions would make its walks too short to tell anything.
                 scouts && real instanceof ClockSetSpace
-                        ? new ClockSetSpace(task, new Portions(128, 128))::scout
+                        ? new ClockSetSpace(task, new WorkLimits(128, 128))::scout
                         : (_, _) -> Optional.empty());
     }
 

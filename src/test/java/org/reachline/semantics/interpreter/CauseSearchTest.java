@@ -35,7 +35,7 @@ final class CauseSearchTest {
                 List<Edge> edges = interpreter.edges(state).stream()
                         .filter(edge -> !edge.leadsOutside())
                         .toList();
-                Net net = interpreter.net(state);
+                InterpretedNet net = interpreter.net(state);
                 for (int next = 0; net.hasTransition(next); next++) {
                     int transition = next;
                     boolean listed = edges.stream()

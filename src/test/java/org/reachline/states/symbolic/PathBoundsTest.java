@@ -13,7 +13,7 @@ import org.reachline.model.task.Task;
 import org.reachline.semantics.interpreter.Edge;
 import org.reachline.semantics.interpreter.Interpreter;
 import org.reachline.semantics.interpreter.StandstillSearch;
-import org.reachline.semantics.step.Net;
+import org.reachline.semantics.step.IndexedNet;
 import org.reachline.semantics.step.Nets;
 import org.reachline.states.clocks.Interval;
 import org.reachline.testing.DenseModels;
@@ -76,7 +76,7 @@ class PathBoundsTest {
         }
     }
 
-    private static State draw(State state, Interval[] bounds, Net net, SplittableRandom random) {
+    private static State draw(State state, Interval[] bounds, IndexedNet net, SplittableRandom random) {
         long[] clocks = new long[bounds.length];
         for (int place = 0; place < clocks.length; place++) {
             Interval values = bounds[place].meet(new Interval(0, state.marking()[place] == 0 ? 0 : net.stop(place)));

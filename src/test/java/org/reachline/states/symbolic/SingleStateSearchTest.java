@@ -18,7 +18,7 @@ import org.reachline.model.task.Task;
 import org.reachline.platform.memory.MemoryAccount;
 import org.reachline.platform.memory.MemoryPool;
 import org.reachline.semantics.step.Nets;
-import org.reachline.semantics.step.Successors;
+import org.reachline.semantics.step.SuccessorLister;
 import org.reachline.states.clocks.ClockSets;
 import org.reachline.states.graph.OutgrownException;
 import org.reachline.states.symbolic.marking.MarkingCodec;
@@ -84,7 +84,7 @@ class SingleStateSearchTest {
         }
 
         void expand(StateSets source) {
-            Successors successors = new Successors(graph.codec().nets());
+            SuccessorLister successors = new SuccessorLister(graph.codec().nets());
             try (MemoryAccount borrowed = memory.newAccount()) {
                 SingleStateSearch search =
                         new SingleStateSearch(graph, successors, borrowed, 100 << random.nextInt(10));

@@ -13,7 +13,7 @@ public final class StateBytes {
 
     private StateBytes() {}
 
-    public static void write(Shape shape, long[] states, int count, byte[] bytes, int offset) {
+    public static void write(StateWidths shape, long[] states, int count, byte[] bytes, int offset) {
         int words = shape.words();
         int width = shape.bytes();
         for (int state = 0; state < count; state++) {
@@ -25,7 +25,7 @@ public final class StateBytes {
         }
     }
 
-    public static void read(Shape shape, byte[] bytes, int offset, int count, long[] states) {
+    public static void read(StateWidths shape, byte[] bytes, int offset, int count, long[] states) {
         int last = shape.words() - 1;
         int width = shape.bytes();
         long lastMask = RawMemory.lowBits((width - last * Long.BYTES) * Byte.SIZE);

@@ -40,7 +40,7 @@ public final class VisitedSet implements AutoCloseable {
      * Makes an empty set. Sets that pass states to each other need different seeds: states leave in the order of their
      * keys, in which they would all crowd into one end of a smaller table.
      */
-    public VisitedSet(Shape shape, MemoryPool memory, long seed) {
+    public VisitedSet(StateWidths shape, MemoryPool memory, long seed) {
         salt = HashCommon.murmurHash3(seed);
         sifted = new long[shape.words()];
         words = shape.words();

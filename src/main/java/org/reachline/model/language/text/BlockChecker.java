@@ -10,11 +10,11 @@ import org.reachline.model.language.syntax.Reference;
 
 /** Checks the rules that one module or configuration must obey whatever its arguments and surroundings. */
 final class BlockChecker {
-    private final Namespace<Block> modules;
-    private final Block block;
+    private final Namespace<MemberBlock> modules;
+    private final MemberBlock block;
     private final Resolver resolver;
 
-    BlockChecker(Namespace<Block> modules, Block block) {
+    BlockChecker(Namespace<MemberBlock> modules, MemberBlock block) {
         this.modules = modules;
         this.block = block;
         this.resolver = new Resolver(modules, block);

@@ -18,13 +18,13 @@ import org.reachline.model.language.syntax.Reference;
 
 /** Turns the tree of one checked configuration into a flat net. Use once. */
 final class Flattener {
-    private final Scope root;
+    private final InstanceScope root;
     private final Signals signals;
     private final List<Place> places = new ArrayList<>();
     private final List<Transition> transitions = new ArrayList<>();
     private final List<Invariant> invariants = new ArrayList<>();
 
-    Flattener(Scope root, Signals signals) {
+    Flattener(InstanceScope root, Signals signals) {
         this.root = root;
         this.signals = signals;
     }
@@ -36,7 +36,7 @@ final class Flattener {
                 root.name.text(), places, transitions, invariants, instances(root), root.name.location());
     }
 
-    private void add(Scope scope) {
+    private void add(InstanceScope scope) {
         for (Member.Place place : scope.block.places.values()) {
             places.add(new Place(scope.prefix + place.name().text(), scope.value(place.tokens())));
         }
@@ -52,7 +52,7 @@ final class Flattener {
         }
     }
 
-    private Transition transition(Scope scope, Member.Transition declared) {
+    private Transition transition(InstanceScope scope, Member.Transition declared) {
         return new Transition(
                 scope.prefix + declared.name().text(),
                 transform(declared.takes(), arc -> take(scope, arc)),
@@ -66,7 +66,7 @@ final class Flattener {
                 declared.name().location());
     }
 
-    private static Transition.Take take(Scope scope, Member.Arc arc) {
+    private static Transition.Take take(InstanceScope scope, Member.Arc arc) {
         long latest = arc.latest() == null ? Transition.Take.INFINITY : scope.value(arc.latest());
         return new Transition.Take(
                 scope.place(arc.place()), scope.value(arc.weight()), scope.value(arc.earliest()), latest);
@@ -97,7 +97,7 @@ final class Flattener {
                                         index -> transitions.get(index).name())));
     }
 
-    private static List<Instance> instances(Scope parent) {
+    private static List<Instance> instances(InstanceScope parent) {
         return transform(
                 parent.children,
                 scope -> new Instance(

@@ -9,7 +9,7 @@ import org.reachline.model.language.syntax.Operand;
 import org.reachline.model.language.syntax.Reference;
 
 /** Resolves the paths and parameters of checked formulas that stand in one scope. */
-record Formulas(Scope scope) {
+record Formulas(InstanceScope scope) {
     Formula flatten(Expression expression) {
         return flatten(expression, this::sum);
     }

@@ -14,14 +14,14 @@ final class Hierarchy {
     /** Sizes are cut off here, far past every limit, so that sums cannot overflow. */
     private static final long CEILING = Integer.MAX_VALUE;
 
-    private final Namespace<Block> modules;
-    private final Map<Block, Size> sizes = new LinkedHashMap<>();
+    private final Namespace<MemberBlock> modules;
+    private final Map<MemberBlock, Size> sizes = new LinkedHashMap<>();
 
     private record Size(int depth, long instances, long elements) {}
 
-    Hierarchy(Namespace<Block> modules) {
+    Hierarchy(Namespace<MemberBlock> modules) {
         this.modules = modules;
-        Set<Block> partsFirst = DependencyOrder.of(
+        Set<MemberBlock> partsFirst = DependencyOrder.of(
                 modules.values(),
                 this::parts,
                 cycle -> cycle.getFirst()
@@ -32,22 +32,22 @@ final class Hierarchy {
     }
 
     /** Returns every module, each after those that it contains. */
-    Set<Block> partsFirst() {
+    Set<MemberBlock> partsFirst() {
         return sizes.keySet();
     }
 
     /** Charges a budget with a configuration's elements. */
-    void admit(Block configuration, LimitedTotal elements) {
+    void admit(MemberBlock configuration, LimitedTotal elements) {
         Size size = measure(configuration);
         Limit.INSTANCES.check(size.instances(), configuration.name.location());
         elements.spend(size.elements(), configuration.name.location());
     }
 
-    private Size measure(Block block) {
+    private Size measure(MemberBlock block) {
         int depth = 0;
         long instances = 0;
         long elements = block.ownElements();
-        for (Block part : parts(block)) {
+        for (MemberBlock part : parts(block)) {
             Size size = requireNonNull(sizes.get(part));
             depth = Math.max(depth, size.depth() + 1);
             instances += size.instances() + 1;
@@ -57,7 +57,7 @@ final class Hierarchy {
         return new Size(depth, Math.min(instances, CEILING), Math.min(elements, CEILING));
     }
 
-    private List<Block> parts(Block block) {
+    private List<MemberBlock> parts(MemberBlock block) {
         return block.instances.values().stream()
                 .map(instance -> modules.get(instance.module()))
                 .toList();

@@ -34,7 +34,7 @@ final class Inheritance {
     /**
      * Returns a block for each configuration, in the order declared. Each is also passed to {@code check}, bases first.
      */
-    Namespace<Block> resolve(Namespace<Declaration.Configuration> declared, Consumer<Block> check) {
+    Namespace<MemberBlock> resolve(Namespace<Declaration.Configuration> declared, Consumer<MemberBlock> check) {
         Set<Integer> basesFirst = DependencyOrder.of(
                 IntStream.range(0, declared.size()).boxed().toList(),
                 index -> Stream.ofNullable(declared.values().get(index).base())
@@ -51,22 +51,22 @@ final class Inheritance {
                                                 .name()
                                                 .text())));
         LimitedTotal inherited = new LimitedTotal(Limit.ELEMENTS);
-        Namespace<Block> resolved = new Namespace<>("configuration");
+        Namespace<MemberBlock> resolved = new Namespace<>("configuration");
         for (int index : basesFirst) {
             Declaration.Configuration configuration = declared.values().get(index);
             Name base = configuration.base();
-            Block own = new Block(configuration.name(), configuration.members(), constants);
-            Block block = base == null ? withoutBase(own) : extend(resolved.get(base), own, inherited);
+            MemberBlock own = new MemberBlock(configuration.name(), configuration.members(), constants);
+            MemberBlock block = base == null ? withoutBase(own) : extend(resolved.get(base), own, inherited);
             check.accept(block);
             resolved.declare(block.name, block);
         }
-        Namespace<Block> ordered = new Namespace<>("configuration");
+        Namespace<MemberBlock> ordered = new Namespace<>("configuration");
         declared.values()
                 .forEach(configuration -> ordered.declare(configuration.name(), resolved.get(configuration.name())));
         return ordered;
     }
 
-    private static Block withoutBase(Block own) {
+    private static MemberBlock withoutBase(MemberBlock own) {
         Optional<Name> removed = Stream.concat(
                         own.removals.values().stream().map(Member.Removal::instance),
                         own.removedInvariants.values().stream())
@@ -84,7 +84,7 @@ final class Inheritance {
         return own;
     }
 
-    private Block extend(Block base, Block own, LimitedTotal inherited) {
+    private MemberBlock extend(MemberBlock base, MemberBlock own, LimitedTotal inherited) {
         inherited.spend(base.ownElements(), own.name.location());
         for (Member.Removal removal : own.removals.values()) {
             if (!base.instances.has(removal.instance())) {
@@ -106,11 +106,11 @@ final class Inheritance {
             }
         }
         members.addAll(own.connections.values());
-        return new Block(own.name, members, constants);
+        return new MemberBlock(own.name, members, constants);
     }
 
     /** Tells whether an inherited invariant is removed, and notes it if that may be an oversight. */
-    private boolean drops(Block own, Member.Invariant invariant) {
+    private boolean drops(MemberBlock own, Member.Invariant invariant) {
         if (own.removedInvariants.has(invariant.name())) {
             return true;
         }
@@ -129,7 +129,7 @@ final class Inheritance {
         return !removed.isEmpty();
     }
 
-    private static Collection<Member.Connection> stillConnected(Block base, Block own) {
+    private static Collection<Member.Connection> stillConnected(MemberBlock base, MemberBlock own) {
         Map<String, Member.Connection> connections = new LinkedHashMap<>(base.connections);
         for (Member.Connection dropped : own.disconnections) {
             if (!base.connections.containsKey(dropped.text())) {

@@ -20,7 +20,7 @@ import org.reachline.model.language.syntax.Name;
 
 /** Gathers the declarations of all files, then checks and flattens them. Use once. */
 public final class ModelBuilder {
-    private final Namespace<Block> modules = new Namespace<>("module");
+    private final Namespace<MemberBlock> modules = new Namespace<>("module");
     private final Namespace<Declaration.Configuration> configurations = new Namespace<>("configuration");
     private final Namespace<Declaration.Switch> switches = new Namespace<>("switch");
     private final Namespace<Declaration.Property> properties = new Namespace<>("property");
@@ -35,7 +35,7 @@ public final class ModelBuilder {
     public void add(Declaration declaration) {
         switch (declaration) {
             case Declaration.ModuleType module ->
-                modules.declare(module.name(), new Block(module.name(), module.members(), constants));
+                modules.declare(module.name(), new MemberBlock(module.name(), module.members(), constants));
             case Declaration.Configuration configuration -> configurations.declare(configuration.name(), configuration);
             case Declaration.Switch change -> switches.declare(change.name(), change);
             case Declaration.Setting setting -> settings.declare(setting);
@@ -51,14 +51,14 @@ public final class ModelBuilder {
     public Model build(String mainFile) {
         constants.resolve();
         Rules rules = settings.rules();
-        Namespace<Block> blocks = checkedConfigurations();
+        Namespace<MemberBlock> blocks = checkedConfigurations();
         if (blocks.size() == 0) {
             throw new ModelException(new Location(mainFile, 1, 1), "the model has no configuration");
         }
-        Namespace<Scope> roots = new Namespace<>("configuration");
+        Namespace<InstanceScope> roots = new Namespace<>("configuration");
         List<Configuration> nets = new ArrayList<>();
-        for (Block block : blocks.values()) {
-            Scope root = new Scope(modules, block, budget);
+        for (MemberBlock block : blocks.values()) {
+            InstanceScope root = new InstanceScope(modules, block, budget);
             Signals signals = new Signals(root, budget);
             openInputs.addAll(signals.openInputs(nets.size()));
             roots.declare(block.name, root);
@@ -100,10 +100,10 @@ public final class ModelBuilder {
         return FindingRules.of(allows, denials, configurations);
     }
 
-    private Namespace<Block> checkedConfigurations() {
+    private Namespace<MemberBlock> checkedConfigurations() {
         Hierarchy hierarchy = new Hierarchy(modules);
         NumberChecker numbers = new NumberChecker(modules);
-        Consumer<Block> check = block -> {
+        Consumer<MemberBlock> check = block -> {
             new BlockChecker(modules, block).check();
             numbers.check(block);
         };

@@ -15,18 +15,18 @@ import org.reachline.model.language.syntax.Operand;
 /** Checks each number with every argument that reaches it, also in modules that no configuration uses. */
 final class NumberChecker {
 
-    private final Namespace<Block> modules;
+    private final Namespace<MemberBlock> modules;
     private final Set<Use> checked = new HashSet<>();
     private final LimitedTotal budget = new LimitedTotal(Limit.ELEMENTS);
 
-    private record Use(Block block, List<Integer> arguments) {}
+    private record Use(MemberBlock block, List<Integer> arguments) {}
 
-    NumberChecker(Namespace<Block> modules) {
+    NumberChecker(Namespace<MemberBlock> modules) {
         this.modules = modules;
     }
 
     /** The block's nesting must be known to be finite and within the limit. */
-    void check(Block block) {
+    void check(MemberBlock block) {
         check(new Use(block, Collections.nCopies(block.parameters.size(), Constants.UNKNOWN)), block.name);
     }
 
@@ -34,7 +34,7 @@ final class NumberChecker {
         if (!checked.add(use)) {
             return;
         }
-        Block block = use.block();
+        MemberBlock block = use.block();
         budget.spend(block.ownElements(), user.location());
         for (Member.Transition transition : block.transitions.values()) {
             transition.takes().forEach(arc -> check(arc, use, user));
@@ -55,7 +55,7 @@ final class NumberChecker {
     }
 
     private static void check(Member.Arc arc, Use use, Name user) {
-        Block block = use.block();
+        MemberBlock block = use.block();
         if (block.value(arc.weight(), use.arguments()) == 0) {
             throw error(arc.weight(), "a weight must be at least 1, not 0", block, user);
         }
@@ -76,7 +76,7 @@ final class NumberChecker {
         }
     }
 
-    private static ModelException error(Operand number, String cause, Block block, Name user) {
+    private static ModelException error(Operand number, String cause, MemberBlock block, Name user) {
         String context = user.equals(block.name) ? "" : ", in instance " + user + " (" + user.location() + ")";
         return new ModelException(number.location(), cause + context);
     }

@@ -17,7 +17,7 @@ import org.reachline.model.language.syntax.Operand;
 import org.reachline.model.language.syntax.Reference;
 
 /** Checks that a name, where one block uses it, means something of the right kind. */
-record Resolver(Namespace<Block> modules, Block block) {
+record Resolver(Namespace<MemberBlock> modules, MemberBlock block) {
     /** Returns the local member of a name if it is of a wanted kind, which {@code kinds} puts into words. */
     Member.Named local(Name name, String kinds, Predicate<Member.Named> wanted) {
         Optional<Member.Named> found = block.locals.find(name.text());
@@ -128,7 +128,7 @@ record Resolver(Namespace<Block> modules, Block block) {
     }
 
     /** The error also says where the instance is declared: it may have replaced the one that the name was meant for. */
-    private <T> T inside(Name instanceName, Name name, String kind, Function<Block, Namespace<T>> members) {
+    private <T> T inside(Name instanceName, Name name, String kind, Function<MemberBlock, Namespace<T>> members) {
         Member.Instance instance = instance(instanceName);
         Namespace<T> candidates = members.apply(modules.get(instance.module()));
         return candidates

@@ -22,7 +22,7 @@ final class Settings {
     }
 
     /** Returns the index of the initial configuration; there must be at least one to choose from. */
-    int initial(Namespace<Block> configurations) {
+    int initial(Namespace<MemberBlock> configurations) {
         Optional<Name> named = values.find("initial");
         if (named.isEmpty() && configurations.size() > 1) {
             throw configurations

@@ -25,17 +25,17 @@ final class Signals {
     private final Map<Port, Transition.Test> conditions = new HashMap<>();
     private final LimitedTotal budget;
 
-    private record Port(Scope scope, String name, boolean input) {
+    private record Port(InstanceScope scope, String name, boolean input) {
         String path() {
             return scope.prefix + name;
         }
     }
 
     /** What a port stands for; the sources are names in the given scope. */
-    private record Definition(Scope scope, Member.Named port, List<Reference> sources) {}
+    private record Definition(InstanceScope scope, Member.Named port, List<Reference> sources) {}
 
     /** Throws {@link ModelException} if a signal is defined through itself, whether or not anything reads it. */
-    Signals(Scope root, LimitedTotal budget) {
+    Signals(InstanceScope root, LimitedTotal budget) {
         this.budget = budget;
         root.forEach(this::define);
         DependencyOrder.of(definitions.keySet(), this::portsBehind, this::cycleError)
@@ -43,14 +43,14 @@ final class Signals {
     }
 
     /** Returns the transitions behind an event, ascending. */
-    List<Integer> drivers(Scope scope, Reference event) {
+    List<Integer> drivers(InstanceScope scope, Reference event) {
         List<Integer> found =
                 port(scope, event).map(drivers::get).orElseGet(() -> List.of(scope.transition(event.first())));
         budget.spend(found.size(), event.location());
         return found;
     }
 
-    Transition.Test test(Scope scope, Member.Test test) {
+    Transition.Test test(InstanceScope scope, Member.Test test) {
         Transition.Test positive = port(scope, test.subject())
                 .map(conditions::get)
                 .orElseGet(() -> new Transition.Test(
@@ -77,7 +77,7 @@ final class Signals {
         return open;
     }
 
-    private void define(Scope scope) {
+    private void define(InstanceScope scope) {
         for (Member.Output output : scope.block.outputs.values()) {
             List<Reference> sources = switch (output) {
                 case Member.EventOutput event -> event.sources();
@@ -86,7 +86,7 @@ final class Signals {
             };
             definitions.put(new Port(scope, output.name().text(), false), new Definition(scope, output, sources));
         }
-        for (Scope child : scope.children) {
+        for (InstanceScope child : scope.children) {
             for (Member.Input input : child.block.inputs.values()) {
                 definitions.put(
                         new Port(child, input.name().text(), true), new Definition(scope, input, new ArrayList<>()));
@@ -102,7 +102,7 @@ final class Signals {
 
     private void resolve(Port port) {
         Definition definition = definition(port);
-        Scope scope = definition.scope();
+        InstanceScope scope = definition.scope();
         List<Reference> sources = definition.sources();
         switch (definition.port()) {
             case Member.ConditionOutput output -> conditions.put(port, test(scope, output.test()));
@@ -126,7 +126,7 @@ final class Signals {
     }
 
     /** Returns the port that a name means, or nothing if it means a place or transition. */
-    private static Optional<Port> port(Scope scope, Reference name) {
+    private static Optional<Port> port(InstanceScope scope, Reference name) {
         if (!name.isLocal()) {
             return Optional.of(new Port(scope.child(name.first()), name.last().text(), false));
         }

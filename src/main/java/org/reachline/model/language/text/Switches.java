@@ -9,15 +9,15 @@ import org.reachline.model.language.syntax.Declaration;
 import org.reachline.model.language.syntax.Name;
 
 /** Checks and flattens switches, given the tree of every configuration. */
-record Switches(Namespace<Block> modules, Namespace<Scope> configurations, LimitedTotal budget) {
+record Switches(Namespace<MemberBlock> modules, Namespace<InstanceScope> configurations, LimitedTotal budget) {
     Switch flatten(Declaration.Switch declared) {
-        Scope source = configurations.get(declared.source());
-        Scope target = configurations.get(declared.target());
+        InstanceScope source = configurations.get(declared.source());
+        InstanceScope target = configurations.get(declared.target());
         new Resolver(modules, source.block).formula(declared.guard());
         budget.spend(source.children.size(), declared.name().location());
         List<Switch.KeptPlace> places = new ArrayList<>();
         for (Name instance : keptInstances(declared, source, target)) {
-            Scope from = source.child(instance);
+            InstanceScope from = source.child(instance);
             boolean keepsClocks = alike(from, target.child(instance));
             int shift = target.child(instance).firstPlace - from.firstPlace;
             budget.spend(from.endPlace - from.firstPlace, declared.name().location());
@@ -40,7 +40,7 @@ record Switches(Namespace<Block> modules, Namespace<Scope> configurations, Limit
                 declared.name().location());
     }
 
-    private static List<Name> keptInstances(Declaration.Switch declared, Scope source, Scope target) {
+    private static List<Name> keptInstances(Declaration.Switch declared, InstanceScope source, InstanceScope target) {
         if (declared.keepsAll()) {
             return source.children.stream()
                     .map(child -> child.name)
@@ -50,8 +50,8 @@ record Switches(Namespace<Block> modules, Namespace<Scope> configurations, Limit
         Namespace<Name> kept = new Namespace<>("instance");
         for (Name name : declared.kept()) {
             kept.declare(name, name);
-            Scope from = instanceToKeep(source, name);
-            Scope to = instanceToKeep(target, name);
+            InstanceScope from = instanceToKeep(source, name);
+            InstanceScope to = instanceToKeep(target, name);
             if (!from.block.equals(to.block)) {
                 throw name.error("cannot keep %s: its module differs between %s and %s"
                         .formatted(name, source.name, target.name));
@@ -66,7 +66,7 @@ record Switches(Namespace<Block> modules, Namespace<Scope> configurations, Limit
     }
 
     /** Counts the places that {@code keep all} passes over for their instance's arguments, which a check watches. */
-    private static long restartedPlaces(Scope source, Scope target) {
+    private static long restartedPlaces(InstanceScope source, InstanceScope target) {
         return source.children.stream()
                 .filter(from -> target.block.instances.has(from.name)
                         && target.child(from.name).block.equals(from.block)
@@ -75,7 +75,7 @@ record Switches(Namespace<Block> modules, Namespace<Scope> configurations, Limit
                 .sum();
     }
 
-    private static Scope instanceToKeep(Scope configuration, Name name) {
+    private static InstanceScope instanceToKeep(InstanceScope configuration, Name name) {
         if (!configuration.block.instances.has(name)) {
             throw name.error("cannot keep %s: configuration %s has no such instance%s"
                     .formatted(
@@ -86,7 +86,7 @@ record Switches(Namespace<Block> modules, Namespace<Scope> configurations, Limit
         return configuration.child(name);
     }
 
-    private static boolean alike(Scope first, Scope second) {
+    private static boolean alike(InstanceScope first, InstanceScope second) {
         return first.block.equals(second.block) && first.arguments.equals(second.arguments);
     }
 }

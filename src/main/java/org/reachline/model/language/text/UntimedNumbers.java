@@ -14,13 +14,13 @@ final class UntimedNumbers {
 
     private UntimedNumbers() {}
 
-    static List<Long> of(Scope instance) {
+    static List<Long> of(InstanceScope instance) {
         UntimedNumbers list = new UntimedNumbers();
         instance.forEach(list::add);
         return list.numbers;
     }
 
-    private void add(Scope scope) {
+    private void add(InstanceScope scope) {
         scope.block.places.values().forEach(place -> numbers.add((long) scope.value(place.tokens())));
         for (Member.Transition transition : scope.block.transitions.values()) {
             Iterables.concat(transition.takes(), transition.puts())
@@ -37,7 +37,7 @@ final class UntimedNumbers {
         }
     }
 
-    private void add(Scope scope, Member.Test test) {
+    private void add(InstanceScope scope, Member.Test test) {
         if (test.threshold() != null) {
             numbers.add((long) scope.value(test.threshold()));
         }

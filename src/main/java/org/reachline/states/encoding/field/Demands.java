@@ -35,7 +35,8 @@ final class Demands {
         List<MaskTable> tables = new ArrayList<>();
         List<ChunkTable.Term> terms = new ArrayList<>();
         rangesByPlace.forEach((place, ranges) -> {
-            Slot slot = layout.fieldOf(place) instanceof Field.Implied ? implied.slotOf(place) : layout.slotOf(place);
+            Slot slot =
+                    layout.fieldOf(place) instanceof TokenField.Implied ? implied.slotOf(place) : layout.slotOf(place);
             if (slot.width() <= FieldChooser.MAX_SOURCE_WIDTH) {
                 terms.add(new ChunkTable.Term(slot, value -> allowed(ranges, layout.tokens(place, value))));
             } else {

@@ -6,7 +6,7 @@ import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
-import org.reachline.states.encoding.kernel.Frame;
+import org.reachline.states.encoding.kernel.StatePrefix;
 import org.reachline.states.encoding.structure.Basis;
 import org.reachline.states.encoding.structure.Structure;
 
@@ -18,7 +18,7 @@ final class FieldChooser {
     private final Structure structure;
     private final Basis basis;
     private final int[] guessedWidths;
-    private final List<Field> fields = new ArrayList<>();
+    private final List<TokenField> fields = new ArrayList<>();
 
     /** The most tokens that each stored place can hold. */
     private final long[] capacities;
@@ -31,36 +31,36 @@ final class FieldChooser {
     }
 
     /** Returns fields that give each place once. */
-    static List<Field> choose(Structure structure, int[] guessedWidths) {
+    static List<TokenField> choose(Structure structure, int[] guessedWidths) {
         return new FieldChooser(structure, guessedWidths).choose();
     }
 
     /** The fields that come first are stored, so the wide ones come last. */
-    private List<Field> choose() {
+    private List<TokenField> choose() {
         BitSet single = new BitSet();
         single.set(0, guessedWidths.length);
         for (Structure.Group group : structure.groups()) {
             Arrays.stream(group.places()).forEach(single::clear);
-            storeUnlessImplied(new Field.Choice(group.places(), group.mayBeEmpty()));
+            storeUnlessImplied(new TokenField.Choice(group.places(), group.mayBeEmpty()));
         }
         single.stream()
                 .mapToObj(this::count)
-                .sorted(Comparator.comparingInt(Field::width))
+                .sorted(Comparator.comparingInt(TokenField::width))
                 .forEach(this::storeUnlessImplied);
         return fields;
     }
 
     /** A proven bound is used unless it is far looser than the guess. */
-    private Field count(int place) {
-        int provenWidth = Frame.bitsFor(structure.bound(place));
-        boolean proven = provenWidth <= Math.min(2 * guessedWidths[place] + 1, Field.Count.MAX_WIDTH);
-        return new Field.Count(place, proven ? provenWidth : guessedWidths[place], proven);
+    private TokenField count(int place) {
+        int provenWidth = StatePrefix.bitsFor(structure.bound(place));
+        boolean proven = provenWidth <= Math.min(2 * guessedWidths[place] + 1, TokenField.Count.MAX_WIDTH);
+        return new TokenField.Count(place, proven ? provenWidth : guessedWidths[place], proven);
     }
 
-    private void storeUnlessImplied(Field field) {
-        List<Field> implied = new ArrayList<>();
+    private void storeUnlessImplied(TokenField field) {
+        List<TokenField> implied = new ArrayList<>();
         for (int place : field.places()) {
-            Optional<Field> found = basis.express(place).flatMap(equation -> implied(place, equation));
+            Optional<TokenField> found = basis.express(place).flatMap(equation -> implied(place, equation));
             if (found.isEmpty()) {
                 store(field);
                 return;
@@ -70,17 +70,17 @@ final class FieldChooser {
         fields.addAll(implied);
     }
 
-    private void store(Field field) {
+    private void store(TokenField field) {
         fields.add(field);
         for (int place : field.places()) {
             if (field.width() <= MAX_SOURCE_WIDTH) {
-                capacities[place] = field instanceof Field.Count ? (1L << field.width()) - 1 : 1;
+                capacities[place] = field instanceof TokenField.Count ? (1L << field.width()) - 1 : 1;
                 basis.add(place);
             }
         }
     }
 
-    private Optional<Field> implied(int place, Basis.Equation equation) {
+    private Optional<TokenField> implied(int place, Basis.Equation equation) {
         long most = equation.constant();
         for (int index = 0; index < equation.sources().length; index++) {
             most += Math.max(0, equation.factors()[index]) * capacities[equation.sources()[index]];
@@ -88,6 +88,6 @@ final class FieldChooser {
         long bound = Math.min(most, structure.bound(place));
         return bound > Integer.MAX_VALUE
                 ? Optional.empty()
-                : Optional.of(new Field.Implied(place, (int) bound, equation));
+                : Optional.of(new TokenField.Implied(place, (int) bound, equation));
     }
 }

@@ -6,15 +6,15 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
-import org.reachline.semantics.step.Net;
+import org.reachline.semantics.step.IndexedNet;
 import org.reachline.semantics.step.Nets;
 import org.reachline.states.encoding.hint.Hints;
 import org.reachline.states.encoding.hint.Ranking;
 import org.reachline.states.encoding.kernel.BitLayout;
-import org.reachline.states.encoding.kernel.Frame;
 import org.reachline.states.encoding.kernel.Kernel;
 import org.reachline.states.encoding.kernel.PackedGraph;
 import org.reachline.states.encoding.kernel.Packing;
+import org.reachline.states.encoding.kernel.StatePrefix;
 import org.reachline.states.encoding.structure.Structure;
 import org.reachline.states.graph.StateGraph;
 
@@ -39,11 +39,11 @@ public final class FieldGraphs {
      * Returns a graph that takes no time to make: each place has a field of the given width, and there are no hints.
      */
     public StateGraph simple(int[][] widths) {
-        List<List<Field>> fields = new ArrayList<>();
+        List<List<TokenField>> fields = new ArrayList<>();
         for (int[] placeWidths : widths) {
-            List<Field> counts = new ArrayList<>();
+            List<TokenField> counts = new ArrayList<>();
             for (int place = 0; place < placeWidths.length; place++) {
-                counts.add(new Field.Count(place, placeWidths[place], false));
+                counts.add(new TokenField.Count(place, placeWidths[place], false));
             }
             fields.add(counts);
         }
@@ -58,10 +58,10 @@ public final class FieldGraphs {
 
     /** Returns a graph with small states and hints. The widths serve for places whose bounds are unknown or loose. */
     public StateGraph compact(int[][] widths) {
-        List<List<Field>> fields = new ArrayList<>();
+        List<List<TokenField>> fields = new ArrayList<>();
         List<Ranking> rankings = new ArrayList<>();
         for (int configuration = 0; configuration < nets.size(); configuration++) {
-            List<Field> chosen = FieldChooser.choose(structures.get().get(configuration), widths[configuration]);
+            List<TokenField> chosen = FieldChooser.choose(structures.get().get(configuration), widths[configuration]);
             Ranking ranking = new Ranking(nets.get(configuration));
             rankings.add(ranking);
             fields.add(chosen.stream()
@@ -78,8 +78,8 @@ public final class FieldGraphs {
                         .toList());
     }
 
-    private Packing pack(List<List<Field>> fields, int hintBits) {
-        Frame frame = new Frame(hintBits, nets.size());
+    private Packing pack(List<List<TokenField>> fields, int hintBits) {
+        StatePrefix frame = new StatePrefix(hintBits, nets.size());
         List<BitLayout> layouts = new ArrayList<>();
         for (int configuration = 0; configuration < nets.size(); configuration++) {
             layouts.add(new FieldLayout(nets.get(configuration), fields.get(configuration), frame.bits()));
@@ -88,7 +88,7 @@ public final class FieldGraphs {
     }
 
     private Supplier<Kernel> kernels(Packing packing, int configuration, Ranking ranking) {
-        Net net = nets.get(configuration);
+        IndexedNet net = nets.get(configuration);
         if (net.plain()) {
             NetTables tables = new NetTables(packing, configuration, ranking);
             return () -> new NetKernel(packing, tables);

@@ -4,7 +4,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import org.reachline.model.State;
-import org.reachline.semantics.step.Net;
+import org.reachline.semantics.step.IndexedNet;
 import org.reachline.states.encoding.kernel.BitLayout;
 import org.reachline.states.encoding.kernel.Picks;
 import org.reachline.states.encoding.kernel.Slot;
@@ -18,34 +18,34 @@ final class FieldLayout implements BitLayout {
     private final Stored[] fields;
     private final Stored[] fieldsByPlace;
     private final int[] codes;
-    private final Field.Implied[] implied;
+    private final TokenField.Implied[] implied;
     private final int endBit;
 
-    private record Stored(Field field, Slot tokens) {}
+    private record Stored(TokenField field, Slot tokens) {}
 
-    FieldLayout(Net net, List<Field> order, int firstBit) {
+    FieldLayout(IndexedNet net, List<TokenField> order, int firstBit) {
         fields = new Stored[order.size()];
         fieldsByPlace = new Stored[net.placeCount()];
         codes = new int[net.placeCount()];
-        List<Field.Implied> impliedFields = new ArrayList<>();
+        List<TokenField.Implied> impliedFields = new ArrayList<>();
         Slot.Allocator slots = new Slot.Allocator(firstBit);
         for (int index = 0; index < fields.length; index++) {
-            Field field = order.get(index);
+            TokenField field = order.get(index);
             int[] places = field.places();
             fields[index] = new Stored(field, slots.next(field.width()));
             for (int code = 0; code < places.length; code++) {
                 fieldsByPlace[places[code]] = fields[index];
                 codes[places[code]] = code;
             }
-            if (field instanceof Field.Implied derived) {
+            if (field instanceof TokenField.Implied derived) {
                 impliedFields.add(derived);
             }
         }
-        implied = impliedFields.toArray(new Field.Implied[0]);
+        implied = impliedFields.toArray(new TokenField.Implied[0]);
         endBit = slots.end();
     }
 
-    Field fieldOf(int place) {
+    TokenField fieldOf(int place) {
         return fieldsByPlace[place].field();
     }
 
@@ -53,21 +53,21 @@ final class FieldLayout implements BitLayout {
         return fieldsByPlace[place].tokens();
     }
 
-    List<Field.Implied> implied() {
+    List<TokenField.Implied> implied() {
         return List.of(implied);
     }
 
     /** Returns the tokens of a place whose slot has this value. */
     long tokens(int place, long value) {
-        return fieldOf(place) instanceof Field.Choice ? 1 - Picks.oneUnlessZero(value ^ codes[place]) : value;
+        return fieldOf(place) instanceof TokenField.Choice ? 1 - Picks.oneUnlessZero(value ^ codes[place]) : value;
     }
 
     /** Returns what one more token in a place adds to its slot. */
     long valueOfToken(int place) {
         return switch (fieldOf(place)) {
-            case Field.Count _ -> 1;
-            case Field.Choice choice -> codes[place] - choice.places().length;
-            case Field.Implied _ -> 0;
+            case TokenField.Count _ -> 1;
+            case TokenField.Choice choice -> codes[place] - choice.places().length;
+            case TokenField.Implied _ -> 0;
         };
     }
 
@@ -80,9 +80,9 @@ final class FieldLayout implements BitLayout {
     public boolean pack(State state, long[] states, int start) {
         int[] marking = state.marking();
         for (Stored stored : fields) {
-            if (stored.field() instanceof Field.Choice choice) {
+            if (stored.field() instanceof TokenField.Choice choice) {
                 stored.tokens().fill(states, start, markedIndex(choice.places(), marking));
-            } else if (stored.field() instanceof Field.Count count) {
+            } else if (stored.field() instanceof TokenField.Count count) {
                 int tokens = marking[count.place()];
                 if (tokens > stored.tokens().mask()) {
                     return false;
@@ -99,13 +99,13 @@ final class FieldLayout implements BitLayout {
         Arrays.fill(marking, 0);
         for (Stored stored : fields) {
             int value = (int) stored.tokens().read(states, start);
-            if (stored.field() instanceof Field.Choice choice && value < choice.places().length) {
+            if (stored.field() instanceof TokenField.Choice choice && value < choice.places().length) {
                 marking[choice.places()[value]] = 1;
-            } else if (stored.field() instanceof Field.Count count) {
+            } else if (stored.field() instanceof TokenField.Count count) {
                 marking[count.place()] = value;
             }
         }
-        for (Field.Implied field : implied) {
+        for (TokenField.Implied field : implied) {
             marking[field.place()] = (int) field.equation().tokens(marking);
         }
     }
@@ -116,7 +116,7 @@ final class FieldLayout implements BitLayout {
         List<PackedField> all = new ArrayList<>();
         for (Stored stored : fields) {
             int[] places = stored.field().places();
-            if (stored.field() instanceof Field.Implied(int _, int _, Basis.Equation equation)) {
+            if (stored.field() instanceof TokenField.Implied(int _, int _, Basis.Equation equation)) {
                 all.add(stored.tokens().holding(new PlaceGroup(places, _ -> new long[] {equation.constant()})));
                 for (int index = 0; index < equation.sources().length; index++) {
                     int source = equation.sources()[index];
@@ -139,7 +139,7 @@ final class FieldLayout implements BitLayout {
     @Override
     public void addTokens(int place, long factor, StateBlock block, long[] sums) {
         Slot slot = slotOf(place);
-        if (fieldOf(place) instanceof Field.Implied field) {
+        if (fieldOf(place) instanceof TokenField.Implied field) {
             Basis.Equation equation = field.equation();
             for (int index = 0; index < block.size(); index++) {
                 sums[index] += factor * equation.constant();

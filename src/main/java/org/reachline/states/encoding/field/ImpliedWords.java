@@ -10,9 +10,9 @@ import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import org.reachline.states.encoding.kernel.ChunkTable;
-import org.reachline.states.encoding.kernel.Frame;
 import org.reachline.states.encoding.kernel.Slot;
 import org.reachline.states.encoding.kernel.StateBlock;
+import org.reachline.states.encoding.kernel.StatePrefix;
 import org.reachline.states.encoding.structure.Basis;
 
 /**
@@ -28,14 +28,14 @@ final class ImpliedWords {
     ImpliedWords(FieldLayout layout, int firstWord) {
         this.firstWord = firstWord;
         Slot.Allocator allocator = new Slot.Allocator(firstWord * Long.SIZE);
-        for (Field.Implied field : layout.implied()) {
-            slots.put(field.place(), allocator.next(Frame.bitsFor(field.bound())));
+        for (TokenField.Implied field : layout.implied()) {
+            slots.put(field.place(), allocator.next(StatePrefix.bitsFor(field.bound())));
         }
         constants = new long[Math.ceilDiv(allocator.end(), Long.SIZE) - firstWord];
         tables = new ChunkTable[constants.length][];
         for (int word = 0; word < constants.length; word++) {
             SortedMap<Integer, Long> factors = new TreeMap<>();
-            for (Field.Implied field : layout.implied()) {
+            for (TokenField.Implied field : layout.implied()) {
                 Slot slot = slotOf(field.place());
                 if (slot.word() == firstWord + word) {
                     Basis.Equation equation = field.equation();

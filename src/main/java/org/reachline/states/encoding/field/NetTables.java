@@ -3,7 +3,7 @@ package org.reachline.states.encoding.field;
 import java.util.Arrays;
 import java.util.Map;
 import java.util.stream.IntStream;
-import org.reachline.semantics.step.Net;
+import org.reachline.semantics.step.IndexedNet;
 import org.reachline.states.encoding.hint.Hints;
 import org.reachline.states.encoding.hint.Ranking;
 import org.reachline.states.encoding.kernel.MaskTable;
@@ -53,7 +53,7 @@ final class NetTables {
 
     NetTables(Packing packing, int configuration, Ranking ranking) {
         this.ranking = ranking;
-        Net net = packing.nets().get(configuration);
+        IndexedNet net = packing.nets().get(configuration);
         layout = (FieldLayout) packing.layout(configuration);
         words = packing.words();
         implied = new ImpliedWords(layout, words);
@@ -61,7 +61,8 @@ final class NetTables {
         looksBack = ranking.size() > 1
                 && ranking.size() <= 1 << hintBits
                 && IntStream.range(0, net.placeCount())
-                        .anyMatch(place -> layout.fieldOf(place) instanceof Field.Count count && count.width() > 1);
+                        .anyMatch(
+                                place -> layout.fieldOf(place) instanceof TokenField.Count count && count.width() > 1);
         Hints hints = new Hints(ranking, hintBits, looksBack);
         deltas = findDeltas(hints);
         banks = new Bank[ranking.maskWords()];
@@ -106,7 +107,7 @@ final class NetTables {
         return sums;
     }
 
-    private Bank bank(Net net, int word, Hints hints) {
+    private Bank bank(IndexedNet net, int word, Hints hints) {
         Demands enabling = new Demands(layout, implied);
         Demands room = new Demands(layout, implied);
         long possible = 0;
@@ -123,7 +124,7 @@ final class NetTables {
             previousChanges = changes;
             ranking.footprint(rank).uses().forEach((place, use) -> enabling.add(bit, place, use.least(), use.most()));
             changes.forEach((place, change) -> {
-                if (change > 0 && layout.fieldOf(place) instanceof Field.Count count && !count.proven()) {
+                if (change > 0 && layout.fieldOf(place) instanceof TokenField.Count count && !count.proven()) {
                     room.add(bit, place, 0, layout.slotOf(place).mask() - change);
                 }
             });

@@ -1,6 +1,6 @@
 package org.reachline.states.encoding.field;
 
-import org.reachline.semantics.step.Net;
+import org.reachline.semantics.step.IndexedNet;
 import org.reachline.states.encoding.hint.Hints;
 import org.reachline.states.encoding.hint.Ranking;
 
@@ -15,7 +15,7 @@ interface StepFilter {
     /** Returns the hint for the result of a step out of a state with this hint, or {@link #SKIP}. */
     int hintFor(int sourceHint, int starter);
 
-    static StepFilter of(Net net, Ranking ranking, int hintBits) {
+    static StepFilter of(IndexedNet net, Ranking ranking, int hintBits) {
         Hints hints = new Hints(ranking, hintBits, false);
         int[] ranks = new int[net.transitionCount()];
         for (int rank = 0; rank < ranking.size(); rank++) {

@@ -58,15 +58,15 @@ public final class Hints {
     }
 
     private void findSwaps(Ranking ranking, boolean bothEnabled) {
-        Map<Integer, Map<Footprint.Use, BitSet>> users = new HashMap<>();
+        Map<Integer, Map<StepFootprint.Use, BitSet>> users = new HashMap<>();
         BitSet swapping = new BitSet();
         for (int rank = 0; rank < ranks; rank++) {
             if (rank > 0 && of(rank) != of(rank - 1)) {
                 swapping.set(0, rank);
             }
-            for (Map.Entry<Integer, Footprint.Use> use :
+            for (Map.Entry<Integer, StepFootprint.Use> use :
                     ranking.footprint(rank).uses().entrySet()) {
-                Map<Footprint.Use, BitSet> lower = users.computeIfAbsent(use.getKey(), _ -> new HashMap<>());
+                Map<StepFootprint.Use, BitSet> lower = users.computeIfAbsent(use.getKey(), _ -> new HashMap<>());
                 lower.forEach((other, otherRanks) -> {
                     if (!use.getValue().swapsWith(other, bothEnabled)) {
                         swapping.andNot(otherRanks);

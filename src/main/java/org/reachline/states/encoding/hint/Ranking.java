@@ -9,7 +9,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import org.reachline.model.ordering.Lineup;
-import org.reachline.semantics.step.Net;
+import org.reachline.semantics.step.IndexedNet;
 
 /**
  * An order of a configuration's places and spontaneous transitions. Those that belong together stand close, low ranks
@@ -20,12 +20,12 @@ public final class Ranking {
     private final int[] positions;
     private final List<Ranked> ranked;
 
-    private record Ranked(int starter, Footprint footprint, double centre, int effect) {}
+    private record Ranked(int starter, StepFootprint footprint, double centre, int effect) {}
 
-    public Ranking(Net net) {
+    public Ranking(IndexedNet net) {
         int[] starters = net.spontaneous();
-        List<Footprint> footprints = Arrays.stream(starters)
-                .mapToObj(starter -> new Footprint(net, starter))
+        List<StepFootprint> footprints = Arrays.stream(starters)
+                .mapToObj(starter -> new StepFootprint(net, starter))
                 .toList();
         int[][] touched = footprints.stream()
                 .map(footprint -> Ints.toArray(footprint.uses().keySet()))
@@ -75,7 +75,7 @@ public final class Ranking {
         return transitions;
     }
 
-    public Footprint footprint(int rank) {
+    public StepFootprint footprint(int rank) {
         return ranked.get(rank).footprint();
     }
 
@@ -85,7 +85,7 @@ public final class Ranking {
         long[] lowerConsumers = new long[positions.length];
         long forwards = 0;
         for (Ranked next : ranked) {
-            for (Map.Entry<Integer, Footprint.Use> entry :
+            for (Map.Entry<Integer, StepFootprint.Use> entry :
                     next.footprint().uses().entrySet()) {
                 int place = entry.getKey();
                 int feeds = entry.getValue().change() > 0 ? 1 : 0;

@@ -5,7 +5,7 @@ import org.reachline.model.Formula;
 import org.reachline.model.State;
 import org.reachline.states.markings.PackedField;
 
-/** How the states of one configuration are packed above the {@link Frame}. Immutable. */
+/** How the states of one configuration are packed above the {@link StatePrefix}. Immutable. */
 public interface BitLayout {
     /** Returns the position after its highest bit. */
     int endBit();

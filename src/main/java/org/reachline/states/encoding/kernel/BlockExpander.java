@@ -11,7 +11,7 @@ import org.reachline.states.graph.Tally;
 
 /** Sorts states into blocks by configuration, and has each block expanded. One thread uses it at a time. */
 final class BlockExpander implements Expander {
-    private final Frame frame;
+    private final StatePrefix frame;
     private final int words;
     private final ConfigurationExpander[] expanders;
     private final StateBlock[] blocks;

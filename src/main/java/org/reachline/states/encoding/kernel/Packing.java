@@ -9,11 +9,11 @@ import org.reachline.states.graph.StateBuffer;
 /** One encoding of a task's states: a frame and a layout for each configuration. Immutable. */
 public final class Packing {
     private final Nets nets;
-    private final Frame frame;
+    private final StatePrefix frame;
     private final List<BitLayout> layouts;
     private final int bits;
 
-    public Packing(Nets nets, Frame frame, List<? extends BitLayout> layouts) {
+    public Packing(Nets nets, StatePrefix frame, List<? extends BitLayout> layouts) {
         this.nets = nets;
         this.frame = frame;
         this.layouts = List.copyOf(layouts);
@@ -28,7 +28,7 @@ public final class Packing {
         return nets;
     }
 
-    public Frame frame() {
+    public StatePrefix frame() {
         return frame;
     }
 

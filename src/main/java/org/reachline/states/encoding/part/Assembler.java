@@ -16,7 +16,7 @@ import org.reachline.semantics.step.Nets;
 final class Assembler {
     private final Nets nets;
     private final List<List<Piece>> pieces;
-    private final Map<Integer, List<Handover>> handovers = new TreeMap<>();
+    private final Map<Integer, List<KeptPartTransfer>> handovers = new TreeMap<>();
 
     /** Takes the pieces of each configuration. */
     Assembler(Nets nets, List<List<Piece>> pieces) {
@@ -47,7 +47,7 @@ final class Assembler {
         for (int index = 0; index < nets.task().model().switches().size(); index++) {
             Switch declaration = nets.switchAt(index);
             if (declaration.target() != Switch.OUTSIDE) {
-                List<Handover> paired = new ArrayList<>();
+                List<KeptPartTransfer> paired = new ArrayList<>();
                 Optional<Piece> misfit = pair(declaration, paired);
                 if (misfit.isPresent()) {
                     return misfit;
@@ -58,7 +58,7 @@ final class Assembler {
         return Optional.empty();
     }
 
-    private Optional<Piece> pair(Switch declaration, List<Handover> paired) {
+    private Optional<Piece> pair(Switch declaration, List<KeptPartTransfer> paired) {
         Map<Integer, Integer> origins = new HashMap<>();
         declaration.kept().forEach(place -> origins.put(place.target(), place.source()));
         for (Piece target : pieces.get(declaration.target())) {
@@ -78,7 +78,7 @@ final class Assembler {
                 if (offered.size() > kept.size()) {
                     return Optional.of(source);
                 }
-                paired.add(new Handover(
+                paired.add(new KeptPartTransfer(
                         source.part(),
                         target.part(),
                         kept.stream().mapToInt(offered::indexOf).toArray()));
@@ -96,7 +96,7 @@ final class Assembler {
                     return Optional.of(piece);
                 }
             }
-            handovers.values().forEach(paired -> paired.forEach(Handover::catchUp));
+            handovers.values().forEach(paired -> paired.forEach(KeptPartTransfer::catchUp));
         } while (!all.stream().allMatch(piece -> piece.part().isClosed()));
         return Optional.empty();
     }

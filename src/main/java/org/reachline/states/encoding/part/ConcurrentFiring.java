@@ -1,7 +1,7 @@
 package org.reachline.states.encoding.part;
 
 import java.util.Arrays;
-import org.reachline.semantics.step.Net;
+import org.reachline.semantics.step.IndexedNet;
 import org.reachline.states.encoding.kernel.StateBlock;
 import org.reachline.states.graph.StateBuffer;
 
@@ -23,7 +23,7 @@ final class ConcurrentFiring implements Firing {
     private final long[] key;
     private final long[] change;
 
-    ConcurrentFiring(Net net, PartTables tables, StepMemory memory, int words) {
+    ConcurrentFiring(IndexedNet net, PartTables tables, StepMemory memory, int words) {
         this.tables = tables;
         this.memory = memory;
         reaches = new long[tables.ranking().size()];

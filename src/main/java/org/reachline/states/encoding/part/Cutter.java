@@ -11,7 +11,7 @@ import org.reachline.model.Transition;
 import org.reachline.semantics.space.Component;
 import org.reachline.semantics.space.GrowingSpace;
 import org.reachline.semantics.space.Spaces;
-import org.reachline.semantics.step.Net;
+import org.reachline.semantics.step.IndexedNet;
 
 /**
  * Cuts a configuration into the largest instances whose spaces are small enough for tables. What it finds does not
@@ -24,12 +24,12 @@ final class Cutter {
     /** An instance is not tried whole if the spaces of its pieces multiply to more than this. */
     private static final double MAX_PRODUCT = 1 << 28;
 
-    private final Net net;
+    private final IndexedNet net;
     private final Supplier<Spaces> spaces;
     private final long[] caps;
 
     /** The caps on tokens serve for pieces that are too large without them. */
-    Cutter(Net net, Supplier<Spaces> spaces, long[] caps) {
+    Cutter(IndexedNet net, Supplier<Spaces> spaces, long[] caps) {
         this.net = net;
         this.spaces = spaces;
         this.caps = caps;

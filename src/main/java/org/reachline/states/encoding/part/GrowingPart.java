@@ -7,8 +7,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.reachline.model.State;
-import org.reachline.semantics.space.Action;
 import org.reachline.semantics.space.Component;
+import org.reachline.semantics.space.ComponentAction;
 import org.reachline.semantics.space.GrowingSpace;
 import org.reachline.semantics.space.SpaceLimitException;
 
@@ -80,7 +80,7 @@ final class GrowingPart {
         Map<List<Integer>, char[]> effects = new HashMap<>();
         char[][] tables = new char[actions.length()][];
         actions.stream().forEach(number -> {
-            Action action = space.action(number);
+            ComponentAction action = space.action(number);
             List<Integer> fired = action.fired().stream()
                     .map(component.transitions()::get)
                     .sorted()

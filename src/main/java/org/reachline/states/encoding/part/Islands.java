@@ -9,14 +9,14 @@ import java.util.Map;
 import java.util.stream.Stream;
 import org.reachline.model.Instance;
 import org.reachline.model.Transition;
-import org.reachline.semantics.step.Net;
+import org.reachline.semantics.step.IndexedNet;
 
 /** Splits a basic instance where no arc joins it. */
 final class Islands {
     private Islands() {}
 
     /** Returns instances that share out its places and transitions. */
-    static List<Instance> of(Net net, Instance instance) {
+    static List<Instance> of(IndexedNet net, Instance instance) {
         Map<Integer, Island> islandOfPlace = new HashMap<>();
         List<Island> islands = new ArrayList<>();
         for (int place : instance.places()) {

@@ -3,7 +3,7 @@ package org.reachline.states.encoding.part;
 import java.util.List;
 import java.util.Map;
 import org.reachline.model.State;
-import org.reachline.states.encoding.kernel.Frame;
+import org.reachline.states.encoding.kernel.StatePrefix;
 
 /**
  * A component of a configuration with its numbered local states: all that any environment reaches, or all up to a cap
@@ -32,6 +32,6 @@ record Part(
     }
 
     int width() {
-        return Frame.bitsFor(size() - 1);
+        return StatePrefix.bitsFor(size() - 1);
     }
 }

@@ -12,14 +12,14 @@ import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.reachline.platform.store.Store;
 import org.reachline.semantics.space.Spaces;
-import org.reachline.semantics.step.Net;
+import org.reachline.semantics.step.IndexedNet;
 import org.reachline.semantics.step.Nets;
 import org.reachline.states.encoding.hint.Hints;
 import org.reachline.states.encoding.hint.Ranking;
-import org.reachline.states.encoding.kernel.Frame;
 import org.reachline.states.encoding.kernel.Kernel;
 import org.reachline.states.encoding.kernel.PackedGraph;
 import org.reachline.states.encoding.kernel.Packing;
+import org.reachline.states.encoding.kernel.StatePrefix;
 import org.reachline.states.graph.StateGraph;
 
 /** Makes a task's graph with states packed as tuples of component states, where the task allows it. Thread-safe. */
@@ -54,7 +54,7 @@ public final class PartGraphs {
     public Optional<Found> find(int[][] widths) {
         List<List<Piece>> pieces = new ArrayList<>();
         for (int configuration = 0; configuration < nets.size(); configuration++) {
-            Net net = nets.get(configuration);
+            IndexedNet net = nets.get(configuration);
             long[] caps = Arrays.stream(widths[configuration])
                     .mapToLong(width -> (1L << width) - 1)
                     .toArray();
@@ -67,7 +67,7 @@ public final class PartGraphs {
         return new Assembler(nets, pieces).assemble().flatMap(this::tabulate);
     }
 
-    private static boolean suits(Net net) {
+    private static boolean suits(IndexedNet net) {
         return net.placeCount() + net.transitionCount() <= MAX_PLACES_AND_TRANSITIONS;
     }
 
@@ -107,13 +107,13 @@ public final class PartGraphs {
     }
 
     private List<PartLayout> layOut(Assembly assembly, List<Ranking> rankings, int hintBits) {
-        int firstBit = new Frame(hintBits, nets.size()).bits();
+        int firstBit = new StatePrefix(hintBits, nets.size()).bits();
         return IntStream.range(0, nets.size())
                 .mapToObj(index -> new PartLayout(assembly.parts().get(index), rankings.get(index), firstBit))
                 .toList();
     }
 
     private Packing pack(List<PartLayout> layouts, int hintBits) {
-        return new Packing(nets, new Frame(hintBits, nets.size()), layouts);
+        return new Packing(nets, new StatePrefix(hintBits, nets.size()), layouts);
     }
 }

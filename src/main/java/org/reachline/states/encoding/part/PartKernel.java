@@ -5,7 +5,7 @@ import static java.util.Objects.requireNonNull;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Map;
-import org.reachline.semantics.step.Net;
+import org.reachline.semantics.step.IndexedNet;
 import org.reachline.states.encoding.kernel.Kernel;
 import org.reachline.states.encoding.kernel.MaskTable;
 import org.reachline.states.encoding.kernel.Packing;
@@ -25,7 +25,7 @@ final class PartKernel implements Kernel {
         this.tables = tables;
         this.switches = switches;
         memory = new StepMemory(packing, configuration, tables);
-        Net net = packing.nets().get(configuration);
+        IndexedNet net = packing.nets().get(configuration);
         firing = net.concurrent()
                 ? new ConcurrentFiring(net, tables, memory, packing.words())
                 : new SingleFiring(packing.frame(), tables, memory, packing.words());

@@ -4,7 +4,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import org.reachline.model.State;
-import org.reachline.semantics.step.Net;
+import org.reachline.semantics.step.IndexedNet;
 import org.reachline.states.encoding.hint.Hints;
 import org.reachline.states.encoding.hint.Ranking;
 import org.reachline.states.encoding.kernel.ChunkTable;
@@ -12,7 +12,7 @@ import org.reachline.states.encoding.kernel.Slot;
 
 /** What a kernel looks up to expand one configuration. Immutable; callers do not change its arrays. */
 final class PartTables {
-    private final Net net;
+    private final IndexedNet net;
     private final PartLayout layout;
     private final Ranking ranking;
     private final Starter[] starters;
@@ -48,7 +48,7 @@ final class PartTables {
             ChunkTable[] enabling,
             long[] skipped) {}
 
-    PartTables(Net net, PartLayout layout, Ranking ranking, int hintBits) {
+    PartTables(IndexedNet net, PartLayout layout, Ranking ranking, int hintBits) {
         this.net = net;
         this.layout = layout;
         this.ranking = ranking;

@@ -1,8 +1,8 @@
 package org.reachline.states.encoding.part;
 
-import org.reachline.states.encoding.kernel.Frame;
 import org.reachline.states.encoding.kernel.Picks;
 import org.reachline.states.encoding.kernel.StateBlock;
+import org.reachline.states.encoding.kernel.StatePrefix;
 import org.reachline.states.graph.StateBuffer;
 
 /** Fires steps that start with one spontaneous transition, and skips those that the hints allow. */
@@ -13,7 +13,7 @@ final class SingleFiring implements Firing {
     private final Picks picks = new Picks();
     private final LoneFiring lone;
 
-    SingleFiring(Frame frame, PartTables tables, StepMemory memory, int words) {
+    SingleFiring(StatePrefix frame, PartTables tables, StepMemory memory, int words) {
         this.tables = tables;
         this.memory = memory;
         hintMask = frame.hintMask();

@@ -13,7 +13,7 @@ import java.util.TreeMap;
 import java.util.function.ToIntFunction;
 import org.reachline.model.State;
 import org.reachline.model.Transition;
-import org.reachline.semantics.step.Net;
+import org.reachline.semantics.step.IndexedNet;
 import org.reachline.states.encoding.kernel.ChunkTable;
 import org.reachline.states.encoding.kernel.StateBlock;
 
@@ -27,7 +27,7 @@ final class Situations {
     private final ChunkTable[] tables;
     private final long count;
 
-    Situations(Net net, PartLayout layout, int starter) {
+    Situations(IndexedNet net, PartLayout layout, int starter) {
         ListMultimap<Integer, ToIntFunction<State>> features = ArrayListMultimap.create();
         BitSet cascade = net.cascade(starter);
         for (int forced : cascade.stream().filter(index -> index != starter).toArray()) {
@@ -72,7 +72,7 @@ final class Situations {
     }
 
     /** Returns the most that one step can take from each place where a member of the cascade may meet a rival. */
-    private static Map<Integer, Long> contestedDemands(Net net, PartLayout layout, BitSet cascade) {
+    private static Map<Integer, Long> contestedDemands(IndexedNet net, PartLayout layout, BitSet cascade) {
         Map<Integer, Long> demands = new TreeMap<>();
         cascade.stream().forEach(member -> {
             for (Transition.Take take : net.transition(member).takes()) {

@@ -11,7 +11,7 @@ import org.reachline.model.Configuration;
 import org.reachline.model.Model;
 import org.reachline.model.Transition;
 import org.reachline.model.task.Task;
-import org.reachline.semantics.step.Net;
+import org.reachline.semantics.step.IndexedNet;
 import org.reachline.semantics.step.Nets;
 import org.reachline.semantics.warning.InstantTransitions;
 
@@ -23,8 +23,8 @@ import org.reachline.semantics.warning.InstantTransitions;
  * cannot do that, every run of the cone alone is also part of a run of the whole. A walk through the cone comes round
  * to an earlier state long before the timers of the whole line up again.
  */
-record Cone(Net net, BitSet places, BitSet transitions) {
-    static Cone of(Net net, int place) {
+record Cone(IndexedNet net, BitSet places, BitSet transitions) {
+    static Cone of(IndexedNet net, int place) {
         List<List<Integer>> neighbours = transitionsByPlace(net);
         Cone cone = new Cone(net, new BitSet(), new BitSet());
         cone.places.set(place);
@@ -91,7 +91,7 @@ record Cone(Net net, BitSet places, BitSet transitions) {
                 .toList();
     }
 
-    private static List<List<Integer>> transitionsByPlace(Net net) {
+    private static List<List<Integer>> transitionsByPlace(IndexedNet net) {
         List<List<Integer>> neighbours = Stream.<List<Integer>>generate(ArrayList::new)
                 .limit(net.placeCount())
                 .toList();

@@ -14,7 +14,7 @@ import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.reachline.model.State;
 import org.reachline.semantics.step.Nets;
-import org.reachline.semantics.step.Successors;
+import org.reachline.semantics.step.SuccessorLister;
 
 /**
  * Visits some reachable states and notes the most tokens seen in each place. Work is counted in places copied, so the
@@ -37,7 +37,7 @@ public final class Probe {
     private static final int MAX_CONES = 4;
 
     private final Nets nets;
-    private final Successors successors;
+    private final SuccessorLister successors;
     private final int[][] maxima;
 
     /** For each configuration, the last state that set a new maximum. */
@@ -47,7 +47,7 @@ public final class Probe {
 
     public Probe(Nets nets) {
         this.nets = nets;
-        successors = new Successors(nets);
+        successors = new SuccessorLister(nets);
         maxima = new int[nets.size()][];
         Arrays.setAll(maxima, configuration -> nets.declared(configuration).marking());
     }
@@ -67,7 +67,7 @@ public final class Probe {
             State state = pending.remove();
             int limit = Ints.saturatedCast(workLeft / cost(state) + 1);
             long wastedBefore = successors.wastedTries();
-            for (Successors.Edge edge : successors.of(state, limit)) {
+            for (SuccessorLister.Edge edge : successors.of(state, limit)) {
                 workLeft -= cost(state);
                 if (seen.add(edge.target())) {
                     note(edge.target());
@@ -138,12 +138,12 @@ public final class Probe {
         long spent = 0;
         for (int taken = 0; taken < length && spent < work; taken++) {
             long wastedBefore = successors.wastedTries();
-            List<Successors.Edge> edges = successors.some(walk.end(), MAX_EDGES_IN_WALK);
+            List<SuccessorLister.Edge> edges = successors.some(walk.end(), MAX_EDGES_IN_WALK);
             spent += (edges.size() + 1L + successors.wastedTries() - wastedBefore) * cost(walk.end());
             if (edges.isEmpty()) {
                 break;
             }
-            Successors.Edge edge = choose(edges, taste, bias);
+            SuccessorLister.Edge edge = choose(edges, taste, bias);
             note(edge.target());
             spent += walk.follow(edge);
         }
@@ -151,10 +151,10 @@ public final class Probe {
     }
 
     /** Takes the edge that scores highest in the walk's fixed liking for its transition or switch, plus noise. */
-    private Successors.Edge choose(List<Successors.Edge> edges, long taste, double bias) {
-        Successors.Edge best = edges.getFirst();
+    private SuccessorLister.Edge choose(List<SuccessorLister.Edge> edges, long taste, double bias) {
+        SuccessorLister.Edge best = edges.getFirst();
         double bestScore = Double.NEGATIVE_INFINITY;
-        for (Successors.Edge edge : edges) {
+        for (SuccessorLister.Edge edge : edges) {
             double liking =
                     new SplittableRandom(taste + ((long) edge.via() << Integer.SIZE) + edge.starter()).nextDouble();
             double score = bias * liking + random.nextExponential();

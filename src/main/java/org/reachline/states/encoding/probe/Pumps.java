@@ -11,9 +11,9 @@ import org.reachline.model.Formula;
 import org.reachline.model.State;
 import org.reachline.model.Switch;
 import org.reachline.model.Transition;
-import org.reachline.semantics.step.Net;
+import org.reachline.semantics.step.IndexedNet;
 import org.reachline.semantics.step.Nets;
-import org.reachline.semantics.step.Successors;
+import org.reachline.semantics.step.SuccessorLister;
 
 /**
  * Recognises paths that can be repeated for ever, each time with more tokens. Immutable.
@@ -60,7 +60,7 @@ final class Pumps {
     }
 
     /** Returns a place that repeating the path fills without end, if any. The path's end {@link #covers} its start. */
-    OptionalInt pumpedPlace(State first, List<Successors.Edge> path) {
+    OptionalInt pumpedPlace(State first, List<SuccessorLister.Edge> path) {
         int[] last = path.getLast().target().marking();
         SortedMap<Integer, Integer> surplus = new TreeMap<>();
         for (int place = 0; place < last.length; place++) {
@@ -70,13 +70,13 @@ final class Pumps {
         }
         Map<Integer, Integer> carried = surplus;
         State state = first;
-        for (Successors.Edge edge : path) {
+        for (SuccessorLister.Edge edge : path) {
             for (int place : carried.keySet()) {
                 if (state.marking()[place] < thresholds[state.configuration()][place]) {
                     return OptionalInt.empty();
                 }
             }
-            carried = edge.via() == Successors.Edge.STEP ? carried : carry(carried, nets.switchAt(edge.via()));
+            carried = edge.via() == SuccessorLister.Edge.STEP ? carried : carry(carried, nets.switchAt(edge.via()));
             state = edge.target();
         }
         return carried.equals(surplus) ? OptionalInt.of(surplus.firstKey()) : OptionalInt.empty();
@@ -94,7 +94,7 @@ final class Pumps {
     }
 
     private long[] findThresholds(int configuration) {
-        Net net = nets.get(configuration);
+        IndexedNet net = nets.get(configuration);
         long[] limits = new long[net.placeCount()];
         List<Transition> transitions = net.configuration().transitions();
         for (Transition transition : transitions) {

@@ -8,14 +8,14 @@ import java.util.OptionalInt;
 import org.reachline.model.State;
 import org.reachline.platform.failure.NoVerdictException;
 import org.reachline.semantics.step.Nets;
-import org.reachline.semantics.step.Successors;
+import org.reachline.semantics.step.SuccessorLister;
 
 /** One random path, which watches for a stretch that can be repeated with ever more tokens. For one thread. */
 final class Walk {
     private final Nets nets;
     private final Pumps pumps;
     private final State start;
-    private final List<Successors.Edge> path = new ArrayList<>();
+    private final List<SuccessorLister.Edge> path = new ArrayList<>();
     private final Map<Long, Integer> firstVisits = new HashMap<>();
     private final Map<Long, Integer> lastVisits = new HashMap<>();
 
@@ -34,7 +34,7 @@ final class Walk {
      *
      * @throws NoVerdictException if the walk now proves the task unbounded
      */
-    int follow(Successors.Edge edge) {
+    int follow(SuccessorLister.Edge edge) {
         path.add(edge);
         long likeness = pumps.likeness(edge.target());
         Integer first = firstVisits.putIfAbsent(likeness, path.size());

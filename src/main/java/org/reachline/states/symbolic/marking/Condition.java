@@ -51,9 +51,10 @@ public sealed interface Condition {
      *
      * @param terms for each field, what each of its local states adds; for a counter, what no token and one token add
      */
-    record Comparison(long constant, Field[] fields, long[][] terms, Formula.Relation relation) implements Condition {
+    record Comparison(long constant, MarkingField[] fields, long[][] terms, Formula.Relation relation)
+            implements Condition {
         static Comparison of(Formula.Comparison comparison, Fields fields) {
-            Map<Field, long[]> weights = new LinkedHashMap<>();
+            Map<MarkingField, long[]> weights = new LinkedHashMap<>();
             addWeights(comparison.left(), 1, fields, weights);
             addWeights(comparison.right(), -1, fields, weights);
             List<long[]> terms = new ArrayList<>();
@@ -66,12 +67,12 @@ public sealed interface Condition {
             })));
             return new Comparison(
                     comparison.left().constant() - comparison.right().constant(),
-                    weights.keySet().toArray(Field[]::new),
+                    weights.keySet().toArray(MarkingField[]::new),
                     terms.toArray(long[][]::new),
                     comparison.relation());
         }
 
-        private static void addWeights(Formula.Sum sum, int sign, Fields fields, Map<Field, long[]> weights) {
+        private static void addWeights(Formula.Sum sum, int sign, Fields fields, Map<MarkingField, long[]> weights) {
             for (int place : sum.places()) {
                 long[] ofPlace = weights.computeIfAbsent(fields.of(place), field -> new long[field.places.length]);
                 ofPlace[fields.indexInField(place)] += sign;
@@ -99,13 +100,13 @@ public sealed interface Condition {
                     | (relation.holds(0, 0) ? block.all() & ~(below | above) : 0);
         }
 
-        private static void addCounter(Field field, long weight, MarkingBlock block) {
+        private static void addCounter(MarkingField field, long weight, MarkingBlock block) {
             for (int index = 0; index < block.size; index++) {
                 block.sums[index] += weight * field.valueIn(block.markings, block.starts[index]);
             }
         }
 
-        private static void addLocalState(Field field, long[] values, MarkingBlock block) {
+        private static void addLocalState(MarkingField field, long[] values, MarkingBlock block) {
             for (int index = 0; index < block.size; index++) {
                 block.sums[index] += values[field.valueIn(block.markings, block.starts[index])];
             }

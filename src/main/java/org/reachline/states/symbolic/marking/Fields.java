@@ -8,16 +8,16 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
-import org.reachline.semantics.step.Net;
+import org.reachline.semantics.step.IndexedNet;
 
 /** The fields of one configuration's packed markings. Immutable; callers do not change its arrays. */
 public final class Fields {
-    private final Field[] all;
-    private final Field[] counters;
-    private final Field[] ofPlace;
+    private final MarkingField[] all;
+    private final MarkingField[] counters;
+    private final MarkingField[] ofPlace;
     private final int[] indexInField;
     private final int[] clockHashOfPlace;
-    private final Field[] timed;
+    private final MarkingField[] timed;
     private final long[][] clockHashes;
     private final int words;
 
@@ -34,14 +34,14 @@ public final class Fields {
 
     /** The first word begins with {@code reservedBits} for something else. */
     Fields(
-            Net net,
+            IndexedNet net,
             int configuration,
             PlaceOrder order,
-            List<Component> components,
+            List<PlaceComponent> components,
             int reservedBits,
             CounterBits counterBits) {
         List<Wish> wishes = new ArrayList<>();
-        for (Component component : components) {
+        for (PlaceComponent component : components) {
             int[] places = component.places().getOrDefault(configuration, new int[0]);
             LocalStates states = component.states();
             if (states.isComplete()) {
@@ -56,10 +56,10 @@ public final class Fields {
         IntArrayList usedBits = IntArrayList.of(reservedBits);
         all = place(wishes, usedBits);
         words = usedBits.size();
-        counters = Arrays.stream(all).filter(Field::isCounter).toArray(Field[]::new);
-        ofPlace = new Field[net.placeCount()];
+        counters = Arrays.stream(all).filter(MarkingField::isCounter).toArray(MarkingField[]::new);
+        ofPlace = new MarkingField[net.placeCount()];
         indexInField = new int[net.placeCount()];
-        for (Field field : all) {
+        for (MarkingField field : all) {
             for (int index = 0; index < field.places.length; index++) {
                 ofPlace[field.places[index]] = field;
                 indexInField[field.places[index]] = index;
@@ -71,7 +71,7 @@ public final class Fields {
                 place -> net.stop(place) == 0 ? 0 : HashCommon.murmurHash3(order.classOf(configuration, place) + 1));
         timed = Arrays.stream(all)
                 .filter(field -> IntStream.of(field.places).anyMatch(place -> net.stop(place) > 0))
-                .toArray(Field[]::new);
+                .toArray(MarkingField[]::new);
         clockHashes = Arrays.stream(timed).map(this::clockHashesOf).toArray(long[][]::new);
     }
 
@@ -79,15 +79,15 @@ public final class Fields {
         return Long.SIZE - Long.numberOfLeadingZeros(largest);
     }
 
-    public Field[] all() {
+    public MarkingField[] all() {
         return all;
     }
 
-    public Field[] counters() {
+    public MarkingField[] counters() {
         return counters;
     }
 
-    public Field of(int place) {
+    public MarkingField of(int place) {
         return ofPlace[place];
     }
 
@@ -98,7 +98,7 @@ public final class Fields {
 
     /** Returns a number of tokens that a place does not exceed in any packed marking. */
     public long mostTokens(int place) {
-        Field field = ofPlace[place];
+        MarkingField field = ofPlace[place];
         return field.isCounter()
                 ? field.mask
                 : Arrays.stream(field.tabulate(value -> field.tokens(value, indexInField[place])))
@@ -129,7 +129,7 @@ public final class Fields {
         return words;
     }
 
-    private long[] clockHashesOf(Field field) {
+    private long[] clockHashesOf(MarkingField field) {
         return field.tabulate(value -> {
             int hash = 0;
             for (int index = 0; index < field.places.length; index++) {
@@ -140,9 +140,9 @@ public final class Fields {
     }
 
     /** Puts each field, the widest first, into the first word that has room for it. */
-    private static Field[] place(List<Wish> wishes, IntArrayList usedBits) {
+    private static MarkingField[] place(List<Wish> wishes, IntArrayList usedBits) {
         wishes.sort(Comparator.comparingInt(Wish::bits).reversed());
-        Field[] fields = new Field[wishes.size()];
+        MarkingField[] fields = new MarkingField[wishes.size()];
         int word = 0;
         for (int index = 0; index < fields.length; index++) {
             Wish wish = wishes.get(index);
@@ -153,7 +153,7 @@ public final class Fields {
             usedBits.size(Math.max(usedBits.size(), word + 1));
             int bit = wish.bits() == 0 ? 0 : word * Integer.SIZE + usedBits.getInt(word);
             usedBits.set(word, usedBits.getInt(word) + wish.bits());
-            fields[index] = new Field(index, bit, wish.width(), wish.places(), wish.states());
+            fields[index] = new MarkingField(index, bit, wish.width(), wish.places(), wish.states());
         }
         return fields;
     }

@@ -7,7 +7,7 @@ import java.util.List;
 import org.reachline.platform.concurrent.Interruption;
 
 /**
- * Numbers the markings that the places of one {@link Component} can have, whatever the rest of the model does. It gives
+ * Numbers the markings that the places of one {@link PlaceComponent} can have, whatever the rest of the model does. It gives
  * up if they are many. Immutable once it is made.
  */
 final class LocalStates {
@@ -27,16 +27,19 @@ final class LocalStates {
     private boolean crowded;
 
     /** The nets are those of the configurations that have the places. */
-    LocalStates(List<LocalNet> nets, long mostWork) {
+    LocalStates(List<ComponentTransitions> nets, long mostWork) {
         workLimit = Math.min(MOST_WORK, mostWork);
-        largestNumber = nets.stream().mapToLong(LocalNet::largestNumber).max().orElse(0);
+        largestNumber = nets.stream()
+                .mapToLong(ComponentTransitions::largestNumber)
+                .max()
+                .orElse(0);
         numbers.defaultReturnValue(-1);
-        for (LocalNet net : nets) {
+        for (ComponentTransitions net : nets) {
             add(net.declared().stream().mapToInt(tokens -> tokens).toArray());
         }
         for (int next = 0; next < states.size() && isComplete(); next++) {
             Interruption.poll();
-            for (LocalNet net : nets) {
+            for (ComponentTransitions net : nets) {
                 addSuccessors(net, states.get(next));
             }
         }
@@ -46,7 +49,7 @@ final class LocalStates {
         return !crowded && states.size() <= MOST_STATES && work <= workLimit;
     }
 
-    /** See {@link LocalNet#largestNumber}. */
+    /** See {@link ComponentTransitions#largestNumber}. */
     long largestNumber() {
         return largestNumber;
     }
@@ -74,10 +77,10 @@ final class LocalStates {
         return !crowded && states.stream().allMatch(state -> state[place] <= 1);
     }
 
-    private void addSuccessors(LocalNet net, int[] state) {
+    private void addSuccessors(ComponentTransitions net, int[] state) {
         work += net.rules().size();
-        List<LocalNet.Rule> enabled = new ArrayList<>();
-        for (LocalNet.Rule rule : net.rules()) {
+        List<ComponentTransitions.Rule> enabled = new ArrayList<>();
+        for (ComponentTransitions.Rule rule : net.rules()) {
             if (rule.hasTokens(state) && rule.passesTests(state)) {
                 enabled.add(rule);
             }
@@ -86,19 +89,24 @@ final class LocalStates {
     }
 
     /** Adds each of some rules in turn to a step, which has left some tokens and would lead to a target. */
-    private void extend(LocalNet net, List<LocalNet.Rule> rules, int[] left, int[] target, boolean started) {
+    private void extend(
+            ComponentTransitions net,
+            List<ComponentTransitions.Rule> rules,
+            int[] left,
+            int[] target,
+            boolean started) {
         for (int index = 0; index < rules.size() && isComplete(); index++) {
-            LocalNet.Rule rule = rules.get(index);
+            ComponentTransitions.Rule rule = rules.get(index);
             work++;
             if (rule.hasTokens(left) && !(started && rule.spontaneous())) {
                 work += 4L * left.length;
                 int[] stillLeft = left.clone();
                 int[] next = target.clone();
-                for (LocalNet.Arc take : rule.takes()) {
+                for (ComponentTransitions.Arc take : rule.takes()) {
                     stillLeft[take.place()] -= take.weight();
                     next[take.place()] -= take.weight();
                 }
-                for (LocalNet.Arc put : rule.puts()) {
+                for (ComponentTransitions.Arc put : rule.puts()) {
                     next[put.place()] += Math.min(put.weight(), MOST_TOKENS + 1);
                 }
                 add(next);

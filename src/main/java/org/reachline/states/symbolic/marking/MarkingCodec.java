@@ -12,7 +12,7 @@ import org.reachline.states.graph.OutgrownException;
 
 /**
  * Packs a task's markings into a fixed number of ints, called words. The lowest bits hold the configuration, and the rest
- * its {@link Field}s. Equal markings have equal words in every process. Immutable.
+ * its {@link MarkingField}s. Equal markings have equal words in every process. Immutable.
  *
  * <p>Every reachable marking fits, except that the widths of counters are guesses. A search that outgrows one starts again
  * with a codec of a higher <i>generosity</i>.
@@ -43,9 +43,9 @@ public final class MarkingCodec {
         order = new PlaceOrder(nets);
         int configurationBits = Fields.bitsFor(nets.size() - 1);
         configurationMask = (1 << configurationBits) - 1;
-        List<List<Component>> components = new ArrayList<>();
+        List<List<PlaceComponent>> components = new ArrayList<>();
         IntStream.range(0, nets.size()).forEach(_ -> components.add(new ArrayList<>()));
-        for (Component component : Component.findAll(nets, order)) {
+        for (PlaceComponent component : PlaceComponent.findAll(nets, order)) {
             component
                     .places()
                     .keySet()
@@ -62,10 +62,10 @@ public final class MarkingCodec {
                         components.get(configuration),
                         configurationBits,
                         (placeClass, component, index) -> counterBits(largest[placeClass], component, index)));
-        words = Arrays.stream(fields).mapToInt(Fields::words).reduce(Words.FEWEST, Math::max);
+        words = Arrays.stream(fields).mapToInt(Fields::words).reduce(PackedWords.FEWEST, Math::max);
         overflowBits = new int[nets.size() * words];
         for (int configuration = 0; configuration < nets.size(); configuration++) {
-            for (Field counter : fields[configuration].counters()) {
+            for (MarkingField counter : fields[configuration].counters()) {
                 overflowBits[configuration * words + counter.word] |= counter.overflowBit();
             }
         }
@@ -127,7 +127,7 @@ public final class MarkingCodec {
     }
 
     public boolean fits(State state) {
-        for (Field counter : fields[state.configuration()].counters()) {
+        for (MarkingField counter : fields[state.configuration()].counters()) {
             if (state.marking()[counter.places[0]] > counter.mask) {
                 return false;
             }
@@ -147,7 +147,7 @@ public final class MarkingCodec {
     public int[] pack(int configuration, int[] tokens) {
         int[] marking = new int[words];
         marking[0] = configuration;
-        for (Field field : fields[configuration].all()) {
+        for (MarkingField field : fields[configuration].all()) {
             marking[field.word] |= field.valueOf(place -> tokens[place]) << field.shift;
         }
         return marking;
@@ -157,7 +157,7 @@ public final class MarkingCodec {
     public int[] unpackTokens(int[] markings, int at) {
         int configuration = configurationOf(markings, at);
         int[] tokens = new int[nets.get(configuration).placeCount()];
-        for (Field field : fields[configuration].all()) {
+        for (MarkingField field : fields[configuration].all()) {
             int value = field.valueIn(markings, at);
             for (int index = 0; index < field.places.length; index++) {
                 tokens[field.places[index]] = field.tokens(value, index);
@@ -180,15 +180,15 @@ public final class MarkingCodec {
     public boolean anyOverflows(int[] markings, int count) {
         int set = 0;
         for (int index = 0; index < count; index++) {
-            set |= Words.commonBits(
+            set |= PackedWords.commonBits(
                     markings, index * words, overflowBits, configurationOf(markings, index * words) * words, words);
         }
         return set != 0;
     }
 
     /** Returns a counter that a step has filled beyond its width, if there is one. */
-    public @Nullable Field overflowing(int[] markings, int at) {
-        for (Field counter : fields[configurationOf(markings, at)].counters()) {
+    public @Nullable MarkingField overflowing(int[] markings, int at) {
+        for (MarkingField counter : fields[configurationOf(markings, at)].counters()) {
             if ((markings[at + counter.word] & counter.overflowBit()) != 0) {
                 return counter;
             }
@@ -227,7 +227,7 @@ public final class MarkingCodec {
 
     /** Returns a hash of the whole marking, whose high bits are the best. */
     public long hash(int[] markings, int at) {
-        return Words.hash(markings, at, words);
+        return PackedWords.hash(markings, at, words);
     }
 
     /** Returns, for each class of places, the largest number that the model names for it. */

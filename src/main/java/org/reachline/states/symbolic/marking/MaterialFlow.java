@@ -10,7 +10,7 @@ import java.util.Set;
 import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 import org.reachline.model.Transition;
-import org.reachline.semantics.step.Net;
+import org.reachline.semantics.step.IndexedNet;
 
 /**
  * Tells how far down a line each instance stands. Material flows from one instance to another where the events of the first
@@ -30,7 +30,7 @@ final class MaterialFlow {
     }
 
     /** Adds the flows of a configuration. Instances are numbered by a function of their places. */
-    void add(Net net, IntUnaryOperator instanceOfPlace) {
+    void add(IndexedNet net, IntUnaryOperator instanceOfPlace) {
         SetMultimap<Integer, Integer> fillers = LinkedHashMultimap.create();
         SetMultimap<Integer, Integer> emptiers = LinkedHashMultimap.create();
         for (Transition transition : net.configuration().transitions()) {

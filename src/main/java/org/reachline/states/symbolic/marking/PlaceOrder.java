@@ -12,7 +12,7 @@ import org.reachline.model.Transition;
 import org.reachline.model.ordering.DisjointSets;
 import org.reachline.model.ordering.Lineup;
 import org.reachline.model.ordering.Orders;
-import org.reachline.semantics.step.Net;
+import org.reachline.semantics.step.IndexedNet;
 import org.reachline.semantics.step.Nets;
 
 /**
@@ -54,7 +54,7 @@ public final class PlaceOrder {
         positions = new int[nets.size()][];
         for (int index = 0; index < nets.size(); index++) {
             int configuration = index;
-            Net net = nets.get(configuration);
+            IndexedNet net = nets.get(configuration);
             placesInOrder[configuration] = IntStream.range(0, net.placeCount())
                     .boxed()
                     .sorted(Comparator.<Integer, Boolean>comparing(place -> net.stop(place) == 0)
@@ -113,7 +113,7 @@ public final class PlaceOrder {
     private int[] magnitudesOfStops(Nets nets, int[] instanceOfClass) {
         long[] longest = new long[classes.length];
         for (int configuration = 0; configuration < nets.size(); configuration++) {
-            Net net = nets.get(configuration);
+            IndexedNet net = nets.get(configuration);
             for (int place = 0; place < net.placeCount(); place++) {
                 int instance = instanceOfClass[classOf(configuration, place)];
                 longest[instance] = Math.max(longest[instance], net.stop(place));
@@ -153,7 +153,7 @@ public final class PlaceOrder {
         List<int[]> groups = new ArrayList<>();
         for (int index = 0; index < nets.size(); index++) {
             int configuration = index;
-            Net net = nets.get(configuration);
+            IndexedNet net = nets.get(configuration);
             for (Transition transition : net.configuration().transitions()) {
                 IntStream driven = transition.triggers().stream()
                         .flatMap(List::stream)

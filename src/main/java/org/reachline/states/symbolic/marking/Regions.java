@@ -26,7 +26,7 @@ public record Regions(long[] weights, int[] shifts, int[] sums, int[] names) {
     final class Sum {
         private final Int2IntOpenHashMap nameOfSum = new Int2IntOpenHashMap(sums, names, Hash.VERY_FAST_LOAD_FACTOR);
         private final Term[] counters;
-        private final Field[] listed;
+        private final MarkingField[] listed;
         private final long[][] termsOfListed;
 
         private record Term(int word, int firstBit, int mask, long weight, int shift, long highWeight) {}
@@ -46,7 +46,7 @@ public record Regions(long[] weights, int[] shifts, int[] sums, int[] names) {
                     .toArray(Term[]::new);
             listed = Arrays.stream(fields.all())
                     .filter(field -> !field.isCounter())
-                    .toArray(Field[]::new);
+                    .toArray(MarkingField[]::new);
             termsOfListed = Arrays.stream(listed)
                     .map(field -> field.tabulate(value -> {
                         long term = 0;

@@ -20,10 +20,10 @@ final class BottlingLine {
         line.add("stacker", "Collector", new Count(batch + 1), line.delay(pace), line.window(2 * batch * pace));
         line.connect("roll.ready", "filler.labels");
         line.connect("filler.put", "roll.use");
-        Wiring.putInto(line, "filler", "table");
-        Wiring.takeFrom(line, "table", "packer");
-        Wiring.putInto(line, "packer", "cases");
-        Wiring.takeFrom(line, "cases", "stacker");
+        CommonWiring.putInto(line, "filler", "table");
+        CommonWiring.takeFrom(line, "table", "packer");
+        CommonWiring.putInto(line, "packer", "cases");
+        CommonWiring.takeFrom(line, "cases", "stacker");
         line.require("table_has_room", "table.parts < " + tableSize);
         return line.build(Operation.fedBy("filler", "filler.full and not packer.count", "filler", "full"));
     }

@@ -19,8 +19,8 @@ final class FurnaceLine {
         line.defineFrom("furnace");
         line.add("tank", "Quench", line.window(1.5 * minute, 0.2), line.delay(3 * minute));
         line.add("baskets", "Buffer", new Count(1));
-        Wiring.feed(line, "baskets", line.window(30 * minute / furnaces, TOLERANCE / 50));
-        Wiring.debounce(line, "level", "tank.ready", line.duration(minute / 30));
+        CommonWiring.feed(line, "baskets", line.window(30 * minute / furnaces, TOLERANCE / 50));
+        CommonWiring.debounce(line, "level", "tank.ready", line.duration(minute / 30));
         for (int index = 0; index < furnaces; index++) {
             String furnace = "f" + index;
             Window ramp = line.window(10 * minute, TOLERANCE);
@@ -32,8 +32,8 @@ final class FurnaceLine {
                     line.delay(5 * minute),
                     line.delay(2 * minute),
                     line.delay(5 * minute));
-            Wiring.takeFrom(line, "baskets", furnace);
-            Wiring.watch(line, "dog" + index, furnace + ".take", furnace, Wiring.limitFor(ramp));
+            CommonWiring.takeFrom(line, "baskets", furnace);
+            CommonWiring.watch(line, "dog" + index, furnace + ".take", furnace, CommonWiring.limitFor(ramp));
             line.connect("level.value", furnace + ".tank");
             line.connect(furnace + ".drop", "tank.drop");
         }

@@ -28,7 +28,7 @@ final class GuardedCells {
             line.connect("selector.auto", cell + ".auto");
             List.of(".enabled", ".stop", ".reset").forEach(signal -> line.connect("relay" + signal, cell + signal));
         }
-        Wiring.chain(line, "c", cells, 1, line.window(pace));
+        CommonWiring.chain(line, "c", cells, 1, line.window(pace));
         String last = "c" + (cells - 1);
         line.require("stopped_when_tripped", "relay.closed or " + numbered("c%s.working", cells, " + ") + " == 0");
         line.require("no_motion_behind_open_door", "not (c0.door_open and " + last + ".working)");

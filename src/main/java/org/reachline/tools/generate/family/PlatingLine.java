@@ -16,8 +16,8 @@ final class PlatingLine {
         line.define("Hoist", hoist(line, baths, pace));
         line.add("hoist", "Hoist");
         line.add("racks", "Buffer", new Count(2));
-        Wiring.feed(line, "racks", line.window(0.6 * pace * baths));
-        Wiring.debounce(line, "eye", "racks.part", 3);
+        CommonWiring.feed(line, "racks", line.window(0.6 * pace * baths));
+        CommonWiring.debounce(line, "eye", "racks.part", 3);
         line.connect("eye.value", "hoist.call0");
         line.connect("hoist.from0", "racks.take");
         for (int index = 0; index < baths; index++) {

@@ -31,7 +31,7 @@ final class PneumaticLine {
             }
             line.require("pressed_out" + index, "not " + sequence + ".pressing or " + cylinder + ".extended");
         }
-        Wiring.chain(line, "seq", stations, 1, line.window(3 * pace));
+        CommonWiring.chain(line, "seq", stations, 1, line.window(3 * pace));
         line.require("air_demand", numbered("cyl%s.extending", stations, " + ") + " < 3");
         return line.build(Operation.fedBy("feeder", "seq0.idle and scan.solved", "cyl" + (stations - 1), "retracted"));
     }

@@ -24,20 +24,20 @@ final class PressLine {
             line.add(hands, "TwoHand");
             line.add(press, "Press", stroke, new Count(warm), new Count(warm + 1), line.delay(pace / 2.0));
             line.add("b" + index, "Buffer", new Count(2));
-            Wiring.watch(line, "dog" + index, hands + ".go", press, Wiring.limitFor(stroke));
-            Wiring.takeFrom(line, "b" + index, operator);
+            CommonWiring.watch(line, "dog" + index, hands + ".go", press, CommonWiring.limitFor(stroke));
+            CommonWiring.takeFrom(line, "b" + index, operator);
             line.connect(operator + ".left", hands + ".left");
             line.connect(operator + ".right", hands + ".right");
             line.connect(hands + ".go", press + ".go", operator + ".accepted");
             line.connect(press + ".cleared", operator + ".cleared");
             if (index > 0) {
                 line.connect(press + ".up", operator + ".open");
-                Wiring.putInto(line, "press" + (index - 1), "b" + index);
+                CommonWiring.putInto(line, "press" + (index - 1), "b" + index);
             }
         }
-        Wiring.debounce(line, "eye", "press0.up", 2);
+        CommonWiring.debounce(line, "eye", "press0.up", 2);
         line.connect("eye.value", "op0.open");
-        Wiring.feed(line, "b0", line.window(pace));
+        CommonWiring.feed(line, "b0", line.window(pace));
         line.require("hands_clear", "not (press0.stroking and op0.placing)");
         line.require("one_alarm_at_a_time", numbered("press%s.alarm", presses, " + ") + " < 2");
         return line.build(Operation.fedBy("feeder", "press0.formed", "op" + (presses - 1), "free"));

@@ -17,9 +17,9 @@ final class TransferLine {
             String station = "s" + index;
             Window work = line.window(pace);
             line.add(station, "Station", work, line.delay(pace / 2.0));
-            Wiring.watch(line, "dog" + index, station + ".take", station, Wiring.limitFor(work));
+            CommonWiring.watch(line, "dog" + index, station + ".take", station, CommonWiring.limitFor(work));
         }
-        Wiring.chain(line, "s", stations, 2, line.window(pace));
+        CommonWiring.chain(line, "s", stations, 2, line.window(pace));
         int last = stations - 1;
         line.add("queue", "OnDelay", line.delay(pace / 3.0));
         line.connect("b" + last + ".full", "queue.signal");

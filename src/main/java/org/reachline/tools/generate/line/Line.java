@@ -17,51 +17,51 @@ import java.util.stream.Stream;
 public record Line(
         String name,
         Map<String, String> modules,
-        List<Instance> instances,
-        List<Connection> connections,
+        List<Equipment> instances,
+        List<PortConnection> connections,
         List<String> invariants,
         Operation operation,
-        List<List<Mode>> cycles,
+        List<List<LineMode>> cycles,
         List<String> settings) {
 
     public Line withModules(Map<String, String> changed) {
         return new Line(name, changed, instances, connections, invariants, operation, cycles, settings);
     }
 
-    public Line withInstance(Instance changed) {
-        List<Instance> all = instances.stream()
+    public Line withInstance(Equipment changed) {
+        List<Equipment> all = instances.stream()
                 .map(instance -> instance.name().equals(changed.name()) ? changed : instance)
                 .toList();
         return new Line(name, modules, all, connections, invariants, operation, cycles, settings);
     }
 
-    public Line withConnections(List<Connection> changed) {
+    public Line withConnections(List<PortConnection> changed) {
         return new Line(name, modules, instances, changed, invariants, operation, cycles, settings);
     }
 
     /** Adds a cycle of {@code count} modes, in each of which the wearing unit is slower than in the one before. */
     public Line withDegradedModes(int count) {
-        Instance wearing = instances.stream()
+        Equipment wearing = instances.stream()
                 .filter(instance -> instance.name().equals(operation.wearing()))
                 .findFirst()
                 .orElseThrow();
         String atRest = wearing.name() + "." + operation.restPlace();
         // "keep all" would leave out the wearing unit, whose arguments change, and so lose its tool or its counters.
-        String kept = instances.stream().map(Instance::name).collect(Collectors.joining(", "));
+        String kept = instances.stream().map(Equipment::name).collect(Collectors.joining(", "));
         return withCycle(IntStream.rangeClosed(1, count)
-                .mapToObj(step ->
-                        new Mode(name + "Degraded" + step, wearing.slowed(step).text(), atRest, kept))
+                .mapToObj(step -> new LineMode(
+                        name + "Degraded" + step, wearing.slowed(step).text(), atRest, kept))
                 .toList());
     }
 
     /** Adds a mode in which no material comes in. The line must have a source. */
     public Line withRunOutMode() {
-        return withCycle(
-                List.of(new Mode(name + "RunOut", "remove " + operation.source().orElseThrow(), operation.handover())));
+        return withCycle(List.of(
+                new LineMode(name + "RunOut", "remove " + operation.source().orElseThrow(), operation.handover())));
     }
 
-    public Line withCycle(List<Mode> cycle) {
-        List<List<Mode>> all = Stream.concat(cycles.stream(), Stream.of(cycle))
+    public Line withCycle(List<LineMode> cycle) {
+        List<List<LineMode>> all = Stream.concat(cycles.stream(), Stream.of(cycle))
                 .filter(modes -> !modes.isEmpty())
                 .toList();
         return new Line(name, modules, instances, connections, invariants, operation, all, settings);
@@ -69,7 +69,7 @@ public record Line(
 
     public List<String> configurationNames() {
         return Stream.concat(
-                        Stream.of(name), cycles.stream().flatMap(List::stream).map(Mode::name))
+                        Stream.of(name), cycles.stream().flatMap(List::stream).map(LineMode::name))
                 .toList();
     }
 

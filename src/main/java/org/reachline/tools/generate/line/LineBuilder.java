@@ -16,8 +16,8 @@ public final class LineBuilder {
     private final String name;
     private final Random random;
     private final Map<String, String> modules = new LinkedHashMap<>();
-    private final List<Instance> instances = new ArrayList<>();
-    private final List<Connection> connections = new ArrayList<>();
+    private final List<Equipment> instances = new ArrayList<>();
+    private final List<PortConnection> connections = new ArrayList<>();
     private final List<String> invariants = new ArrayList<>();
 
     public LineBuilder(String name, Random random) {
@@ -35,8 +35,8 @@ public final class LineBuilder {
     }
 
     /** Returns an instance of a library module or of one of the line's own, without adding it. */
-    public Instance instance(String instance, String module, Argument... arguments) {
-        return new Instance(
+    public Equipment instance(String instance, String module, Argument... arguments) {
+        return new Equipment(
                 instance, Modules.LIBRARY.containsKey(module) ? module : ownName(module), List.of(arguments));
     }
 
@@ -46,7 +46,7 @@ public final class LineBuilder {
 
     public void connect(String source, String... targets) {
         for (String target : targets) {
-            connections.add(new Connection(source, target));
+            connections.add(new PortConnection(source, target));
         }
     }
 

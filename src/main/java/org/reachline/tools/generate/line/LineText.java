@@ -31,17 +31,17 @@ public final class LineText {
     }
 
     /** The way back undoes every change of the cycle at once, so it needs the conditions of them all. */
-    private static String cycle(String first, List<Mode> modes) {
+    private static String cycle(String first, List<LineMode> modes) {
         StringBuilder text = new StringBuilder();
         String previous = first;
-        for (Mode mode : modes) {
+        for (LineMode mode : modes) {
             text.append("\nconfiguration %s extends %s".formatted(mode.name(), previous))
                     .append(ModuleText.block(List.of(mode.change())))
                     .append("switch to_%1$s : %2$s -> %1$s when %3$s keep %4$s\n"
                             .formatted(mode.name(), previous, mode.when(), mode.kept()));
             previous = mode.name();
         }
-        String all = modes.stream().map(Mode::when).distinct().collect(Collectors.joining(" and "));
+        String all = modes.stream().map(LineMode::when).distinct().collect(Collectors.joining(" and "));
         return text
                 + "switch from_%1$s : %1$s -> %2$s when %3$s keep %4$s\n"
                         .formatted(previous, first, all, modes.getLast().kept());

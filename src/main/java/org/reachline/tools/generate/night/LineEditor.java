@@ -8,10 +8,10 @@ import java.util.regex.Pattern;
 import org.reachline.tools.generate.line.Argument.Count;
 import org.reachline.tools.generate.line.Argument.Delay;
 import org.reachline.tools.generate.line.Argument.Window;
-import org.reachline.tools.generate.line.Connection;
 import org.reachline.tools.generate.line.Draws;
-import org.reachline.tools.generate.line.Instance;
+import org.reachline.tools.generate.line.Equipment;
 import org.reachline.tools.generate.line.Line;
+import org.reachline.tools.generate.line.PortConnection;
 
 /** Edits a line's instances and connections. Each edit is empty if nothing suits it. Not thread-safe. */
 final class LineEditor {
@@ -38,12 +38,12 @@ final class LineEditor {
     }
 
     Optional<Edit> retime() {
-        List<Instance> timed = line.instances().stream()
+        List<Equipment> timed = line.instances().stream()
                 .filter(instance -> !instance.arguments().stream().allMatch(Count.class::isInstance))
                 .toList();
-        Instance instance = Draws.any(timed, random);
+        Equipment instance = Draws.any(timed, random);
         int index = random.nextInt(instance.arguments().size());
-        Instance changed = instance.withArgument(
+        Equipment changed = instance.withArgument(
                 index,
                 switch (instance.arguments().get(index)) {
                     case Window window -> window.later(shift(window.fastest(), random));
@@ -58,7 +58,7 @@ final class LineEditor {
         return anyConnection(wire -> SENSOR.matcher(wire.source()).matches())
                 .flatMap(old -> anyConnection(other -> !other.source().equals(old.source())
                                 && withoutNumber(other.source()).equals(withoutNumber(old.source())))
-                        .map(other -> rewire(old, new Connection(other.source(), old.target()))));
+                        .map(other -> rewire(old, new PortConnection(other.source(), old.target()))));
     }
 
     Optional<Edit> forgetConnection() {
@@ -70,15 +70,16 @@ final class LineEditor {
                                 .toList())));
     }
 
-    private Edit rewire(Connection old, Connection changed) {
-        List<Connection> connections = line.connections().stream()
+    private Edit rewire(PortConnection old, PortConnection changed) {
+        List<PortConnection> connections = line.connections().stream()
                 .map(wire -> wire.equals(old) ? changed : wire)
                 .toList();
         return edit("changes " + old.text() + " to " + changed.text(), line.withConnections(connections));
     }
 
-    private Optional<Connection> anyConnection(Predicate<Connection> wanted) {
-        List<Connection> suitable = line.connections().stream().filter(wanted).toList();
+    private Optional<PortConnection> anyConnection(Predicate<PortConnection> wanted) {
+        List<PortConnection> suitable =
+                line.connections().stream().filter(wanted).toList();
         return suitable.isEmpty() ? Optional.empty() : Optional.of(Draws.any(suitable, random));
     }
 

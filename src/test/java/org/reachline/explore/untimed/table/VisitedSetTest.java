@@ -27,7 +27,7 @@ class VisitedSetTest {
         "1,0", "9,3", "17,0", "24,4", "33,7", "40,6", "48,0", "56,8", "64,0", "60,5", "64,16", "100,0", "121,7", "300,9"
     })
     void keepsExactlyTheFirstCopyOfEachState(int stateBits, int hintBits) {
-        Shape shape = new Shape(stateBits, hintBits);
+        StateWidths shape = new StateWidths(stateBits, hintBits);
         MemoryPool memory = new MemoryPool(1 << 28);
         SplittableRandom random = new SplittableRandom(stateBits);
         Set<BitSet> seen = new HashSet<>();
@@ -62,7 +62,7 @@ class VisitedSetTest {
     @ParameterizedTest
     @CsvSource({"17,0", "24,4", "33,7", "57,7", "64,0", "60,5", "121,7", "300,9"})
     void siftingRemovesJustTheNamedStatesWhileOthersArrive(int stateBits, int hintBits) {
-        Shape shape = new Shape(stateBits, hintBits);
+        StateWidths shape = new StateWidths(stateBits, hintBits);
         SplittableRandom random = new SplittableRandom(stateBits);
         Predicate<BitSet> leaves = state -> state.hashCode() % 3 != 0;
         Supplier<BitSet> anyState = () -> {
@@ -92,7 +92,7 @@ class VisitedSetTest {
     @Test
     void statesThatArriveHalfwayThroughSiftingATableDoNotOverfillItsOtherHalf() {
         for (int count = 100_000; count < 200_000; count += 20_000) {
-            try (VisitedSet visited = new VisitedSet(new Shape(40, 0), new MemoryPool(1 << 28), count)) {
+            try (VisitedSet visited = new VisitedSet(new StateWidths(40, 0), new MemoryPool(1 << 28), count)) {
                 visited.keepNew(LongStream.range(0, count).toArray(), count);
                 visited.startSifting();
                 visited.sift(count / 10, _ -> true);
@@ -104,7 +104,7 @@ class VisitedSetTest {
 
     @Test
     void holdsEveryStateOfADenseEncoding() {
-        try (VisitedSet visited = new VisitedSet(new Shape(24, 0), new MemoryPool(1 << 28), 0)) {
+        try (VisitedSet visited = new VisitedSet(new StateWidths(24, 0), new MemoryPool(1 << 28), 0)) {
             for (int pass = 0; pass < 2; pass++) {
                 for (long first = 0; first < 1 << 24; first += 1 << 16) {
                     assertThat(visited.keepNew(
@@ -118,7 +118,7 @@ class VisitedSetTest {
     @Test
     void givesUpWhenThePoolIsEmptyAndReturnsItsMemory() {
         MemoryPool memory = new MemoryPool(1 << 18);
-        try (VisitedSet visited = new VisitedSet(new Shape(60, 0), memory, 0)) {
+        try (VisitedSet visited = new VisitedSet(new StateWidths(60, 0), memory, 0)) {
             assertThatThrownBy(
                             () -> visited.keepNew(LongStream.range(0, 100_000).toArray(), 100_000))
                     .isInstanceOf(NoVerdictException.class)

@@ -1,0 +1,378 @@
+package org.reachline.check.job;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Collection;
+import java.util.HashSet;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.reachline.check.Answer;
+import org.reachline.check.Counterexample;
+import org.reachline.check.Witnesses;
+import org.reachline.model.Claim;
+import org.reachline.model.Model;
+import org.reachline.model.State;
+import org.reachline.model.task.Goal;
+import org.reachline.model.task.Verdict;
+import org.reachline.model.task.Witness;
+import org.reachline.platform.failure.NoVerdictException;
+import org.reachline.semantics.interpreter.Interpreter;
+import org.reachline.semantics.interpreter.StandstillSearch;
+
+/**
+ * What one job knows of its model, and which tasks that calls for. It runs nothing itself. Not thread-safe.
+ *
+ * <p>A group is answered for all the entries that it may have, in the hope that other groups confirm them. The answer
+ * counts only if they do. When that cannot be known without the group's own answer, it is answered for its confirmed
+ * entries alone.
+ *
+ * <p>A witness counts once its entry is confirmed. One that does not name its entry counts once all those of its task are.
+ */
+final class TaskPlan {
+    /** Limits the tasks and the replies that one job has others hold for it. */
+    private static final int MAX_TASKS_UNDER_WAY = 1024;
+
+    private final Model model;
+    private final PartClaims claims;
+    private final boolean isQuery;
+    private final @Nullable String whyClaimsAreDropped;
+    private final KeepGroups groups;
+    private final Interpreter interpreter;
+    private final BuiltInProperties properties;
+    private final StandstillSearch standstills;
+    private final TraceBudget traces;
+    private final Confirmations confirmations;
+
+    /** By their entries, like everything else here that names a task. */
+    private final Map<Set<Integer>, PartAnswer> answers = new LinkedHashMap<>();
+
+    private final Map<Set<Integer>, String> failures = new LinkedHashMap<>();
+
+    /** The entries of which it cannot be told whether the line moves on from there. */
+    private final Set<Integer> undecided = new HashSet<>();
+    /** The tasks that seek no standstills, since they could not be answered while they did. */
+    private final Set<Set<Integer>> withoutStandstills = new HashSet<>();
+
+    private final Set<Set<Integer>> narrowed = new HashSet<>();
+    private final BitSet neverTaken = new BitSet();
+
+    /** Complete answers whose unmet exits are not ruled out yet, because their groups may have further entries. */
+    private final List<PartAnswer> withUnmetExits = new ArrayList<>();
+
+    /** Answers with a witness that does not count yet, because it may be owed to an unconfirmed entry. */
+    private final List<PartAnswer> withUnknownEntry = new ArrayList<>();
+
+    /** For each group that may be entered, where it may be. It only shrinks. */
+    private Map<Integer, Set<Integer>> possible;
+
+    /** The groups that may still call for a task. */
+    private final Set<Integer> unfinished;
+
+    /** A task to run; {@code needed} unless it is speculative. */
+    record Item(Set<Integer> entries, boolean needed) {}
+
+    TaskPlan(BuiltInProperties properties, List<Claim> claims, TraceBudget traces) {
+        this(properties, claims, traces, null);
+    }
+
+    private TaskPlan(
+            BuiltInProperties properties,
+            List<Claim> claims,
+            TraceBudget traces,
+            @Nullable String whyClaimsAreDropped) {
+        this.whyClaimsAreDropped = whyClaimsAreDropped;
+        isQuery = claims.stream().anyMatch(Claim.Count.class::isInstance);
+        this.traces = traces;
+        this.properties = properties;
+        model = properties.watchedModel();
+        this.claims = new PartClaims(model, claims);
+        groups = new KeepGroups(model, this.claims.needWholeGraph());
+        interpreter = new Interpreter(model);
+        standstills = new StandstillSearch(model, interpreter);
+        confirmations = new Confirmations(model, groups, interpreter, traces);
+        possible = groups.possibleEntries(neverTaken);
+        unfinished = new LinkedHashSet<>(possible.keySet());
+    }
+
+    ModelPart cut(Set<Integer> entries) {
+        return ModelPart.cut(
+                model,
+                groups,
+                entries,
+                properties.seeksStandstill() && !withoutStandstills.contains(entries) ? this::isDeadEnd : null,
+                properties::seeksTimeLock,
+                _ -> false,
+                claims);
+    }
+
+    /** Returns a part in which some paths have no rivals. Other deadlocks and standstills get a way out, unless a wanted one needs them. */
+    ModelPart cutFor(Set<Integer> entries, WantedPaths wanted) {
+        Model asking = wanted.model();
+        Set<Integer> stuck = new HashSet<>(groups.closureWithinGroup(wanted.configurationsWith(Goal.Kind.STANDSTILL)));
+        boolean seeksStandstill = !stuck.isEmpty();
+        stuck.addAll(wanted.configurationsWith(Goal.Kind.DEADLOCK));
+        return ModelPart.cut(
+                asking,
+                groups,
+                entries,
+                seeksStandstill ? this::isDeadEnd : null,
+                wanted.configurationsWith(Goal.Kind.TIME_LOCK)::contains,
+                index -> !stuck.contains(index),
+                new PartClaims(asking, List.of()));
+    }
+
+    WantedPaths pathsTo(Set<Goal> goals) {
+        return new WantedPaths(model, goals);
+    }
+
+    boolean isPlannedEnd(Goal goal) {
+        return properties.isPlannedEnd(goal);
+    }
+
+    /** If that cannot be told, either answer serves as long as the entry is never entered. */
+    private boolean isDeadEnd(int entry) {
+        try {
+            return !undecided.contains(entry) && !standstills.canMove(State.declared(model, entry));
+        } catch (NoVerdictException _) {
+            undecided.add(entry);
+            return false;
+        }
+    }
+
+    /** Returns the entered configurations whose answers may have missed a standstill, given the {@link #cover}. */
+    Set<Integer> withUnknownStandstills(List<PartAnswer> cover) {
+        return cover.stream()
+                .filter(answer -> withoutStandstills.contains(answer.part().entries())
+                        || groups.exitsFrom(answer.part().configurations()).stream()
+                                .map(groups::target)
+                                .anyMatch(entry -> undecided.contains(entry)
+                                        && confirmations.entries().contains(entry)))
+                .flatMap(answer -> answer.shares().entrySet().stream())
+                .filter(share -> share.getValue().states().signum() > 0)
+                .map(Map.Entry::getKey)
+                .collect(Collectors.toSet());
+    }
+
+    /** Asks for a part again, without its standstills. Returns false if it did not seek them. */
+    boolean dropStandstills(ModelPart part) {
+        return properties.seeksStandstill() && withoutStandstills.add(part.entries());
+    }
+
+    /** Returns an agenda that counts the model without judging its own properties, if this one judges any. */
+    Optional<TaskPlan> withoutClaims(String cause) {
+        return claims.needWholeGraph() && !isQuery
+                ? Optional.of(new TaskPlan(properties, List.of(), traces, cause))
+                : Optional.empty();
+    }
+
+    Optional<String> whyClaimsAreDropped() {
+        return Optional.ofNullable(whyClaimsAreDropped);
+    }
+
+    /** Whether the job only counts the states of a formula. */
+    boolean isQuery() {
+        return isQuery;
+    }
+
+    KeepGroups groups() {
+        return groups;
+    }
+
+    TraceBudget traces() {
+        return traces;
+    }
+
+    /** Returns routes to some confirmed entries. */
+    Routes routesTo(Collection<Integer> entries) {
+        return confirmations.routesTo(entries);
+    }
+
+    /** Takes another path to an exit. */
+    void addExit(Witness exit) {
+        confirmations.add(exit);
+    }
+
+    /** Replays and names some findings, whose entries are confirmed. */
+    Map<Goal, Counterexample> counterexamples(List<Witness> findings) {
+        return counterexamples(findings, new TraceRoom());
+    }
+
+    /** The same for a result whose other traces have asked for its room. */
+    Map<Goal, Counterexample> counterexamples(List<Witness> findings, TraceRoom room) {
+        Routes routes =
+                confirmations.routesTo(findings.stream().map(Witness::entry).toList());
+        return new Counterexamples(new Witnesses(model, interpreter), properties, routes).of(findings, room);
+    }
+
+    /** Returns a verdict for each claim, given the {@link #cover}. */
+    List<Verdict> verdicts(List<PartAnswer> cover) {
+        return claims.join(cover, confirmations::routesTo);
+    }
+
+    /** Notes that a part's answer is not stored, and so will take a while. */
+    void awaits(ModelPart part) {
+        confirmations.awaits(part.entries());
+    }
+
+    void answered(ModelPart part, Answer answer) {
+        add(part.lift(answer, traces::admitFromAnswer));
+    }
+
+    void failed(ModelPart part, String error, List<Witness> found) {
+        failures.put(part.entries(), error);
+        found(part, found);
+    }
+
+    /** Takes what was found in a part that has no answer. */
+    void found(ModelPart part, List<Witness> found) {
+        add(part.lift(found, traces::admitFromAnswer));
+    }
+
+    /**
+     * Returns the error of a task that the model is known to contain. Unless the job is stuck, the error waits for the
+     * answers of the tasks that lead there, so that their findings are reported with it.
+     */
+    Optional<String> error(boolean stuck) {
+        return failures.entrySet().stream()
+                .filter(failure -> stuck
+                        ? confirmations.entries().containsAll(failure.getKey())
+                        : confirmations.areSettled(failure.getKey()))
+                .map(Map.Entry::getValue)
+                .findFirst();
+    }
+
+    /** Returns the deadlocks and violations that are known to be reachable, some perhaps several times. */
+    List<Witness> findings() {
+        return answers.values().stream()
+                .flatMap(PartAnswer::findings)
+                .filter(finding -> confirmations.entries().contains(finding.entry()))
+                .toList();
+    }
+
+    /** Returns further findings, from a brief search of the groups that have no complete answer, or one that lacks paths. */
+    List<Witness> searchUnanswered() {
+        Set<Integer> traced = routesTo(confirmations.entries()).traced();
+        List<Integer> entries = confirmations.byGroup().values().stream()
+                .flatMap(ofGroup -> !isAnswered(ofGroup)
+                        ? ofGroup.stream()
+                        : requireNonNull(answers.get(ofGroup)).lacksPaths()
+                                ? ofGroup.stream().filter(traced::contains)
+                                : Stream.empty())
+                .toList();
+        return new FindingSearch(model, interpreter, traces).search(entries);
+    }
+
+    /** Returns the answers that together cover exactly the model's state graph, once there are such. */
+    Optional<List<PartAnswer>> cover() {
+        Collection<Set<Integer>> entered = confirmations.byGroup().values();
+        return entered.stream().allMatch(this::isAnswered)
+                ? Optional.of(entered.stream().map(answers::get).toList())
+                : Optional.empty();
+    }
+
+    /** Returns the tasks that should be under way now, needed ones first. Entries may get confirmed on the way. */
+    List<Item> plan() {
+        ruleOutExits();
+        confirmEntries();
+        List<Item> items = items();
+        if (items.stream().noneMatch(Item::needed)) {
+            confirmations.byGroup().values().forEach(entries -> narrowed.add(Set.copyOf(entries)));
+            items = items();
+        }
+        return items;
+    }
+
+    /** Confirms all the entries that the answers so far and some probes can. */
+    void confirmEntries() {
+        do {
+            confirmations.probe(possible);
+        } while (withUnknownEntry.removeIf(this::countsInFull));
+    }
+
+    private void add(PartAnswer answer) {
+        answers.put(answer.part().entries(), answer);
+        confirmations.stopsAwaiting(answer.part().entries());
+        answer.exits().forEach(confirmations::add);
+        if (answer.complete() && !unmetExits(answer).isEmpty()) {
+            withUnmetExits.add(answer);
+        }
+        if (answer.hasUnknownEntry()) {
+            withUnknownEntry.add(answer);
+        }
+        Set<Witness> tooLong = traces.hold(answer);
+        if (!tooLong.isEmpty()) {
+            answers.replaceAll((_, held) -> held.withoutTraces(tooLong));
+            withUnmetExits.replaceAll(held -> held.withoutTraces(tooLong));
+            withUnknownEntry.replaceAll(held -> held.withoutTraces(tooLong));
+        }
+    }
+
+    private boolean countsInFull(PartAnswer answer) {
+        boolean confirmed = confirmations.entries().containsAll(answer.part().entries());
+        if (confirmed) {
+            PartAnswer proved = answer.reachedFrom(model.initial());
+            answers.put(proved.part().entries(), proved);
+            proved.exits().forEach(confirmations::add);
+        }
+        return confirmed;
+    }
+
+    private List<Item> items() {
+        List<Item> needed = new ArrayList<>();
+        List<Item> speculative = new ArrayList<>();
+        for (Iterator<Integer> next = unfinished.iterator(); next.hasNext() && needed.size() < MAX_TASKS_UNDER_WAY; ) {
+            int group = next.next();
+            Set<Integer> hoped = possible.getOrDefault(group, Set.of());
+            Set<Integer> certain = confirmations.byGroup().getOrDefault(group, Set.of());
+            Set<Integer> entries = narrowed.contains(certain) && !isAnswered(certain) ? Set.copyOf(certain) : hoped;
+            if (hoped.isEmpty() || (hoped.equals(certain) && answers.containsKey(hoped))) {
+                next.remove();
+            } else if (!answers.containsKey(entries)) {
+                boolean isNeeded = entries.equals(certain);
+                (isNeeded ? needed : speculative).add(new Item(entries, isNeeded));
+            }
+        }
+        needed.addAll(speculative.subList(0, Math.min(speculative.size(), MAX_TASKS_UNDER_WAY - needed.size())));
+        return needed;
+    }
+
+    private boolean isAnswered(Set<Integer> entries) {
+        PartAnswer answer = answers.get(entries);
+        return answer != null && answer.complete();
+    }
+
+    /** An exit that was not met from all the entries that its group may have is never taken, which rules out more. */
+    private void ruleOutExits() {
+        while (withUnmetExits.removeIf(this::rulesOutExits)) {
+            possible = groups.possibleEntries(neverTaken);
+        }
+    }
+
+    private boolean rulesOutExits(PartAnswer answer) {
+        Set<Integer> entries =
+                possible.get(groups.of(answer.part().configurations().getFirst()));
+        boolean coversGroup = entries == null || answer.part().entries().containsAll(entries);
+        if (coversGroup) {
+            unmetExits(answer).forEach(neverTaken::set);
+        }
+        return coversGroup;
+    }
+
+    /** An exit to a confirmed entry is left aside, since ruling it out would rule out no entry. */
+    private Set<Integer> unmetExits(PartAnswer answer) {
+        Set<Integer> unmet = groups.exitsFrom(answer.part().configurations());
+        unmet.removeIf(exit -> confirmations.entries().contains(groups.target(exit)));
+        answer.exits().forEach(exit -> unmet.remove(exit.goal().index()));
+        return unmet;
+    }
+}

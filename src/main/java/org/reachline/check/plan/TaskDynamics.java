@@ -1,0 +1,54 @@
+package org.reachline.check.plan;
+
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.reachline.model.Configuration;
+import org.reachline.model.Model;
+import org.reachline.model.Switch;
+import org.reachline.model.canonical.CanonicalNumbering;
+import org.reachline.model.canonical.CanonicalTask;
+import org.reachline.model.task.Task;
+
+/**
+ * What decides a task's reachable states: the task without its invariants and claims, and without the switches that leave it,
+ * unless they are urgent and so stop time.
+ *
+ * @param bytes the canonical form of that, in which none of them has had any say
+ * @param claims the task's claims in that form's order
+ */
+record TaskDynamics(byte[] bytes, CanonicalNumbering numbering, List<byte[]> claims) {
+    static TaskDynamics of(Task task) {
+        Model model = task.model();
+        List<Configuration> nets = model.configurations().stream()
+                .map(TaskDynamics::withoutInvariants)
+                .toList();
+        int[] indexes = IntStream.range(0, model.switches().size())
+                .filter(index -> includes(model.switches().get(index)))
+                .toArray();
+        List<Switch> relevant =
+                Arrays.stream(indexes).mapToObj(model.switches()::get).toList();
+        CanonicalTask canonical = CanonicalTask.of(new Task(
+                new Model(nets, relevant, model.rules(), model.initial()),
+                task.entries(),
+                task.seeksStandstill(),
+                task.seeksTimeLock(),
+                List.of()));
+        CanonicalNumbering own = canonical.numbering();
+        int[] switches =
+                Arrays.stream(own.switches()).map(index -> indexes[index]).toArray();
+        return new TaskDynamics(
+                canonical.bytes(),
+                new CanonicalNumbering(own.configurations(), own.places(), own.transitions(), switches),
+                task.claims().stream().map(canonical::bytesOf).toList());
+    }
+
+    static boolean includes(Switch change) {
+        return change.target() != Switch.OUTSIDE || change.urgent();
+    }
+
+    static Configuration withoutInvariants(Configuration net) {
+        return new Configuration(
+                net.name(), net.places(), net.transitions(), List.of(), net.instances(), net.location());
+    }
+}

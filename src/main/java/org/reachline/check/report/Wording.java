@@ -1,0 +1,41 @@
+package org.reachline.check.report;
+
+import java.util.Collection;
+import java.util.List;
+import java.util.Locale;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/** The wording of numbers and lists that all reports share. */
+public final class Wording {
+    private static final int LISTED_NAMES = 6;
+
+    private static final int LISTED_LINES = 20;
+
+    private Wording() {}
+
+    public static String number(Number value) {
+        return String.format(Locale.ROOT, "%,d", value);
+    }
+
+    /** Returns, for example, "1 state" or "1,024 states". */
+    public static String count(Number value, String noun) {
+        String digits = number(value);
+        return digits + " " + noun + (digits.equals("1") ? "" : "s");
+    }
+
+    /** Returns a line for each of the first few items, and one that counts the rest. */
+    static List<String> someLines(List<?> items) {
+        int rest = items.size() - LISTED_LINES;
+        return Stream.concat(
+                        items.stream().limit(LISTED_LINES).map(String::valueOf),
+                        rest > 0 ? Stream.of("and " + rest + " more, which --json lists") : Stream.empty())
+                .toList();
+    }
+
+    /** Joins the first few names, and counts the rest. */
+    public static String some(Collection<String> names) {
+        String first = names.stream().limit(LISTED_NAMES).collect(Collectors.joining(", "));
+        return names.size() <= LISTED_NAMES ? first : first + " and " + (names.size() - LISTED_NAMES) + " more";
+    }
+}

@@ -1,0 +1,93 @@
+package org.reachline.cli.exit;
+
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.UncheckedIOException;
+import java.nio.file.AccessDeniedException;
+import java.nio.file.FileAlreadyExistsException;
+import java.nio.file.NoSuchFileException;
+import org.reachline.check.Result;
+import org.reachline.check.Status;
+import org.reachline.check.report.Printable;
+import org.reachline.cluster.RefusedException;
+import org.reachline.cluster.UnavailableException;
+import org.reachline.cluster.UnknownJobException;
+import org.reachline.model.language.diagnostic.ModelException;
+import org.reachline.platform.concurrent.Completions;
+import org.reachline.platform.failure.NoVerdictException;
+import org.slf4j.LoggerFactory;
+import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.UnmatchedArgumentException;
+
+/** Turns what a command threw into one line for the user and an exit code. Only a bug prints a stack trace. */
+public final class CommandFailures {
+    private CommandFailures() {}
+
+    public static int reportUsage(ParameterException failure, PrintWriter err) {
+        say(err, String.valueOf(failure.getMessage()));
+        UnmatchedArgumentException.printSuggestions(failure, err);
+        err.println("Try '" + failure.getCommandLine().getCommandSpec().qualifiedName() + " --help'.");
+        return ExitCode.BAD_INPUT;
+    }
+
+    public static int report(Throwable thrown, PrintWriter err) {
+        Throwable failure = unwrap(thrown);
+        say(err, cause(failure, () -> failure.printStackTrace(err)));
+        return switch (failure) {
+            case IllegalArgumentException _,
+                    ModelException _,
+                    UnknownJobException _,
+                    NoSuchFileException _,
+                    AccessDeniedException _,
+                    FileAlreadyExistsException _ -> ExitCode.BAD_INPUT;
+            default -> ExitCode.NO_VERDICT;
+        };
+    }
+
+    /** Returns the result of a model that could not be read, checked or reported, so that it holds up no other. */
+    public static Result.Unanswered asResult(String model, String job, Throwable thrown) {
+        Throwable failure = unwrap(thrown);
+        Status status = switch (failure) {
+            case ModelException _ -> Status.INVALID;
+            case RefusedException _ -> Status.REFUSED;
+            default -> Status.FAILED;
+        };
+        return new Result.Unanswered(
+                model,
+                job,
+                status,
+                cause(
+                        failure,
+                        () -> LoggerFactory.getLogger(CommandFailures.class).error("A check failed", failure)));
+    }
+
+    private static String cause(Throwable failure, Runnable ifBug) {
+        return switch (failure) {
+            case NoSuchFileException e -> e.getFile() + ": no such file or folder";
+            case AccessDeniedException e -> e.getFile() + ": permission denied";
+            case FileAlreadyExistsException e -> e.getFile() + ": a file is in the way";
+            case OutOfMemoryError e -> "out of memory: " + e.getMessage();
+            case IllegalArgumentException _,
+                    ModelException _,
+                    UnknownJobException _,
+                    NoVerdictException _,
+                    RefusedException _,
+                    UnavailableException _,
+                    IOException _ -> String.valueOf(failure.getMessage());
+            default -> {
+                ifBug.run();
+                yield "internal error: " + failure;
+            }
+        };
+    }
+
+    static void say(PrintWriter err, String message) {
+        err.println("reachline: " + Printable.lines(message));
+    }
+
+    /** Returns the exception that a future or a stream has wrapped. */
+    private static Throwable unwrap(Throwable failure) {
+        Throwable cause = Completions.unwrap(failure);
+        return cause instanceof UncheckedIOException && cause.getCause() != null ? cause.getCause() : cause;
+    }
+}

@@ -1,0 +1,41 @@
+package org.reachline.cli.option;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.reachline.cluster.ClusterFile;
+import org.reachline.cluster.web.ClusterClient;
+import picocli.CommandLine.Option;
+
+/** Which cluster a command speaks to. */
+public final class ConnectionOption {
+    @Option(
+            names = "--cluster",
+            paramLabel = "FILE",
+            defaultValue = "${env:REACHLINE_CLUSTER:-}",
+            description = "The cluster's connection file. Default: the variable REACHLINE_CLUSTER.")
+    private String file = "";
+
+    public boolean isGiven() {
+        return !file.isEmpty();
+    }
+
+    public Path file() {
+        checkArgument(isGiven(), "this command needs a cluster: give --cluster FILE or set REACHLINE_CLUSTER");
+        checkArgument(
+                !Files.isDirectory(Path.of(file)),
+                "%s is a folder; --cluster takes a file, such as cluster.json",
+                file);
+        return Path.of(file);
+    }
+
+    public ClusterFile read() throws IOException {
+        return ClusterFile.read(file());
+    }
+
+    public ClusterClient open() throws IOException {
+        return new ClusterClient(read());
+    }
+}

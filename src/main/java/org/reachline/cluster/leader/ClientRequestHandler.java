@@ -1,0 +1,242 @@
+package org.reachline.cluster.leader;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
+import org.reachline.catalog.Catalog;
+import org.reachline.check.Result;
+import org.reachline.check.Status;
+import org.reachline.cluster.ClusterStatus;
+import org.reachline.cluster.ConflictException;
+import org.reachline.cluster.JobQuery;
+import org.reachline.cluster.RefusedException;
+import org.reachline.cluster.UnavailableException;
+import org.reachline.cluster.UnknownJobException;
+import org.reachline.cluster.jobs.EndRecord;
+import org.reachline.cluster.jobs.JobLedger;
+import org.reachline.cluster.jobs.JobRecord;
+import org.reachline.cluster.jobs.LedgerEntry;
+import org.reachline.cluster.protocol.JobSpec;
+import org.reachline.cluster.protocol.JobUpdates;
+import org.reachline.cluster.protocol.Packed;
+import org.reachline.cluster.schedule.Lead;
+import org.reachline.cluster.schedule.Scheduler;
+import org.reachline.model.task.Progress;
+import org.reachline.platform.transport.Peer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Answers clients for the leader, on its thread. An answer that can go out of date is given only after a majority has
+ * confirmed the lead. A future may never complete if the lead ends.
+ */
+public final class ClientRequestHandler {
+    private static final Logger LOG = LoggerFactory.getLogger(ClientRequestHandler.class);
+
+    private static final Duration REBOOT = Duration.ofMinutes(5);
+
+    /** One reply takes no further result once it holds this much. */
+    private static final int RESULT_BYTES_AT_ONCE = 2 << 20;
+
+    private final Lead lead;
+    private final JobLedger ledger;
+    private final Catalog.Lead catalog;
+
+    private final Scheduler scheduler;
+    private final LostNodes lost;
+
+    /** A leader that takes over does not know which nodes were lost before, and may be about to return. */
+    private final long knowsAllNodesAtMillis;
+
+    private final Runnable onAdmission;
+
+    /** The clients that wait for any of some jobs to end. */
+    private final Map<CompletableFuture<Void>, Set<String>> waiting = new LinkedHashMap<>();
+
+    ClientRequestHandler(Lead lead, Catalog.Lead catalog, Scheduler scheduler, LostNodes lost, Runnable onAdmission) {
+        this.lead = lead;
+        this.ledger = lead.jobs();
+        this.catalog = catalog;
+
+        this.scheduler = scheduler;
+        this.lost = lost;
+        knowsAllNodesAtMillis =
+                lead.environment().nowMillis() + (ledger.newest().findAny().isPresent() ? REBOOT.toMillis() : 0);
+        this.onAdmission = onAdmission;
+        ledger.whenAnyEnds(this::wake);
+        ledger.newest().filter(entry -> !entry.ended().isDone()).forEach(this::recordWhenEnded);
+    }
+
+    /** Completes with the job's id once it is durable. */
+    public CompletableFuture<String> submit(JobSpec spec) {
+        if (!ledger.knowsKey(spec)) {
+            requireNodes(spec.options().spread());
+        }
+        LedgerEntry entry = ledger.submit(spec);
+        return entry.accepted().thenApply(_ -> {
+            if (scheduler.admit(entry)) {
+                onAdmission.run();
+                lead.meters().counter("reachline.jobs.submitted").increment();
+                recordWhenEnded(entry);
+            }
+            return entry.job().id();
+        });
+    }
+
+    /** Completes with true when a job has ended, or at once with false if it is not known. */
+    public CompletableFuture<Boolean> ended(String job) {
+        return ledger.find(job)
+                .map(entry -> entry.ended().thenApply(_ -> true))
+                .orElse(CompletableFuture.completedFuture(false));
+    }
+
+    /** Completes when one of these jobs has ended or is not known. The caller completes it when it stops waiting. */
+    public CompletableFuture<Void> anyEnded(List<String> jobs) {
+        waiting.keySet().removeIf(CompletableFuture::isDone);
+        if (!jobs.stream()
+                .allMatch(job -> ledger.find(job)
+                        .filter(entry -> !entry.ended().isDone())
+                        .isPresent())) {
+            return CompletableFuture.completedFuture(null);
+        }
+        CompletableFuture<Void> end = new CompletableFuture<>();
+        waiting.put(end, Set.copyOf(jobs));
+        return end;
+    }
+
+    /** Results need no confirmation, since they never change. */
+    public CompletableFuture<JobUpdates> updates(List<String> jobs, boolean withProgress) {
+        JobUpdates updates = collectUpdates(jobs, withProgress);
+        return updates.ended().isEmpty()
+                ? confirmed(() -> collectUpdates(jobs, withProgress))
+                : CompletableFuture.completedFuture(new JobUpdates(updates.ended(), List.of(), updates.progress()));
+    }
+
+    /** Completes with a packed {@link Result}. */
+    public CompletableFuture<Packed> result(String job) {
+        Optional<LedgerEntry> ended =
+                ledger.find(job).filter(entry -> entry.ended().isDone());
+        return ended.isPresent()
+                ? CompletableFuture.completedFuture(result(ended.get()))
+                : confirmed(() -> result(entry(job)));
+    }
+
+    /** Completes with the packed {@link Result} that the job ended with. */
+    public CompletableFuture<Packed> cancel(String job) {
+        return confirmed(() -> entry(job)).thenCompose(entry -> {
+            ledger.abandon(entry, Status.CANCELLED, "cancelled by a user");
+            return entry.ended().thenApply(_ -> result(entry));
+        });
+    }
+
+    public CompletableFuture<JobListing> jobs(JobQuery query) {
+        return confirmed(() -> JobListing.of(ledger.newest(), query, this::view, ledger.readingAllowance()));
+    }
+
+    public CompletableFuture<JobSpec> spec(String job) {
+        return confirmed(() -> ledger.spec(entry(job).job()));
+    }
+
+    public CompletableFuture<ClusterStatus> status() {
+        return confirmed(() -> new ClusterStatus(
+                lead.self().name(),
+                lead.catalogMembers().get().stream().map(Peer::name).toList(),
+                scheduler.nodes(),
+                lost.list(),
+                scheduler.backlog(),
+                scheduler.progress()));
+    }
+
+    private void wake(String job) {
+        waiting.forEach((end, jobs) -> {
+            if (jobs.contains(job)) {
+                end.complete(null);
+            }
+        });
+    }
+
+    private JobUpdates collectUpdates(List<String> jobs, boolean withProgress) {
+        Map<String, Packed> ended = new LinkedHashMap<>();
+        List<String> unknown = new ArrayList<>();
+        Map<String, Progress> progress = new LinkedHashMap<>();
+        long bytes = 0;
+        BooleanSupplier readEnough = ledger.readingAllowance();
+        for (String job : jobs) {
+            LedgerEntry entry = ledger.find(job).orElse(null);
+            if (entry == null) {
+                unknown.add(job);
+            } else if (entry.ended().isDone() && bytes < RESULT_BYTES_AT_ONCE && !readEnough.getAsBoolean()) {
+                Packed result = ledger.result(entry.job());
+                ended.put(job, result);
+                bytes += result.size();
+            } else if (withProgress) {
+                scheduler.progress(job).ifPresent(running -> progress.put(job, running));
+            }
+        }
+        return new JobUpdates(ended, unknown, progress);
+    }
+
+    private void requireNodes(int spread) {
+        int nodes = spread == 0 ? 0 : scheduler.nodes().size();
+        if (spread > nodes) {
+            if (!scheduler.settled()) {
+                throw new UnavailableException("the nodes are still joining a new leader");
+            }
+            String cause = "--spread " + spread + " needs that many nodes, and " + nodes + " are up";
+            boolean mayComeBack =
+                    spread <= nodes + lost.list().size() || lead.environment().nowMillis() < knowsAllNodesAtMillis;
+            throw mayComeBack ? new RefusedException(cause) : new ConflictException(cause);
+        }
+    }
+
+    private void recordWhenEnded(LedgerEntry entry) {
+        var _ = entry.ended().thenAccept(end -> recordEnd(entry.job(), end));
+    }
+
+    private void recordEnd(JobRecord job, EndRecord.Brief end) {
+        Duration took = Duration.ofMillis(end.endedUptimeMillis() - job.submittedUptimeMillis());
+        lead.meters()
+                .timer("reachline.jobs.ended", "status", end.status().word())
+                .record(took);
+        LOG.info("Job {} is {} after {} ms", job.id(), end.status().word(), took.toMillis());
+    }
+
+    private LedgerEntry entry(String job) {
+        return ledger.find(job).orElseThrow(() -> new UnknownJobException(job));
+    }
+
+    private Packed result(LedgerEntry entry) {
+        if (entry.ended().isDone()) {
+            return ledger.result(entry.job());
+        }
+        JobView view = view(entry);
+        return Packed.ofValue(new Result.Pending(view.model(), view.id(), view.status(), view.progress()));
+    }
+
+    private JobView view(LedgerEntry entry) {
+        JobRecord job = entry.job();
+        EndRecord end = entry.ended().isDone() ? ledger.endRecord(job) : null;
+        Optional<Progress> progress = scheduler.progress(job.id());
+        Status open = progress.isPresent() ? Status.RUNNING : Status.QUEUED;
+        return new JobView(
+                job.id(),
+                job.model(),
+                job.owner(),
+                job.submittedMillis(),
+                job.query(),
+                end == null ? open : end.status(),
+                progress.orElse(Progress.NONE),
+                end);
+    }
+
+    private <T> CompletableFuture<T> confirmed(Supplier<T> read) {
+        return catalog.confirm().thenApplyAsync(_ -> read.get(), lead.environment());
+    }
+}

@@ -1,0 +1,86 @@
+package org.reachline.cluster.leader;
+
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import org.reachline.cluster.protocol.Channel;
+import org.reachline.cluster.protocol.ClusterEnvironment;
+import org.reachline.cluster.protocol.Heartbeats;
+import org.reachline.cluster.protocol.LeaderOrder;
+import org.reachline.cluster.protocol.Packet;
+import org.reachline.cluster.protocol.Report;
+import org.reachline.cluster.protocol.Sender;
+import org.reachline.cluster.protocol.SessionFrame;
+import org.reachline.platform.transport.Peer;
+
+/** The leader's end of one worker's session. It speaks by the way that it last heard the worker. One thread uses it. */
+final class WorkerSession {
+    private final Peer peer;
+    private final Channel<LeaderOrder> channel;
+    private Sender sender;
+    private long heardMillis;
+
+    /** Whether its port is open, as asked once in its present silence. */
+    private Optional<CompletableFuture<Boolean>> listening = Optional.empty();
+
+    /** The pace that the worker was last told, and so expects. */
+    private Heartbeats told = Heartbeats.BRISK;
+
+    WorkerSession(Peer peer, long number, Sender sender, long nowMillis) {
+        this.peer = peer;
+        this.channel = new Channel<>(number);
+        this.sender = sender;
+        this.heardMillis = nowMillis;
+    }
+
+    Peer peer() {
+        return peer;
+    }
+
+    long number() {
+        return channel.session();
+    }
+
+    long silenceMillis(long nowMillis) {
+        return nowMillis - heardMillis;
+    }
+
+    /** Takes some time off the worker's silence. */
+    void excuse(long millis, long nowMillis) {
+        heardMillis = Math.min(nowMillis, heardMillis + millis);
+    }
+
+    /** Tells whether a silent worker's process is known to be there still. The first call begins to find out. */
+    boolean standsStill(ClusterEnvironment environment) {
+        listening = listening.or(() -> Optional.of(environment.isListening(peer)));
+        return listening.orElseThrow().getNow(false);
+    }
+
+    /** Tells whether the link that the worker last spoke on is closed. */
+    boolean broken() {
+        return sender.broken();
+    }
+
+    void reachBy(Sender latest) {
+        sender = latest;
+    }
+
+    /** Takes a frame, and returns the reports that are new. */
+    List<Report> receive(SessionFrame<Report> frame, long nowMillis) {
+        heardMillis = nowMillis;
+        listening = Optional.empty();
+        return channel.receive(frame, nowMillis);
+    }
+
+    /** Queues an order for the next {@link #flush}. */
+    void send(LeaderOrder order) {
+        channel.send(order);
+    }
+
+    void flush(Heartbeats pace, long nowMillis) {
+        channel.flush(nowMillis, told.leaderMillis(), frame -> {
+            told = pace;
+            sender.answer(new Packet.Orders(frame, pace));
+        });
+    }
+}

@@ -1,0 +1,33 @@
+package org.reachline.cluster.node;
+
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import java.util.List;
+import org.reachline.cluster.JobQuery;
+import org.reachline.cluster.protocol.JobSpec;
+import org.reachline.cluster.protocol.Packed;
+
+/** A client's call on its way to the leader. */
+@JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME)
+sealed interface ClientRequest {
+    record Submit(JobSpec job) implements ClientRequest {}
+
+    record GetResult(String job, long waitMillis) implements ClientRequest {
+        /** The result may be pending unless {@code ended} is set. */
+        record Answer(Packed result, boolean ended) {}
+    }
+
+    record GetUpdates(List<String> jobs, long waitMillis, boolean withProgress) implements ClientRequest {}
+
+    record Cancel(String job) implements ClientRequest {}
+
+    record ListJobs(JobQuery query) implements ClientRequest {}
+
+    record GetSpec(String job) implements ClientRequest {}
+
+    record GetStatus() implements ClientRequest {}
+
+    record GetMetrics() implements ClientRequest {}
+
+    /** The one request that any node answers itself. The caller says whether it must also be a catalog member. */
+    record IsReady(boolean asMember) implements ClientRequest {}
+}

@@ -1,0 +1,41 @@
+package org.reachline.cluster.protocol;
+
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+import org.reachline.platform.transport.Peer;
+
+/**
+ * All that the leader and a worker know of the world, so that a simulation can stand in for it.
+ *
+ * <p>Their code runs on one thread. {@link #execute} may be called from any thread, and runs an action on that one.
+ */
+public interface ClusterEnvironment extends Executor {
+    /** Reads a clock that never goes back. */
+    long nowMillis();
+
+    /** Reads the time since the epoch. */
+    long wallMillis();
+
+    /** Sends a packet, which may be lost. */
+    void send(Peer to, Packet packet);
+
+    /** Tells whether a node's machine takes a connection for it, which it does even while the node stands still. */
+    CompletableFuture<Boolean> isListening(Peer node);
+
+    /** Tells whether this process is about to run out of Java heap. */
+    default boolean heapFull() {
+        return false;
+    }
+
+    /** Handles a future's value, or else its failure, on the one thread. */
+    default <T> void when(CompletableFuture<T> future, Consumer<T> success, Consumer<Throwable> failure) {
+        var _ = future.whenComplete((value, error) -> execute(() -> {
+            if (error == null) {
+                success.accept(value);
+            } else {
+                failure.accept(error);
+            }
+        }));
+    }
+}

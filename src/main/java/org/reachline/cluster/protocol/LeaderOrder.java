@@ -1,0 +1,66 @@
+package org.reachline.cluster.protocol;
+
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import java.util.List;
+import org.reachline.explore.Assignment;
+import org.reachline.platform.transport.Peer;
+
+/** What the leader tells a worker. */
+@JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME)
+public sealed interface LeaderOrder extends SessionMessage {
+    /** Names the catalog's members, and the nodes that hold the store. */
+    record Directory(List<Peer> catalog, List<Peer> store) implements LeaderOrder {}
+
+    /** Split this job into tasks, ask for their answers, and report its result. Its age counts from its submission, and earlier drivers have spent a part of its time limit. */
+    record Drive(JobSpec job, long ageMillis, long spentMillis) implements LeaderOrder {
+        @Override
+        public int cargoBytes() {
+            return job.size();
+        }
+    }
+
+    /** The last word on a task that a job asked for. It is {@code shared} if another job's work gave it. */
+    record Reply(String job, String run, TaskEnding ending, boolean shared) implements LeaderOrder {
+        @Override
+        public int cargoBytes() {
+            return ending.size();
+        }
+    }
+
+    /** What a task that a job waits for has met and counted so far. */
+    record Sighted(String job, String run, Sightings sightings) implements LeaderOrder {
+        @Override
+        public int cargoBytes() {
+            return sightings.size();
+        }
+    }
+
+    /** Stop driving a job, and forget it. */
+    record DropJob(String job) implements LeaderOrder {}
+
+    /** Coordinate an attempt, from the newest of these checkpoints that is whole. */
+    record Start(AttemptSpec attempt, List<byte[]> checkpoints) implements LeaderOrder {
+        @Override
+        public int cargoBytes() {
+            return attempt.task().task().size();
+        }
+    }
+
+    /** Move an attempt to this group, in place. Its first member stays. */
+    record Resize(long attempt, List<Assignment.Member> members) implements LeaderOrder {}
+
+    /** A node that was taken from an attempt is lost. Only its coordinator knows whether that had handed everything over. */
+    record LeaverLost(long attempt, Peer node) implements LeaderOrder {}
+
+    /** End an attempt at a checkpoint. */
+    record Suspend(long attempt) implements LeaderOrder {}
+
+    /** An attempt's checkpoint of this index is durable. */
+    record Committed(long attempt, int index) implements LeaderOrder {}
+
+    /** End this node's part in an attempt at once, and forget it. */
+    record DropAttempt(String run, long attempt) implements LeaderOrder {}
+
+    /** Delete the files of these runs. */
+    record Discard(List<String> runs) implements LeaderOrder {}
+}

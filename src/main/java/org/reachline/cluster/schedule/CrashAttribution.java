@@ -1,0 +1,221 @@
+package org.reachline.cluster.schedule;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * The nodes that were lost under one piece of work, a run or a job's driver, since it last made progress. They may have
+ * crashed, or the work may have ended them. So work under suspicion is first kept from the catalog's majority, then
+ * made to pause, and given up only if the losses follow it and nothing else.
+ *
+ * <p>Only nodes that are known to have broken down can make it wait without a limit. Any pattern of other losses can come
+ * from ordinary faults.
+ */
+final class CrashAttribution {
+    static final int MOST_LOSSES = 30;
+
+    private static final int LOSSES_TO_SUSPECT = 2;
+    private static final int LOSSES_TO_PAUSE = 3;
+    private static final long FIRST_PAUSE_MILLIS = 1_000;
+    private static final long LONGEST_PAUSE_MILLIS = 60_000;
+
+    /** Nodes of one machine that are lost this soon after each other are lost to one event. */
+    private static final long ONE_EVENT_MILLIS = 30_000;
+
+    /** A node that is restarted by itself is back within this time. */
+    private static final long RESTART_MILLIS = 30_000;
+
+    /** Work that ends its nodes does so at about the same age. One that gets twice as old, and this much more, is cleared. */
+    private static final long OUTLIVING_MILLIS = 10_000;
+
+    /** An origin whose nodes keep being lost is left out until it has lost none for this long. */
+    private static final long SHUNNING_MILLIS = 60_000;
+
+    private final List<NodeLoss> losses = new ArrayList<>();
+
+    /** The nodes that were told to stop under it, which is never its doing. */
+    private final Set<String> stoppedNodes = new HashSet<>();
+
+    /** The origins that are more likely at fault than the work, and until when it does without them. */
+    private final Map<String, Long> shunnedUntilMillis = new HashMap<>();
+
+    private long lostAtMillis;
+    private long oldestLostMillis;
+    private boolean lostAlone;
+
+    /** Records the loss of a node on which the work had run for so long, and on no other if {@code alone}. */
+    void blame(NodeLoss loss, long ageMillis, boolean alone) {
+        oldestLostMillis = Math.max(oldestLostMillis, ageMillis);
+        if (loss.stopped()) {
+            if (!stoppedNodes.add(loss.node())) {
+                shun(loss);
+            }
+        } else if (loss.failed() || losses.isEmpty() || !oneEvent(losses.getLast(), loss)) {
+            losses.add(loss);
+            lostAlone = alone;
+            lostAtMillis = loss.atMillis();
+            if (losses.size() >= LOSSES_TO_SUSPECT && (!confined() || lastOriginAloneFlaps())) {
+                shun(loss);
+            }
+        }
+    }
+
+    /** Notes the loss of any node, whatever it ran. */
+    void witness(NodeLoss loss) {
+        if (shuns(loss.origin(), loss.atMillis())) {
+            shun(loss);
+        }
+    }
+
+    /** A node was lost that ran nothing under suspicion, so nodes crash for other reasons. */
+    void excuse(NodeLoss other) {
+        List<NodeLoss> excusable =
+                losses.stream().filter(loss -> other.failed() || !loss.failed()).toList();
+        List<NodeLoss> alike = excusable.stream()
+                .filter(loss -> loss.origin().equals(other.origin()))
+                .toList();
+        if (!alike.isEmpty()) {
+            shun(other);
+            losses.removeAll(alike);
+        } else if (!excusable.isEmpty()) {
+            losses.remove(excusable.getFirst());
+        }
+    }
+
+    void progressed() {
+        losses.clear();
+        stoppedNodes.clear();
+    }
+
+    /** Notes that the work has run for so long on its present nodes. */
+    void survived(long ageMillis) {
+        if (ageMillis > 2 * oldestLostMillis + OUTLIVING_MILLIS) {
+            progressed();
+        }
+    }
+
+    boolean any() {
+        return !losses.isEmpty();
+    }
+
+    /** Whether it is kept from the catalog's members. Silent losses that all have one origin speak only against that. */
+    boolean confined() {
+        return any()
+                && (endedANode()
+                        || losses.stream().map(NodeLoss::origin).distinct().count() >= LOSSES_TO_SUSPECT);
+    }
+
+    /** Whether it is kept from any nodes that it could otherwise have. */
+    boolean narrowed(long nowMillis) {
+        shunnedUntilMillis.values().removeIf(untilMillis -> untilMillis <= nowMillis);
+        return confined() || !shunnedUntilMillis.isEmpty();
+    }
+
+    /** Whether two nodes have broken down under it, or one that worked for no other job. It then risks no majority. */
+    boolean convicted() {
+        List<NodeLoss> failures = losses.stream().filter(NodeLoss::failed).toList();
+        return failures.size() >= LOSSES_TO_SUSPECT || failures.stream().anyMatch(NodeLoss::oneJob);
+    }
+
+    boolean exhausted() {
+        return losses.size() >= MOST_LOSSES;
+    }
+
+    /** Returns the nodes on which the work may start now. With none, it waits. */
+    List<WorkerHost> mayStartOn(List<WorkerHost> usable, int leastCores, int spread, Fleet fleet, long nowMillis) {
+        if (losses.size() >= LOSSES_TO_PAUSE && nowMillis - lostAtMillis < pauseMillis()) {
+            return List.of();
+        }
+        List<WorkerHost> allowed = mayRunOn(usable, leastCores, spread, fleet, nowMillis);
+        if (losses.size() == 1 && lostAlone && Math.max(leastCores, spread) <= 1 && !fleet.allMembersUp()) {
+            List<WorkerHost> plain = plainNodes(allowed);
+            return plain.isEmpty() ? allowed : plain;
+        }
+        return allowed;
+    }
+
+    /**
+     * Returns the nodes that work may have which needs so many cores, and was told to spread over so many nodes. If it is
+     * confined, they are no members, or as few as it needs, of which the leader comes last.
+     */
+    List<WorkerHost> mayRunOn(List<WorkerHost> usable, int leastCores, int spread, Fleet fleet, long nowMillis) {
+        if (!narrowed(nowMillis)) {
+            return usable;
+        }
+        int cores = Math.max(1, leastCores);
+        List<WorkerHost> steady = usable.stream()
+                .filter(host -> !shuns(fleet.originOf(host), nowMillis))
+                .toList();
+        List<WorkerHost> hosts = WorkerHost.coresOf(steady) < cores ? usable : steady;
+        return confined() ? sparingMembers(hosts, cores, endedANode() ? 0 : spread, fleet, nowMillis) : hosts;
+    }
+
+    private List<WorkerHost> sparingMembers(List<WorkerHost> hosts, int cores, int nodes, Fleet fleet, long nowMillis) {
+        List<WorkerHost> allowed = new ArrayList<>(plainNodes(hosts));
+        int missing = cores - WorkerHost.coresOf(allowed);
+        if (!mayRiskAMember(fleet, nowMillis)) {
+            return missing > 0 ? List.of() : allowed;
+        }
+        Iterator<WorkerHost> members = hosts.stream()
+                .filter(host -> host.catalogMember)
+                .sorted(Comparator.comparing(fleet::leads))
+                .iterator();
+        while ((missing > 0 || allowed.size() < nodes) && members.hasNext()) {
+            allowed.add(members.next());
+            missing -= allowed.getLast().cores();
+        }
+        return allowed;
+    }
+
+    /**
+     * Whether the last two losses have one origin, and none was a breakdown. No second origin is left out for this, or work
+     * that ends its nodes would be driven onto the members.
+     */
+    private boolean lastOriginAloneFlaps() {
+        return !endedANode()
+                && losses.getLast()
+                        .origin()
+                        .equals(losses.get(losses.size() - 2).origin())
+                && shunnedUntilMillis.keySet().stream().noneMatch(origin -> shuns(origin, lostAtMillis));
+    }
+
+    private void shun(NodeLoss loss) {
+        shunnedUntilMillis.put(loss.origin(), loss.atMillis() + SHUNNING_MILLIS);
+    }
+
+    boolean shuns(String origin, long nowMillis) {
+        return nowMillis < shunnedUntilMillis.getOrDefault(origin, Long.MIN_VALUE);
+    }
+
+    private boolean endedANode() {
+        return losses.stream().anyMatch(NodeLoss::failed);
+    }
+
+    /** The lost nodes are first given time to return. */
+    private boolean mayRiskAMember(Fleet fleet, long nowMillis) {
+        boolean waited = nowMillis - lostAtMillis >= RESTART_MILLIS;
+        return fleet.catalogOutlivesALoss()
+                || (fleet.allMembersUp() ? waited || !fleet.awaitsNodes(nowMillis) : waited && !convicted());
+    }
+
+    private long pauseMillis() {
+        int doublings = Math.min(MOST_LOSSES, losses.size() - LOSSES_TO_PAUSE);
+        return Math.min(LONGEST_PAUSE_MILLIS, FIRST_PAUSE_MILLIS << doublings);
+    }
+
+    private static boolean oneEvent(NodeLoss first, NodeLoss next) {
+        return first.origin().equals(next.origin())
+                && !first.node().equals(next.node())
+                && next.atMillis() - first.atMillis() < ONE_EVENT_MILLIS;
+    }
+
+    private static List<WorkerHost> plainNodes(List<WorkerHost> hosts) {
+        return hosts.stream().filter(host -> !host.catalogMember).toList();
+    }
+}

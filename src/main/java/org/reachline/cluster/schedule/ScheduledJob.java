@@ -1,0 +1,95 @@
+package org.reachline.cluster.schedule;
+
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import org.reachline.cluster.jobs.LedgerEntry;
+import org.reachline.cluster.protocol.LeaderOrder;
+import org.reachline.model.task.Progress;
+
+/** An unfinished job. What it has asked for outlives its driver. */
+final class ScheduledJob {
+    /** A driver asks for all tasks that it may need as soon as it has looked for their answers in the store. */
+    private static final long ASKING_MILLIS = 60_000;
+
+    final LedgerEntry entry;
+    final JobOwner owner;
+    final Set<Run> awaited = new LinkedHashSet<>();
+
+    final CrashAttribution suspicion = new CrashAttribution();
+
+    @Nullable
+    WorkerHost driver;
+
+    /** How many drivers it has been given in this lead. */
+    int drives;
+
+    long drivenAtMillis;
+
+    /** Since when it has been past its time limit with no node that may drive it. */
+    OptionalLong overdueSinceMillis = OptionalLong.empty();
+
+    /** When its driver last said or was told anything. */
+    long activeAtMillis;
+
+    /** Whether a task has ended since that was last looked at. */
+    boolean hasNews;
+
+    long answeredStates;
+
+    /** The runs that its present driver has asked for. */
+    private final Set<String> asked = new HashSet<>();
+
+    private long askedAtMillis;
+
+    ScheduledJob(LedgerEntry entry, JobOwner owner) {
+        this.entry = entry;
+        this.owner = owner;
+    }
+
+    String id() {
+        return entry.job().id();
+    }
+
+    long sequence() {
+        return entry.job().sequence();
+    }
+
+    void driveOn(WorkerHost host, long nowMillis) {
+        driver = host;
+        drives++;
+        overdueSinceMillis = OptionalLong.empty();
+        drivenAtMillis = nowMillis;
+        activeAtMillis = nowMillis;
+        asked.clear();
+    }
+
+    void noteAsk(String run, long nowMillis) {
+        asked.add(run);
+        askedAtMillis = nowMillis;
+    }
+
+    /** Returns the speculative runs that only an earlier driver has asked for. The present one cannot withdraw from them. */
+    List<Run> leftovers(long nowMillis) {
+        if (driver == null || asked.isEmpty() || nowMillis - askedAtMillis < ASKING_MILLIS) {
+            return List.of();
+        }
+        return awaited.stream()
+                .filter(run -> !run.confirmed && !asked.contains(run.name()))
+                .toList();
+    }
+
+    void reply(LeaderOrder.Reply reply) {
+        hasNews = true;
+        if (driver != null) {
+            driver.send(reply);
+        }
+    }
+
+    Progress progress() {
+        return Progress.ofStates(answeredStates, 0).plus(Run.total(awaited));
+    }
+}

@@ -1,0 +1,144 @@
+package org.reachline.cluster.schedule;
+
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.reachline.cluster.ClusterStatus;
+import org.reachline.cluster.protocol.LeaderOrder;
+import org.reachline.cluster.protocol.Packet;
+import org.reachline.cluster.protocol.Report;
+import org.reachline.cluster.protocol.Vitals;
+import org.reachline.platform.transport.Peer;
+
+/** A worker in session, and what it has been given. */
+final class WorkerHost {
+    /** With less free disk than this a node cannot be trusted with a checkpoint. */
+    private static final long LEAST_DISK_BYTES = 64 << 20;
+
+    private final Report.Hello hello;
+    private final Consumer<LeaderOrder> orders;
+
+    /** The attempts that it has a part in, and the threads of each. */
+    final Map<Attempt, Integer> attempts = new LinkedHashMap<>();
+
+    final Set<ScheduledJob> driven = new LinkedHashSet<>();
+    Vitals vitals = new Vitals(0, Long.MAX_VALUE, false, Map.of());
+    long heardMillis;
+
+    /** The cores that attempts hold, which may be more than it has. */
+    int heldCores;
+
+    boolean catalogMember;
+
+    /** What its process has said of its end. */
+    Optional<Packet.Farewell> farewell = Optional.empty();
+
+    WorkerHost(Report.Hello hello, Consumer<LeaderOrder> orders) {
+        this.hello = hello;
+        this.orders = orders;
+    }
+
+    static int coresOf(List<WorkerHost> hosts) {
+        return hosts.stream().mapToInt(WorkerHost::cores).sum();
+    }
+
+    Peer peer() {
+        return hello.peer();
+    }
+
+    int cores() {
+        return hello.threads();
+    }
+
+    int freeCores() {
+        return Math.max(0, cores() - heldCores);
+    }
+
+    /** Returns the cores of the largest group that it is part of. */
+    int largestGroup() {
+        int largest = 0;
+        for (Attempt attempt : attempts.keySet()) {
+            largest = Math.max(largest, attempt.cores());
+        }
+        return largest;
+    }
+
+    boolean hasSpreadRuns() {
+        return attempts.keySet().stream().anyMatch(attempt -> attempt.run.spread() > 0);
+    }
+
+    /** Returns the cores that spread runs hold, which may be more than it has. */
+    int spreadCores() {
+        int cores = 0;
+        for (Map.Entry<Attempt, Integer> part : attempts.entrySet()) {
+            cores += part.getKey().run.spread() > 0 && !part.getKey().suspended() ? part.getValue() : 0;
+        }
+        return cores;
+    }
+
+    long memoryBytes() {
+        return hello.memoryBytes();
+    }
+
+    /** Returns its free cores that come with this much free memory each. A group that is leaving still holds its own. */
+    int freeCoresWith(long bytesEach) {
+        long needed = Math.clamp(bytesEach, 1, Math.max(1, memoryBytes() / cores()));
+        return Math.clamp(freeMemoryBytes() / needed, 0, freeCores());
+    }
+
+    boolean mostlyFull() {
+        return freeMemoryBytes() < memoryBytes() / 2;
+    }
+
+    long freeMemoryBytes() {
+        return memoryBytes() - vitals.usedMemoryBytes();
+    }
+
+    /** Notes that an attempt has ended here. That frees its memory before the next heartbeat can say so. */
+    void noteEnded() {
+        if (attempts.isEmpty()) {
+            vitals = new Vitals(0, vitals.freeDiskBytes(), vitals.heapFull(), vitals.progress());
+        }
+    }
+
+    /** Whether it runs or drives anything under which a node was lost before. */
+    boolean hasSuspects() {
+        return driven.stream().anyMatch(job -> job.suspicion.any())
+                || attempts.keySet().stream().anyMatch(attempt -> attempt.run.suspicion.any());
+    }
+
+    /** Returns why it was lost, by what it last said. */
+    NodeLoss.Cause causeOfLoss() {
+        if (farewell.map(Packet.Farewell::failed).orElse(vitals.heapFull())) {
+            return NodeLoss.Cause.FAILED;
+        }
+        return farewell.isPresent() ? NodeLoss.Cause.STOPPED : NodeLoss.Cause.UNKNOWN;
+    }
+
+    boolean hasDisk() {
+        return vitals.freeDiskBytes() >= LEAST_DISK_BYTES;
+    }
+
+    boolean diskHangs() {
+        return vitals.freeDiskBytes() == Vitals.DISK_HANGS;
+    }
+
+    void send(LeaderOrder order) {
+        orders.accept(order);
+    }
+
+    ClusterStatus.NodeStatus status() {
+        return new ClusterStatus.NodeStatus(
+                peer(),
+                hello.release(),
+                cores(),
+                heldCores,
+                memoryBytes(),
+                vitals.usedMemoryBytes(),
+                Math.max(0, vitals.freeDiskBytes()));
+    }
+}

@@ -1,0 +1,156 @@
+package org.reachline.cluster.worker;
+
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.function.BiConsumer;
+import org.reachline.cluster.protocol.ClusterEnvironment;
+import org.reachline.cluster.protocol.JobSpec;
+import org.reachline.cluster.protocol.LeaderOrder;
+import org.reachline.cluster.protocol.Packet;
+import org.reachline.cluster.protocol.Report;
+import org.reachline.cluster.protocol.Vitals;
+import org.reachline.model.task.Progress;
+import org.reachline.platform.transport.Peer;
+
+/**
+ * Carries out the leader's orders on one node. It runs on its environment's thread and is deterministic.
+ *
+ * <p>Work goes on while there is no leader. A job or an attempt is kept, with its result, until a leader says to drop
+ * it, and is reported again in each new session. One that the engine cannot start is reported as failed. Call {@link #flush} after each batch of events, and about ten times a
+ * second.
+ */
+public final class NodeWorker {
+    private static final long HOLDING_MILLIS = 5_000;
+
+    private final Report.Hello hello;
+    private final Engine engine;
+    private final ClusterEnvironment environment;
+    private final Uplink uplink;
+    private final Map<String, DrivenJob> jobs = new LinkedHashMap<>();
+    private final Map<Long, CoordinatedAttempt> attempts = new LinkedHashMap<>();
+    private long holdingAtMillis = Long.MIN_VALUE;
+    private volatile boolean holdsWork;
+
+    /** The seed differs at each start of the node. */
+    public NodeWorker(
+            Report.Hello hello, List<Peer> catalogMembers, long seed, Engine engine, ClusterEnvironment environment) {
+        this.hello = hello;
+        this.engine = engine;
+        this.environment = environment;
+        this.uplink = new Uplink(hello, catalogMembers, seed | Long.MIN_VALUE, environment);
+    }
+
+    /** Returns the leader that this worker hears, if any. */
+    public Optional<Peer> leader() {
+        return uplink.leader();
+    }
+
+    public String release() {
+        return hello.release();
+    }
+
+    /** Returns why the leader will never take this process, if it has said so. */
+    public Optional<String> misfit() {
+        return uplink.misfit();
+    }
+
+    /** Whether the node neither drives, coordinates nor explores anything. Any thread may ask. */
+    public boolean idle() {
+        return !holdsWork && engine.usedMemoryBytes() == 0;
+    }
+
+    /** Has the leader told, if there ever was one, why this process ends. Any thread may call it. */
+    public void sayFarewell(boolean failed, BiConsumer<Peer, Packet> post) {
+        uplink.latestOffer()
+                .ifPresent(offer -> post.accept(offer.leader(), new Packet.Farewell(offer.session(), failed)));
+    }
+
+    public void receive(Packet.Referral referral) {
+        uplink.receive(referral);
+    }
+
+    public void receive(Packet.NameTaken refusal) {
+        uplink.receive(refusal);
+    }
+
+    public void receive(Packet.OtherRelease refusal) {
+        uplink.receive(refusal);
+    }
+
+    public void receive(Packet.Offer offer) {
+        if (uplink.accept(offer)) {
+            uplink.send(hello);
+            jobs.values().forEach(DrivenJob::repeat);
+            attempts.values().forEach(CoordinatedAttempt::repeat);
+        }
+    }
+
+    public void receive(Packet.Orders orders) {
+        uplink.receive(orders).forEach(this::obey);
+    }
+
+    /** Sends the new reports, or a heartbeat if one is due. */
+    public void flush() {
+        holdsWork = !jobs.isEmpty() || !attempts.isEmpty();
+        if (environment.nowMillis() >= holdingAtMillis && leader().isPresent()) {
+            holdingAtMillis = environment.nowMillis() + HOLDING_MILLIS;
+            List<String> runs = engine.storedRuns().stream().sorted().toList();
+            if (!runs.isEmpty()) {
+                uplink.send(new Report.Holding(runs));
+            }
+        }
+        attempts.values().forEach(CoordinatedAttempt::reportSightings);
+        uplink.flush(!attempts.isEmpty(), this::vitals);
+    }
+
+    private void obey(LeaderOrder order) {
+        switch (order) {
+            case LeaderOrder.Directory(List<Peer> catalog, List<Peer> store) -> {
+                uplink.learnMembers(catalog);
+                engine.useStoreNodes(store);
+            }
+            case LeaderOrder.Drive(JobSpec spec, long ageMillis, long spentMillis) -> {
+                DrivenJob job = new DrivenJob(spec.id(), environment, uplink::send);
+                Optional.ofNullable(jobs.put(spec.id(), job)).ifPresent(DrivenJob::drop);
+                job.start(() -> engine.drive(spec, Duration.ofMillis(ageMillis), Duration.ofMillis(spentMillis), job));
+            }
+            case LeaderOrder.Reply reply ->
+                Optional.ofNullable(jobs.get(reply.job())).ifPresent(job -> job.deliver(reply));
+            case LeaderOrder.Sighted sighted ->
+                Optional.ofNullable(jobs.get(sighted.job())).ifPresent(job -> job.deliver(sighted));
+            case LeaderOrder.DropJob(String id) ->
+                Optional.ofNullable(jobs.remove(id)).ifPresent(DrivenJob::drop);
+            case LeaderOrder.Start start -> {
+                CoordinatedAttempt attempt = new CoordinatedAttempt(start, environment, uplink::send);
+                attempts.put(start.attempt().number(), attempt);
+                attempt.start(engine);
+            }
+            case LeaderOrder.Resize resize ->
+                attempt(resize.attempt()).ifPresent(attempt -> attempt.resize(resize.members()));
+            case LeaderOrder.LeaverLost(long number, Peer node) ->
+                attempt(number).ifPresent(attempt -> attempt.lose(node));
+            case LeaderOrder.Suspend(long number) -> attempt(number).ifPresent(CoordinatedAttempt::suspend);
+            case LeaderOrder.Committed(long number, int index) ->
+                attempt(number).ifPresent(attempt -> attempt.committed(index));
+            case LeaderOrder.DropAttempt(String run, long number) -> {
+                Optional.ofNullable(attempts.remove(number)).ifPresent(CoordinatedAttempt::drop);
+                engine.abort(run, number);
+            }
+            case LeaderOrder.Discard(List<String> runs) -> runs.forEach(engine::discard);
+        }
+    }
+
+    private Optional<CoordinatedAttempt> attempt(long number) {
+        return Optional.ofNullable(attempts.get(number));
+    }
+
+    private Vitals vitals() {
+        Map<Long, Progress> progress = new TreeMap<>();
+        attempts.forEach((number, attempt) -> progress.put(number, attempt.progress()));
+        return new Vitals(engine.usedMemoryBytes(), engine.freeDiskBytes(), environment.heapFull(), progress);
+    }
+}

@@ -1,0 +1,212 @@
+package org.reachline.compose;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.base.Suppliers;
+import java.math.BigInteger;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.reachline.compose.diagram.Forest;
+import org.reachline.compose.diagram.Meter;
+import org.reachline.compose.layout.Level;
+import org.reachline.compose.layout.LevelLayout;
+import org.reachline.model.task.Outcome;
+import org.reachline.model.task.Share;
+import org.reachline.model.task.Task;
+import org.reachline.model.task.Verdict;
+import org.reachline.model.task.Witness;
+import org.reachline.model.task.Work;
+import org.reachline.platform.failure.NoVerdictException;
+import org.reachline.property.ClaimJudge;
+import org.reachline.semantics.warning.TimeLockProof;
+
+/** One try at a task, in one of its layouts. It holds memory only while it runs. */
+final class CompositionAttempt {
+    private static final BigInteger MAX_REPORTED = BigInteger.valueOf(Long.MAX_VALUE);
+
+    private static final int WORK_PER_INTERIM = 16;
+
+    private final Workshop workshop;
+    private final Meter meter;
+    private @Nullable Reachability searching;
+    private @Nullable SymbolicTask running;
+    private boolean searched;
+    private long statesKnown;
+    private long nextEstimate;
+    /** Null until the counts and the claims' verdicts are known. */
+    private @Nullable Supplier<Outcome> interim;
+
+    private long nextInterim;
+    /** The verdicts on time locks, once the structure or a search has given them. Their paths come last. */
+    private Optional<List<Witness>> untracedLocks = Optional.empty();
+
+    private boolean judgingLocksEarly;
+
+    /** {@code poll} is called about every millisecond, and may block or throw. */
+    CompositionAttempt(Workshop workshop, Consumer<CompositionAttempt> poll) {
+        this.workshop = workshop;
+        meter = new Meter(workshop.pools(), () -> {
+            estimateIfDue();
+            poll.accept(this);
+        });
+    }
+
+    long work() {
+        return meter.work();
+    }
+
+    /** Returns a number of moments that the task has at least, worked out now. */
+    BigInteger statesFound() {
+        return searching == null ? BigInteger.ZERO : searching.known();
+    }
+
+    long statesKnown() {
+        return statesKnown;
+    }
+
+    /** Whether it is looking for the reachable moments, which is where the order of levels can go badly wrong, and can tell how far it is. */
+    boolean searching() {
+        return searching != null && !meter.inUpkeep();
+    }
+
+    /** Whether it has still to find some reachable moments, and can tell how far it is. */
+    boolean unfinished() {
+        return !searched && !meter.inUpkeep();
+    }
+
+    /** Whether it has found all reachable moments. */
+    boolean searched() {
+        return searched;
+    }
+
+    /** Returns the outcome so far, if there is one and it has not lately been taken. */
+    Optional<Outcome> takeInterim() {
+        if (interim == null || meter.work() < nextInterim) {
+            return Optional.empty();
+        }
+        nextInterim = meter.work() + meter.work() / WORK_PER_INTERIM;
+        return Optional.of(interim.get());
+    }
+
+    /** Whether it has failed in a search for a path. */
+    boolean failedInTracing() {
+        return running != null && running.isTracing();
+    }
+
+    /** Whether it has failed in a search for time locks, with paths still to be found. */
+    boolean failedInEarlyTimeLocks() {
+        return judgingLocksEarly;
+    }
+
+    /** Returns a composition without components, whose work holds only the explored states. */
+    Composition run(Task task, Function<Meter, List<LevelLayout>> layOut) {
+        return run(task, layOut, new Restoration(Map.of()));
+    }
+
+    Composition run(Task task, Function<Meter, List<LevelLayout>> layOut, Restoration restoration) {
+        CompositionTuning tuning = workshop.tuning();
+        try (meter) {
+            List<LevelLayout> layouts = restoration.arrange(task.model(), layOut.apply(meter), meter);
+            SymbolicTask symbolic = new SymbolicTask(task, layouts, new Forest(meter, tuning.tidyBytes()));
+            running = symbolic;
+            Reachability reachability = new Reachability(symbolic);
+            restoration.load(symbolic, reachability);
+            searching = reachability;
+            reachability.run();
+            searching = null;
+            estimate(reachability);
+            searched = true;
+            List<Share> shares = symbolic.modes.stream()
+                    .map(mode -> restoration
+                            .share(mode)
+                            .map(kept -> ConfigurationCounter.addingExits(1, kept, symbolic, mode, reachability))
+                            .orElseGet(() -> ConfigurationCounter.of(symbolic, mode, reachability)))
+                    .toList();
+            ComposedWitnessSearch goals = new ComposedWitnessSearch(symbolic, reachability);
+            Counted counted = new Counted(layouts, shares, goals);
+            List<Integer> suspects = TimeLockProof.suspects(task, shares);
+            untracedLocks = suspects.isEmpty() ? Optional.of(List.of()) : Optional.empty();
+            boolean locksFirst = !suspects.isEmpty() && tuning.timeLocksFirst();
+            Supplier<ComposedSets> sets = Suppliers.memoize(() -> new ComposedSets(symbolic, reachability, tuning));
+            Consumer<List<Verdict>> beforeFarPaths = known -> {
+                show(counted, known, untracedLocks);
+                goals.findNear(tuning);
+                if (locksFirst && counted.outcome(known, Optional.empty()).missingPaths() > 0) {
+                    judgingLocksEarly = true;
+                    untracedLocks = Optional.of(sets.get().untracedTimeLocks(suspects));
+                    judgingLocksEarly = false;
+                    show(counted, known, untracedLocks);
+                }
+            };
+            List<Verdict> verdicts;
+            if (task.claims().isEmpty()) {
+                verdicts = List.of();
+                beforeFarPaths.accept(verdicts);
+            } else {
+                verdicts = ClaimJudge.judge(task, sets.get(), beforeFarPaths, locksFirst);
+            }
+            show(counted, verdicts, untracedLocks);
+            var _ = goals.find(tuning);
+            ComposedGraph graph = new ComposedGraph(symbolic, reachability, shares, restoration.restored());
+            Optional<List<Witness>> timeLocks =
+                    untracedLocks.filter(List::isEmpty).isPresent()
+                            ? untracedLocks
+                            : timeLocks(suspects, sets, known -> show(counted, verdicts, Optional.of(known)));
+            return new Composition(counted.outcome(verdicts, timeLocks), List.of(), graph);
+        }
+    }
+
+    private record Counted(List<LevelLayout> layouts, List<Share> shares, ComposedWitnessSearch goals) {
+        Outcome outcome(List<Verdict> verdicts, Optional<List<Witness>> timeLocks) {
+            List<Witness> witnesses = new ArrayList<>(goals.witnesses());
+            timeLocks.ifPresent(witnesses::addAll);
+            long explored = layouts.stream()
+                    .flatMap(layout -> layout.levels().stream())
+                    .mapToLong(Level::exploredStates)
+                    .sum();
+            return new Outcome(
+                    true,
+                    shares,
+                    witnesses,
+                    new Work(explored, 0, 0, 0, 0, 0),
+                    List.copyOf(verdicts),
+                    timeLocks.isPresent());
+        }
+    }
+
+    private void show(Counted counted, List<Verdict> verdicts, Optional<List<Witness>> timeLocks) {
+        interim = () -> counted.outcome(verdicts, timeLocks);
+        nextInterim = 0;
+    }
+
+    /** A lack of memory leaves them unknown, and the forest unfit for use, but the counts stand. */
+    private static Optional<List<Witness>> timeLocks(
+            List<Integer> suspects, Supplier<ComposedSets> sets, Consumer<List<Witness>> known) {
+        try {
+            return Optional.of(sets.get().timeLocks(suspects, known));
+        } catch (NoVerdictException failure) {
+            if (failure.reason() != NoVerdictException.Reason.OUT_OF_MEMORY) {
+                throw failure;
+            }
+            return Optional.empty();
+        }
+    }
+
+    private void estimateIfDue() {
+        if (searching() && meter.work() >= nextEstimate) {
+            estimate(requireNonNull(searching));
+        }
+    }
+
+    private void estimate(Reachability reachability) {
+        nextEstimate = meter.work() + meter.work() / 4;
+        statesKnown =
+                Math.max(statesKnown, reachability.known().min(MAX_REPORTED).longValueExact());
+    }
+}

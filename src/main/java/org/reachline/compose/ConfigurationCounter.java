@@ -1,0 +1,123 @@
+package org.reachline.compose;
+
+import static java.util.Objects.requireNonNull;
+
+import java.math.BigInteger;
+import java.util.BitSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.IntBinaryOperator;
+import java.util.stream.IntStream;
+import org.reachline.compose.diagram.Forest;
+import org.reachline.compose.diagram.Relation;
+import org.reachline.compose.diagram.Relations;
+import org.reachline.compose.diagram.ValueMap;
+import org.reachline.model.task.Share;
+
+/**
+ * Counts one configuration's states and edges. Waiting merges states, so edges are counted for each delay in turn, on
+ * the states that can wait so long, each seen as it will be by then.
+ */
+final class ConfigurationCounter {
+    private final SymbolicTask task;
+    private final Forest forest;
+    private final SymbolicConfiguration mode;
+    private final BitSet fired = new BitSet();
+    /** For each switch within the task, the ticks that change nothing that it keeps. */
+    private final Map<SymbolicSwitch, Relation> keptStill = new LinkedHashMap<>();
+
+    private BigInteger edges = BigInteger.ZERO;
+
+    private ConfigurationCounter(SymbolicTask task, SymbolicConfiguration mode) {
+        this.task = task;
+        this.forest = task.forest;
+        this.mode = mode;
+        for (SymbolicSwitch passage : task.leaving(mode)) {
+            passage.carry()
+                    .ifPresent(carry -> keptStill.put(
+                            passage, task.relations.unchanging(mode.dynamics().tick(), carry::keepsClocks)));
+        }
+    }
+
+    static Share of(SymbolicTask task, SymbolicConfiguration mode, Reachability reachability) {
+        task.forest.tidy();
+        return new ConfigurationCounter(task, mode).take(reachability.moments(mode), reachability.states(mode));
+    }
+
+    /** Returns a share as it would be with the edges of the switches that leave the task counted so many times more. */
+    static Share addingExits(
+            int times, Share share, SymbolicTask task, SymbolicConfiguration mode, Reachability reachability) {
+        ConfigurationCounter census = new ConfigurationCounter(task, mode);
+        task.leaving(mode).stream()
+                .filter(passage -> passage.carry().isEmpty())
+                .forEach(exit -> census.add(reachability.states(mode), exit.guard()));
+        return new Share(
+                share.states(),
+                requireNonNull(share.edges()).add(census.edges.multiply(BigInteger.valueOf(times))),
+                share.neverFired(),
+                census.switchOnly(reachability.moments(mode)));
+    }
+
+    private boolean switchOnly(int moments) {
+        int stuck = task.stuck(mode, moments);
+        return task.leaving(mode).stream()
+                .anyMatch(passage -> task.images.image(stuck, passage.guard()) != Forest.EMPTY);
+    }
+
+    private Share take(int moments, int states) {
+        boolean switchOnly = switchOnly(moments);
+
+        BigInteger count = task.counter.size(states);
+        countEdges(states);
+        List<Integer> neverFired = IntStream.range(
+                        0, mode.configuration().transitions().size())
+                .filter(transition -> !fired.get(transition))
+                .boxed()
+                .toList();
+        return new Share(count, edges, neverFired, switchOnly);
+    }
+
+    private void countEdges(int states) {
+        add(states, mode.dynamics().step());
+        task.leaving(mode).forEach(passage -> add(states, passage.guard()));
+        if (!mode.dynamics().timed()) {
+            return;
+        }
+        try (Forest.Root waiting = forest.hold(states)) {
+            IntBinaryOperator before = (_, value) -> value;
+            for (long delay = 1; waiting.get() != Forest.EMPTY; delay++) {
+                IntBinaryOperator now = after(delay);
+                try (Relations scratch = new Relations(forest)) {
+                    int able = task.images.image(
+                            waiting.get(), scratch.test(mode.dynamics().tick(), before));
+                    waiting.set(forest.difference(able, task.images.image(able, scratch.test(mode.still(), before))));
+                    add(waiting.get(), scratch.test(mode.dynamics().delayedStep(), now));
+                    addSwitches(waiting.get(), before, scratch);
+                }
+                before = now;
+                forest.tidy();
+            }
+        }
+    }
+
+    /** A switch has one more target for each state in which the last unit of waiting changed what it keeps. */
+    private void addSwitches(int waiting, IntBinaryOperator before, Relations scratch) {
+        keptStill.forEach((passage, still) -> {
+            int open = task.images.image(waiting, passage.guard());
+            edges = edges.add(task.counter.size(open))
+                    .subtract(task.counter.pairs(open, scratch.test(still, before), fired));
+        });
+    }
+
+    private void add(int states, Relation relation) {
+        edges = edges.add(task.counter.pairs(states, relation, fired));
+    }
+
+    private IntBinaryOperator after(long delay) {
+        ValueMap[] byLevel = mode.layout().levels().stream()
+                .map(level -> new ValueMap(value -> level.later(value, delay)))
+                .toArray(ValueMap[]::new);
+        return (level, value) -> byLevel[level].applyAsInt(value);
+    }
+}

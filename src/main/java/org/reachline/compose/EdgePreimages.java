@@ -1,0 +1,164 @@
+package org.reachline.compose;
+
+import java.util.function.ToIntBiFunction;
+import java.util.function.ToIntFunction;
+import org.reachline.compose.diagram.BackwardTimeSaturation;
+import org.reachline.compose.diagram.Forest;
+
+/**
+ * Follows a task's edges backward. An edge is a wait and then an <em>action</em>, a step or a switch; only the targets
+ * of actions are states. Every method that returns a {@link TaskSet} makes a new one, and may tidy the forest.
+ */
+final class EdgePreimages {
+    final TaskSet moments;
+    final TaskSet states;
+
+    private final SymbolicTask task;
+    private final Forest forest;
+
+    EdgePreimages(SymbolicTask task, Reachability reachability) {
+        this.task = task;
+        forest = task.forest;
+        moments = new TaskSet(task, reachability::moments);
+        states = new TaskSet(task, reachability::states);
+    }
+
+    /** Returns the states that wait into some moments, or are among them. */
+    TaskSet statesWaitingInto(ToIntFunction<SymbolicConfiguration> ends) {
+        try (TaskSet waiting = waitingInto(ends)) {
+            return new TaskSet(task, mode -> forest.intersection(states.in(mode), waiting.in(mode)));
+        }
+    }
+
+    /** Returns some moments, and all that wait into them. */
+    TaskSet waitingInto(ToIntFunction<SymbolicConfiguration> ends) {
+        return closeUnderWaits(ends, (mode, later) -> unitBefore(mode, moments.in(mode), later));
+    }
+
+    /** Returns some moments, and all that they wait into. */
+    TaskSet waitingFrom(TaskSet starts) {
+        return closeUnderWaits(
+                starts::in,
+                (mode, earlier) -> task.images.image(earlier, mode.dynamics().tick()));
+    }
+
+    /** Returns those of some moments that are one unit of time before others. A configuration without clocks has none. */
+    int unitBefore(SymbolicConfiguration mode, int among, int later) {
+        return mode.dynamics().timed()
+                ? task.images.sources(among, mode.dynamics().tick(), later)
+                : Forest.EMPTY;
+    }
+
+    /** Returns those of some moments that have an action into the targets. */
+    int actingInto(SymbolicConfiguration mode, int among, TaskSet targets) {
+        return forest.union(steppingInto(mode, among, targets), switchingInto(mode, among, targets));
+    }
+
+    int steppingInto(SymbolicConfiguration mode, int among, TaskSet targets) {
+        return task.images.sources(among, mode.dynamics().step(), targets.in(mode));
+    }
+
+    int switchingInto(SymbolicConfiguration mode, int among, TaskSet targets) {
+        int sources = Forest.EMPTY;
+        for (SymbolicSwitch passage : task.leaving(mode)) {
+            if (passage.carry().isPresent()) {
+                sources = forest.union(sources, task.uncross(passage, among, targets.in(passage.target())));
+            }
+        }
+        return sources;
+    }
+
+    TaskSet predecessors(TaskSet targets) {
+        return statesWaitingInto(mode -> actingInto(mode, moments.in(mode), targets));
+    }
+
+    /**
+     * Works on the moments that wait into an action towards the goal. Saturation does nearly all of it, but cannot tell a
+     * moment from an equal state. So it keeps off the states outside {@code through}, and single moves add what it misses.
+     */
+    TaskSet somePath(TaskSet through, TaskSet goal) {
+        TaskSet found = new TaskSet(task, goal::in);
+        try (TaskSet candidates = through == states ? new TaskSet(task, moments::in) : waitingFrom(through);
+                TaskSet safe = new TaskSet(
+                        task,
+                        mode -> forest.difference(
+                                candidates.in(mode), forest.difference(states.in(mode), through.in(mode))));
+                TaskSet leading = new TaskSet(task, _ -> Forest.EMPTY)) {
+            while (addAll(leading, mode -> {
+                int left = forest.difference(candidates.in(mode), leading.in(mode));
+                return forest.union(actingInto(mode, left, found), unitBefore(mode, left, leading.in(mode)));
+            })) {
+                addAll(
+                        leading,
+                        mode -> new BackwardTimeSaturation(forest, mode.backward())
+                                .close(
+                                        safe.in(mode),
+                                        forest.intersection(safe.in(mode), leading.in(mode)),
+                                        mode.dynamics().tick()));
+                addAll(found, mode -> forest.intersection(through.in(mode), leading.in(mode)));
+            }
+        }
+        return found;
+    }
+
+    TaskSet everyPath(TaskSet through, TaskSet goal) {
+        TaskSet found = new TaskSet(task, goal::in);
+        try (TaskSet candidates = waitingFrom(through)) {
+            for (boolean grew = true; grew; ) {
+                try (TaskSet outside = new TaskSet(task, mode -> forest.difference(states.in(mode), found.in(mode)));
+                        TaskSet escaping = waitingInto(mode -> actingInto(mode, candidates.in(mode), outside))) {
+                    grew = addAll(found, mode -> forest.difference(through.in(mode), escaping.in(mode)));
+                }
+            }
+        }
+        return found;
+    }
+
+    /** Returns the largest part of a set of states in which each has a step, with no wait, to one of that part. */
+    TaskSet endlessSteps(TaskSet within) {
+        TaskSet left = new TaskSet(task, within::in);
+        for (SymbolicConfiguration mode : task.modes) {
+            for (boolean shrank = true; shrank; forest.tidy()) {
+                int stepping = steppingInto(mode, left.in(mode), left);
+                shrank = stepping != left.in(mode);
+                left.root(mode).set(stepping);
+            }
+        }
+        return left;
+    }
+
+    /** Adds to some moments those among others from which actions lead to them with no wait, all into {@code through}. */
+    void closeUnderActions(TaskSet leading, TaskSet among, TaskSet through) {
+        for (boolean grew = true; grew; ) {
+            try (TaskSet targets = new TaskSet(task, mode -> forest.intersection(through.in(mode), leading.in(mode)))) {
+                task.modes.forEach(
+                        mode -> saturate(mode, forest.intersection(through.in(mode), among.in(mode)), targets));
+                grew = addAll(leading, mode -> actingInto(mode, among.in(mode), targets));
+            }
+        }
+    }
+
+    /** Adds states that step into a set with no wait. Steps may leave {@code through}, so it can miss some. */
+    private void saturate(SymbolicConfiguration mode, int through, TaskSet set) {
+        set.add(mode, mode.backward().close(forest.union(through, set.in(mode)), set.in(mode)));
+    }
+
+    /** Returns whether the set grew. {@code more} may tidy the forest. */
+    private boolean addAll(TaskSet set, ToIntFunction<SymbolicConfiguration> more) {
+        boolean grew = false;
+        for (SymbolicConfiguration mode : task.modes) {
+            grew |= set.add(mode, more.applyAsInt(mode));
+            forest.tidy();
+        }
+        return grew;
+    }
+
+    private TaskSet closeUnderWaits(
+            ToIntFunction<SymbolicConfiguration> starts, ToIntBiFunction<SymbolicConfiguration, Integer> neighbours) {
+        TaskSet found = new TaskSet(task, starts);
+        for (SymbolicConfiguration mode : task.modes) {
+            found.root(mode).set(task.closure(found.in(mode), latest -> neighbours.applyAsInt(mode, latest)));
+        }
+        return found;
+    }
+}

@@ -1,0 +1,42 @@
+package org.reachline.compose;
+
+import com.google.common.primitives.Ints;
+import java.util.List;
+import org.reachline.compose.diagram.BackwardSaturation;
+import org.reachline.compose.diagram.Relation;
+import org.reachline.compose.diagram.Saturation;
+import org.reachline.compose.layout.LevelLayout;
+import org.reachline.compose.relation.ConfigurationRelations;
+import org.reachline.compose.relation.FormulaFilters;
+import org.reachline.model.Configuration;
+import org.reachline.model.State;
+
+/**
+ * One configuration, ready for work on sets. Its sets hold <em>moments</em>: the states of the graph, and the states
+ * passed while waiting in them.
+ *
+ * @param still keeps the moments at which time may pass and changes nothing
+ * @param patient keeps the moments at which no urgent switch is open
+ * @param marked for each level
+ */
+record SymbolicConfiguration(
+        int index,
+        Configuration configuration,
+        LevelLayout layout,
+        ConfigurationRelations dynamics,
+        Saturation saturation,
+        BackwardSaturation backward,
+        Relation still,
+        Relation patient,
+        FormulaFilters filters,
+        List<MarkedPlaces> marked) {
+    int[] vectorOf(State state) {
+        return layout.levels().stream()
+                .mapToInt(level -> level.value(state.select(Ints.toArray(level.places()))))
+                .toArray();
+    }
+
+    int[] declared() {
+        return new int[layout.levels().size()];
+    }
+}

@@ -1,0 +1,241 @@
+package org.reachline.compose;
+
+import com.google.common.math.LongMath;
+import java.math.BigInteger;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.reachline.compose.layout.LevelLayout;
+import org.reachline.compose.layout.TaskLayouts;
+import org.reachline.model.Instance;
+import org.reachline.model.task.Outcome;
+import org.reachline.model.task.Task;
+import org.reachline.model.task.TimeScale;
+import org.reachline.model.task.Verdict;
+import org.reachline.model.task.Witness;
+import org.reachline.model.task.Work;
+import org.reachline.platform.failure.NoVerdictException;
+import org.reachline.platform.failure.OptionalWork;
+import org.reachline.semantics.space.SpaceLimitException;
+
+/**
+ * One composition. One layout of the levels can cost thousands of times more than another, and nothing tells which but
+ * trying. So the favourite's search is interrupted at ever longer intervals, for shorter trials of the others. The first
+ * to finish wins. Otherwise one that has found states faster becomes the favourite, and starts again. The orders of a plain
+ * net are judged by their {@link Standings}, and those of components in a {@link Knockout}.
+ */
+final class VariableOrderRace {
+    private static final int INTERVAL_GROWTH = 4;
+    private static final int PLACES_HANDICAP = 2;
+    private static final int FIRST_TRIAL_HANDICAP = 3;
+    private static final int PLACES_EARLIER = 8;
+
+    private static final int COMPONENTS_INTERVAL_GROWTH = 8;
+    private static final int FIRST_UPSIDE_DOWN_HANDICAP = 4;
+    private static final int KNOCKOUT_LATER = 12;
+    private static final int COMPONENTS_HANDICAP = 8;
+
+    private final TimeScale scale;
+    private final Task task;
+    private Workshop workshop;
+    private final Budget budget;
+    private final List<ComponentUse> components = new ArrayList<>();
+    private final TaskLayouts layouts;
+    private final Standings standings = new Standings();
+    private Map<Integer, KeptStates.Known> known;
+    private int favourite;
+    private int layoutsTried = 1;
+    private long nextChallenge;
+    private long nextKnockout;
+    private long statesKnown;
+    private boolean polling;
+    private boolean begun;
+    private @Nullable Composition challengersOutcome;
+
+    /** Unwinds an attempt that is no longer wanted. */
+    private static final class Dismissed extends RuntimeException {
+        Dismissed() {
+            super(null, null, false, false);
+        }
+    }
+
+    VariableOrderRace(Task task, Workshop workshop, Budget budget, Map<Integer, KeptStates.Known> known) {
+        this.known = known;
+        scale = TimeScale.of(task.model());
+        this.task = ConstantTests.decided(scale.shrink(task));
+        this.workshop = workshop;
+        this.budget = budget;
+        layouts = new TaskLayouts(
+                this.task.model(), workshop.spaces(), workshop.tuning().grain());
+        nextChallenge = workshop.tuning().challengeWork();
+        nextKnockout = LongMath.saturatedMultiply(nextChallenge, KNOCKOUT_LATER);
+    }
+
+    Composition run() {
+        budget.poll(0);
+        Composition won = null;
+        while (won == null) {
+            LevelLayout.Observer observer = components.isEmpty() ? this::used : (_, _) -> {};
+            try {
+                if (!begun && budget.seeksOrderFirst()) {
+                    seekOrder();
+                }
+                begun = true;
+                won = attemptFavourite(observer);
+            } catch (Dismissed _) {
+                won = challengersOutcome;
+            }
+        }
+        return new Composition(ofWholeTask(won.outcome()), List.copyOf(components), won.graph());
+    }
+
+    /** Gives an attempt's outcome the task's own times, and the work on components. */
+    private Outcome ofWholeTask(Outcome outcome) {
+        long built = components.stream().filter(ComponentUse::built).count();
+        Work work = outcome.work().plus(new Work(0, built, components.size() - built, 0, 0, 0));
+        List<Witness> witnesses =
+                outcome.witnesses().stream().map(scale::stretch).toList();
+        List<Verdict> verdicts = scale.stretch(task.claims(), outcome.verdicts());
+        return new Outcome(true, outcome.shares(), witnesses, work, verdicts, outcome.knowsTimeLocks());
+    }
+
+    /**
+     * Returns null if a search for a path runs out of memory. That leaves the sets unfit for use, so they are to be made
+     * again, and the counts and verdicts are then given without that search. If the search was for time locks, it then comes last.
+     */
+    private @Nullable Composition attemptFavourite(LevelLayout.Observer observer) {
+        CompositionAttempt attempt = new CompositionAttempt(workshop, this::pollFavourite);
+        try {
+            return attempt.run(task, meter -> layouts.build(favourite, meter, observer), new Restoration(known));
+        } catch (NoVerdictException failure) {
+            if (polling || failure.reason() != NoVerdictException.Reason.OUT_OF_MEMORY) {
+                throw failure;
+            }
+            CompositionTuning tuning = workshop.tuning();
+            if (attempt.failedInTracing()) {
+                tuning = tuning.withoutTracingOnSets();
+                budget.lacksMemoryForPaths();
+            } else if (attempt.failedInEarlyTimeLocks()) {
+                tuning = tuning.withTimeLocksLast();
+            } else {
+                throw failure;
+            }
+            workshop = new Workshop(workshop.spaces(), workshop.pools(), tuning);
+            return null;
+        }
+    }
+
+    private void used(Instance instance, boolean built) {
+        components.add(new ComponentUse(instance.path(), built));
+        budget.used(components.getLast());
+    }
+
+    private void pollFavourite(CompositionAttempt attempt) {
+        report(attempt);
+        if (!attempt.searching()) {
+            return;
+        }
+        int leader = layouts.byPlaces() ? leaderOfPlaces(attempt) : leaderOfComponents(attempt.work());
+        if (leader != favourite) {
+            favourite = leader;
+            // Known states would bring their own order back.
+            known = Map.of();
+            throw new Dismissed();
+        }
+    }
+
+    private int leaderOfPlaces(CompositionAttempt attempt) {
+        long work = attempt.work();
+        if (work < nextChallenge / PLACES_EARLIER) {
+            return favourite;
+        }
+        nextChallenge *= INTERVAL_GROWTH;
+        standings.record(favourite, work, attempt.statesFound());
+        standings.repeats(favourite, work / PLACES_HANDICAP).forEach(this::challenge);
+        while (layouts.has(layoutsTried)) {
+            challenge(new Standings.Trial(layoutsTried++, work / FIRST_TRIAL_HANDICAP));
+        }
+        return standings.leader();
+    }
+
+    private void seekOrder() {
+        // Which layouts there are shows only once one has been built.
+        challenge(new Standings.Trial(favourite, 0));
+        if (!layouts.byPlaces() && known.isEmpty()) {
+            favourite = knockOut(workshop.tuning().challengeWork() * COMPONENTS_HANDICAP);
+        }
+    }
+
+    private int leaderOfComponents(long work) {
+        if (work >= nextChallenge) {
+            nextChallenge = work * COMPONENTS_INTERVAL_GROWTH;
+            long trial = Math.max(
+                    workshop.tuning().challengeWork() / FIRST_UPSIDE_DOWN_HANDICAP, work / COMPONENTS_HANDICAP);
+            // The right way up may show few states until just before its end, which a knockout would miss.
+            challenge(new Standings.Trial(favourite == 1 ? 0 : 1, trial));
+        }
+        return work >= nextKnockout ? knockOut(work) : favourite;
+    }
+
+    private int knockOut(long work) {
+        nextKnockout = LongMath.saturatedMultiply(work, COMPONENTS_INTERVAL_GROWTH);
+        List<Integer> challengers = IntStream.iterate(0, layouts::has, layout -> layout + 1)
+                .filter(layout -> layout != favourite)
+                .boxed()
+                .toList();
+        long allTrials = Math.max(workshop.tuning().challengeWork(), work / COMPONENTS_HANDICAP);
+        return Knockout.winner(favourite, challengers, allTrials, (layout, most) -> {
+            challenge(new Standings.Trial(layout, most));
+            return standings.states(layout).doubleValue();
+        });
+    }
+
+    /** Dismisses the favourite if the trial answers the task. */
+    private void challenge(Standings.Trial trial) {
+        challengersOutcome = outcomeOf(trial);
+        if (challengersOutcome != null) {
+            throw new Dismissed();
+        }
+    }
+
+    private @Nullable Composition outcomeOf(Standings.Trial trial) {
+        // One that runs out of room stays last.
+        standings.record(trial.layout(), trial.work(), BigInteger.ZERO);
+        CompositionAttempt challenger = new CompositionAttempt(workshop, attempt -> {
+            report(attempt);
+            // In a poor order, even the relations of a net can cost more than the whole task does in a good one.
+            if ((attempt.searching() || (layouts.byPlaces() && attempt.unfinished()))
+                    && attempt.work() > trial.work()) {
+                standings.record(trial.layout(), trial.work(), attempt.statesFound());
+                throw new Dismissed();
+            }
+        });
+        try {
+            return challenger.run(task, meter -> layouts.build(trial.layout(), meter, (_, _) -> {}));
+        } catch (Dismissed | SpaceLimitException _) {
+            return null;
+        } catch (RuntimeException | VirtualMachineError failure) {
+            if (polling) {
+                throw failure;
+            }
+            OptionalWork.giveUp("a trial of another order", failure);
+            return null;
+        }
+    }
+
+    /** Leaves {@code polling} set if the budget throws, which tells its verdict from a challenger's own failure. */
+    private void report(CompositionAttempt attempt) {
+        if (begun || attempt.searched()) {
+            statesKnown = Math.max(statesKnown, attempt.statesKnown());
+        }
+        if (attempt.searched()) {
+            budget.allStatesKnown();
+        }
+        attempt.takeInterim().ifPresent(outcome -> budget.interim(ofWholeTask(outcome), List.copyOf(components)));
+        polling = true;
+        budget.poll(statesKnown);
+        polling = false;
+    }
+}

@@ -1,0 +1,107 @@
+package org.reachline.explore.coordinator;
+
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.reachline.explore.Assignment;
+import org.reachline.explore.group.Actor;
+import org.reachline.explore.group.FileFinder;
+import org.reachline.explore.group.SearchSession;
+import org.reachline.explore.message.Note;
+import org.reachline.explore.message.ReaderPatience;
+import org.reachline.platform.transport.Peer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Finds the checkpoint to resume, and remembers what turned out to be lost. Used by the coordinator's thread. */
+final class CheckpointChooser {
+    private static final Logger LOG = LoggerFactory.getLogger(CheckpointChooser.class);
+
+    /** Between these, a silent node is waited for about as long as it would take to redo the work. */
+    private static final long LEAST_PATIENCE_NANOS = TimeUnit.SECONDS.toNanos(30);
+
+    private static final long MOST_PATIENCE_NANOS = TimeUnit.MINUTES.toNanos(2);
+
+    private final SearchSession session;
+    private final Actor coordinator;
+    private final Checkpoints checkpoints;
+    private final Supplier<List<Assignment.Member>> members;
+    private final Set<Pointer> unusable = new HashSet<>();
+    private final Set<String> lostFiles = new HashSet<>();
+    private final Set<Peer> givenUp = new LinkedHashSet<>();
+    private long patienceNanos;
+    private @Nullable FileFinder finder;
+
+    CheckpointChooser(
+            SearchSession session,
+            Actor coordinator,
+            Checkpoints checkpoints,
+            Supplier<List<Assignment.Member>> members) {
+        this.session = session;
+        this.coordinator = coordinator;
+        this.checkpoints = checkpoints;
+        this.members = members;
+    }
+
+    /** Gives the newest checkpoint that is not known to be damaged, or the empty one. */
+    void findNewest(Consumer<Manifest> then) {
+        checkpoints.committed().stream()
+                .filter(pointer -> !unusable.contains(pointer))
+                .findFirst()
+                .ifPresentOrElse(
+                        pointer -> read(pointer, then),
+                        () -> then.accept(Manifest.empty(session.space().chooseEncoding())));
+    }
+
+    /** Returns the patience for the files of the checkpoint that was found last. */
+    ReaderPatience patience() {
+        return new ReaderPatience(patienceNanos, List.copyOf(givenUp));
+    }
+
+    void record(Note.Lost lost) {
+        lostFiles.add(lost.file());
+        givenUp.addAll(lost.silent());
+    }
+
+    void advance() {
+        if (finder != null) {
+            finder.advance();
+        }
+    }
+
+    private void read(Pointer pointer, Consumer<Manifest> then) {
+        List<Assignment.Member> group = members.get();
+        int threads = group.stream().mapToInt(Assignment.Member::threads).sum();
+        patienceNanos =
+                Math.clamp(pointer.busyNanos() / Math.max(1, threads), LEAST_PATIENCE_NANOS, MOST_PATIENCE_NANOS);
+        FileFinder reading = new FileFinder(
+                session,
+                coordinator,
+                patience(),
+                group.stream().map(Assignment.Member::peer).toList());
+        Runnable tryOlder = () -> {
+            LOG.warn("checkpoint {} is damaged or lost", pointer.id().manifest());
+            givenUp.addAll(reading.givenUp());
+            unusable.add(pointer);
+            findNewest(then);
+        };
+        finder = reading;
+        reading.find(
+                pointer.manifest(),
+                bytes -> {
+                    Manifest manifest = Manifest.read(bytes);
+                    checkpoints.learn(pointer, manifest);
+                    if (manifest.files().stream().anyMatch(file -> lostFiles.contains(file.name()))) {
+                        tryOlder.run();
+                    } else {
+                        then.accept(manifest);
+                    }
+                },
+                tryOlder);
+    }
+}

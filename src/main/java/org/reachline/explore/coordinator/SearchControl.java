@@ -1,0 +1,166 @@
+package org.reachline.explore.coordinator;
+
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
+import org.reachline.explore.Assignment;
+import org.reachline.explore.Exploration;
+import org.reachline.explore.group.Silence;
+import org.reachline.explore.message.SearchMessage;
+import org.reachline.explore.shard.Sighting;
+import org.reachline.model.task.Outcome;
+import org.reachline.model.task.Progress;
+import org.reachline.platform.failure.NoVerdictException;
+import org.reachline.platform.transport.Peer;
+import org.reachline.states.markings.MarkingDiagram;
+
+/** All that passes between a coordinator and whoever started it. Thread-safe. */
+final class SearchControl implements Exploration {
+    private final Coordinator coordinator;
+    private final CompletableFuture<Outcome> outcome = new CompletableFuture<>();
+    private final CompletableFuture<Outcome> published;
+    private final AtomicLong busyWorkerNanos = new AtomicLong();
+    private volatile Progress progress = Progress.NONE;
+    private volatile List<Assignment.Member> members;
+    private volatile List<Sighting> sightings = List.of();
+    private volatile Optional<Outcome> interim = Optional.empty();
+    private volatile Optional<Loan> loan = Optional.empty();
+    private volatile boolean suspending;
+    private volatile boolean paused;
+    private volatile boolean spareCore;
+    private volatile boolean markingsWanted;
+    private volatile List<MarkingDiagram> markings = List.of();
+
+    /** A loan of the search's memory. */
+    record Loan(CompletableFuture<Void> granted, CompletableFuture<Void> returned) {}
+
+    /** The outcome is held back until {@code freed} completes. */
+    SearchControl(Coordinator coordinator, List<Assignment.Member> members, CompletableFuture<Void> freed) {
+        this.coordinator = coordinator;
+        this.members = members;
+        published = freed.thenCompose(_ -> outcome);
+    }
+
+    @Override
+    public CompletableFuture<Outcome> outcome() {
+        return published;
+    }
+
+    @Override
+    public Progress progress() {
+        return progress;
+    }
+
+    @Override
+    public long workClockNanos() {
+        return coordinator.processorNanos() + busyWorkerNanos.get();
+    }
+
+    @Override
+    public List<Sighting> sightings() {
+        return sightings;
+    }
+
+    @Override
+    public Optional<Outcome> interim() {
+        return interim;
+    }
+
+    @Override
+    public List<MarkingDiagram> markings() {
+        return markings;
+    }
+
+    @Override
+    public void wantMarkings() {
+        markingsWanted = true;
+    }
+
+    @Override
+    public void resize(List<Assignment.Member> wanted) {
+        members = List.copyOf(wanted);
+    }
+
+    @Override
+    public void lose(Peer leaver) {
+        coordinator.execute(() -> coordinator.lose(leaver));
+    }
+
+    @Override
+    public void pause(boolean pause) {
+        paused = pause;
+    }
+
+    @Override
+    public CompletableFuture<Void> borrowMemory(CompletableFuture<Void> returned) {
+        Loan wanted = new Loan(new CompletableFuture<>(), returned);
+        loan = Optional.of(wanted);
+        return wanted.granted();
+    }
+
+    @Override
+    public void offerSpareCore(boolean offered) {
+        spareCore = offered;
+    }
+
+    @Override
+    public void suspend() {
+        suspending = true;
+    }
+
+    @Override
+    public void cancel() {
+        coordinator.post(SearchMessage.Failure.noVerdict(NoVerdictException.Reason.CANCELLED, "cancelled"));
+    }
+
+    List<Assignment.Member> members() {
+        return members;
+    }
+
+    boolean paused() {
+        return paused;
+    }
+
+    Optional<Loan> wantedLoan() {
+        return loan.filter(wanted -> !wanted.granted().isDone());
+    }
+
+    boolean hasSpareCore() {
+        return spareCore;
+    }
+
+    boolean wantsMarkings() {
+        return markingsWanted;
+    }
+
+    boolean suspending() {
+        return suspending;
+    }
+
+    void show(Progress shown) {
+        progress = shown;
+    }
+
+    /** Notes that a worker has computed from one probe to the next. */
+    void showBusyWorker() {
+        busyWorkerNanos.addAndGet(Silence.PROBE_PAUSE_NANOS);
+    }
+
+    void showSightings(List<Sighting> shown) {
+        sightings = shown;
+    }
+
+    void showInterim(Outcome shown) {
+        interim = Optional.of(shown);
+    }
+
+    void complete(Outcome answer, List<MarkingDiagram> lists) {
+        markings = lists;
+        outcome.complete(answer);
+    }
+
+    void fail(RuntimeException failure) {
+        outcome.completeExceptionally(failure);
+    }
+}

@@ -1,0 +1,242 @@
+package org.reachline.explore.coordinator;
+
+import static com.google.common.base.Preconditions.checkState;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import org.reachline.explore.message.Note;
+import org.reachline.explore.message.TimeAccount;
+import org.reachline.explore.message.WaveReport;
+import org.reachline.explore.shard.Sighting;
+import org.reachline.explore.shard.SightingLog;
+import org.reachline.model.Model;
+import org.reachline.model.task.Goal;
+import org.reachline.model.task.Progress;
+import org.reachline.model.task.Share;
+import org.reachline.model.task.Work;
+import org.reachline.states.graph.Tally;
+import org.reachline.states.markings.MarkingDiagram;
+
+/** What the coordinator has heard of a run, from its checkpoint on. Used by its thread. */
+final class SearchTotals {
+    private final SightingLog sightings = new SightingLog();
+    private final List<List<Tally>> tallies = new ArrayList<>();
+    private final List<List<MarkingDiagram>> markingLists = new ArrayList<>();
+    private Manifest base = Manifest.empty(new byte[0]);
+    private WaveReport latest = WaveReport.NONE;
+    private TimeAccount time = TimeAccount.NONE;
+    private long heldStates;
+    private long mostStates;
+    private int scoutedCores;
+    private long sentBytes;
+    private long receivedBytes;
+    private long busyNanos;
+    private long networkBytes;
+
+    /** Starts again from a checkpoint. What was sighted stays true. */
+    void continueFrom(Manifest manifest) {
+        base = manifest;
+        tallies.clear();
+        markingLists.clear();
+        heldStates = manifest.states();
+        mostStates = Math.max(mostStates, heldStates);
+        latest = WaveReport.NONE;
+        sentBytes = 0;
+        receivedBytes = 0;
+        busyNanos = manifest.busyNanos();
+        networkBytes = manifest.networkBytes();
+        manifest.sightings().forEach(this::add);
+    }
+
+    /** Takes the answer to any wave. */
+    void record(WaveReport status) {
+        sentBytes += status.sentBytes();
+        receivedBytes += status.receivedBytes();
+        busyNanos += status.time().busyNanos();
+        time = time.plus(status.time());
+        networkBytes += status.networkBytes();
+        status.notesOf(Note.Sighted.class).forEach(note -> add(note.sighting()));
+        status.notesOf(Note.Counted.class).forEach(note -> tallies.add(note.tallies()));
+        status.notesOf(Note.Listed.class).forEach(note -> markingLists.add(note.markings()));
+    }
+
+    /** Takes the answer to a wave that reached every owner. */
+    void recordWhole(WaveReport status) {
+        latest = status;
+    }
+
+    void add(Sighting sighting) {
+        sightings.add(sighting);
+    }
+
+    byte[] encoding() {
+        return base.encoding();
+    }
+
+    long sentBytes() {
+        return sentBytes;
+    }
+
+    long receivedBytes() {
+        return receivedBytes;
+    }
+
+    /** Workers count at different times, so this alone does not prove that nothing is in flight. */
+    boolean seemsSettled() {
+        return latest.unsettled() == 0 && sentBytes == receivedBytes;
+    }
+
+    long busyNanos() {
+        return busyNanos;
+    }
+
+    /** Returns the first sighting of each goal. */
+    List<Sighting> sightings() {
+        return sightings.list();
+    }
+
+    int sighted() {
+        return sightings.count();
+    }
+
+    /** Returns the sightings of deadlocks and violations, but for some. */
+    List<Sighting> faults(List<Goal> passedOver) {
+        return sightings.list().stream()
+                .filter(sighting -> sighting.goal().kind() != Goal.Kind.EXIT && !passedOver.contains(sighting.goal()))
+                .toList();
+    }
+
+    /** Returns how many workers have counted their states. */
+    int counted() {
+        return tallies.size();
+    }
+
+    /** Every worker has counted. Returns their lists of markings if each has made its own, and else none. */
+    List<MarkingDiagram> markingLists() {
+        return markingLists.size() == tallies.size()
+                ? markingLists.stream().flatMap(List::stream).toList()
+                : List.of();
+    }
+
+    /** The latest wave has counted no state twice. It may have missed some, as while spilled states are sorted. */
+    void keepCount() {
+        heldStates = Math.max(heldStates, latest.totalStates());
+        mostStates = Math.max(mostStates, heldStates);
+    }
+
+    /** Returns the count since the last start. The progress shows the largest of all starts, and so never falls. */
+    long heldStates() {
+        return heldStates;
+    }
+
+    /** The search could use so many cores if it started again. */
+    void expectCores(int cores) {
+        scoutedCores = cores;
+    }
+
+    Progress progress(Progress.Phase phase, int usefulCores) {
+        return progress(phase, Math.max(usefulCores, scoutedCores), busyNanos, latest.memoryBytes());
+    }
+
+    /** Returns the progress of workers that have counted for some time since they last answered. */
+    Progress counting(long unreportedNanos, int usefulCores) {
+        return progress(Progress.Phase.COUNTING, usefulCores, busyNanos + unreportedNanos, latest.memoryBytes());
+    }
+
+    private Progress progress(Progress.Phase phase, int usefulCores, long cpuNanos, long memoryBytes) {
+        return new Progress(
+                mostStates,
+                latest.pendingMarkings(),
+                phase,
+                TimeUnit.NANOSECONDS.toMillis(cpuNanos),
+                usefulCores,
+                memoryBytes,
+                time.inMillis());
+    }
+
+    /** Adds time that was spent on paths, and returns the progress. The workers have left, and hold nothing. */
+    Progress traced(long nanos) {
+        busyNanos += nanos;
+        return progress(Progress.Phase.TRACING, 1, busyNanos, 0);
+    }
+
+    /** Returns the manifest of this consistent cut, still without its files. */
+    Manifest cut(byte[] shardFunction, boolean handedOver) {
+        return new Manifest(
+                List.of(),
+                List.of(),
+                encoding(),
+                shardFunction,
+                latest.totalStates(),
+                latest.pendingWork(),
+                sightings(),
+                resumedStates(),
+                networkBytes,
+                busyNanos,
+                handedOver);
+    }
+
+    /**
+     * Returns the manifest of a new start that will soon make up for what it drops. Its progress goes on from the present
+     * one. The planner would otherwise take it for a search that finds nothing, and pause it.
+     */
+    Manifest newStart(byte[] encoding) {
+        return new Manifest(
+                List.of(),
+                List.of(),
+                encoding,
+                new byte[0],
+                latest.totalStates(),
+                0,
+                List.of(),
+                0,
+                networkBytes,
+                busyNanos,
+                true);
+    }
+
+    /** Returns a checkpoint of this run as one of another encoding, which divides the markings in its own way. */
+    Manifest goOnFrom(Manifest saved, byte[] encoding) {
+        return new Manifest(
+                saved.ranges(),
+                List.of(),
+                encoding,
+                new byte[0],
+                saved.states(),
+                saved.pendingWork(),
+                saved.sightings(),
+                Math.min(resumedStates(), saved.states()),
+                networkBytes,
+                busyNanos,
+                true);
+    }
+
+    Work work() {
+        return new Work(latest.totalStates(), 0, 0, 0, resumedStates(), networkBytes);
+    }
+
+    /** Every worker has counted. The states were counted twice: as they were found, and from the finished sets. */
+    List<Share> shares(Model model) {
+        List<Share> shares = new ArrayList<>();
+        for (int index = 0; index < model.configurations().size(); index++) {
+            int configuration = index;
+            Tally tally = tallies.stream()
+                    .map(ofWorker -> ofWorker.get(configuration))
+                    .reduce(Tally::plus)
+                    .orElseThrow();
+            checkState(
+                    tally.states() == latest.states()[index],
+                    "the counts do not add up: %s states were found, and %s counted",
+                    latest.states()[index],
+                    tally.states());
+            shares.add(tally.toShare(
+                    model.configurations().get(index).transitions().size()));
+        }
+        return shares;
+    }
+
+    private long resumedStates() {
+        return base.handedOver() ? base.resumedStates() : base.states();
+    }
+}

@@ -1,0 +1,116 @@
+package org.reachline.explore.coordinator;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import org.reachline.explore.Assignment;
+import org.reachline.explore.group.SearchSession;
+import org.reachline.explore.message.SearchParty;
+import org.reachline.explore.message.Spill;
+import org.reachline.explore.message.WaveOrder;
+import org.reachline.platform.transport.Peer;
+
+/**
+ * The workers of an attempt, as they follow the members that it is given. New ones prepare in the background, while the
+ * others search. Used by the coordinator's thread.
+ */
+final class WorkerRoster {
+    private final SearchSession session;
+    private final Waves waves;
+    private final List<SearchParty> ready = new ArrayList<>();
+    private final List<SearchParty> joining = new ArrayList<>();
+    private int nextNumber;
+    private byte[] encoding = {};
+    private @Nullable Spill spill;
+    private int firstNumber;
+
+    WorkerRoster(SearchSession session, Waves waves) {
+        this.session = session;
+        this.waves = waves;
+    }
+
+    /** Sets how the workers that will join hold their states. There is none at present. */
+    void equip(byte[] newEncoding, @Nullable Spill newSpill) {
+        encoding = newEncoding;
+        spill = newSpill;
+    }
+
+    /** Whether a worker has been dismissed with all the others. */
+    boolean isFormer(int worker) {
+        return worker >= 0 && worker < firstNumber;
+    }
+
+    /** Returns the workers that have joined and not left, oldest first. */
+    List<SearchParty> ready() {
+        return List.copyOf(ready);
+    }
+
+    boolean anyJoining() {
+        return !joining.isEmpty();
+    }
+
+    /** Returns the ready workers that fit into some members' threads, oldest first. */
+    List<SearchParty> within(List<Assignment.Member> members) {
+        Map<Peer, Integer> room = threadsOf(members);
+        return ready.stream()
+                .filter(seat -> room.merge(seat.node(), -1, Integer::sum) >= 0)
+                .toList();
+    }
+
+    /** Makes workers join on some members' free threads, until there are {@code most} on them. */
+    void enlist(List<Assignment.Member> members, int most, Runnable then) {
+        Map<Peer, Integer> room = threadsOf(members);
+        int present = 0;
+        for (List<SearchParty> seats : List.of(ready, joining)) {
+            for (SearchParty seat : seats) {
+                present += room.merge(seat.node(), -1, Integer::sum) >= 0 ? 1 : 0;
+            }
+        }
+        List<SearchParty> newcomers = new ArrayList<>();
+        for (Assignment.Member member : members) {
+            while (present + newcomers.size() < most && room.merge(member.peer(), -1, Integer::sum) >= 0) {
+                newcomers.add(new SearchParty(nextNumber++, member.peer()));
+            }
+        }
+        joining.addAll(newcomers);
+        waves.send(newcomers, new WaveOrder.Join(session.plan(), encoding, spill), _ -> {
+            joining.removeAll(new HashSet<>(newcomers));
+            ready.addAll(newcomers);
+            then.run();
+        });
+    }
+
+    /** Dismisses the ready workers but some. No wave is on its way through them, and they hold nothing, so their loss is no fault. */
+    void retain(Set<SearchParty> staying) {
+        List<SearchParty> leaving =
+                ready.stream().filter(seat -> !staying.contains(seat)).toList();
+        ready.retainAll(staying);
+        waves.tell(leaving, new WaveOrder.Leave());
+    }
+
+    /** Abandons all that is under way, and dismisses every worker. */
+    void dismissAll(Runnable then) {
+        waves.cancelAll();
+        firstNumber = nextNumber;
+        // This may overtake the order to join. Such a worker leaves when it hears no more.
+        waves.tell(joining, new WaveOrder.Leave());
+        List<SearchParty> leaving = ready();
+        ready.clear();
+        joining.clear();
+        waves.send(leaving, new WaveOrder.Leave(), _ -> then.run());
+    }
+
+    private Map<Peer, Integer> threadsOf(List<Assignment.Member> members) {
+        Map<Peer, Integer> threads = new HashMap<>();
+        members.forEach(member -> threads.merge(member.peer(), member.threads(), Integer::sum));
+        Spill limit = spill;
+        if (limit != null) {
+            threads.replaceAll((_, count) -> Math.min(count, limit.workersPerNode()));
+        }
+        return threads;
+    }
+}

@@ -1,0 +1,170 @@
+package org.reachline.explore.forward;
+
+import com.google.common.collect.AbstractIterator;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Deque;
+import java.util.Iterator;
+import java.util.List;
+import java.util.function.IntUnaryOperator;
+import org.jspecify.annotations.Nullable;
+import org.reachline.explore.shard.Shards;
+import org.reachline.explore.tables.BatchWriter;
+import org.reachline.explore.tables.MarkingStore;
+import org.reachline.explore.tables.SetOutbox;
+import org.reachline.explore.tables.ShardFunction;
+import org.reachline.explore.tables.StoreCursor;
+import org.reachline.platform.memory.MemoryAccount;
+import org.reachline.states.clocks.ClockSets;
+import org.reachline.states.symbolic.KeyTable;
+import org.reachline.states.symbolic.SetGraph;
+
+/**
+ * Gives one owner's stored markings away: those of lost shards to their new owners, and all of them to a checkpoint. A table
+ * that goes to one place goes in {@link TablePiece}s, with what has been counted of it. One thread uses it at a time.
+ */
+final class MarkingHandover implements ClockSets.Roots {
+    /** Each piece spells its sets out again, so pieces are larger than other batches unless memory is short. */
+    private static final int BATCHES_PER_PIECE = 3;
+
+    private static final int ROOM_PER_PIECE = 128;
+
+    private final SetGraph graph;
+    private final MarkingStore store;
+    private final CountingPlan counting;
+    private final SetOutbox outbox;
+    private final int batchBytes;
+    private final MemoryAccount memory;
+
+    /** The tables that have left the store, each for one new owner. */
+    private final Deque<TableCutter> leaving = new ArrayDeque<>();
+
+    /** The groups whose lost markings must be picked out singly, and have not yet been. */
+    private final BitSet divided = new BitSet();
+
+    private OwnedShards owners = OwnedShards.NONE;
+
+    MarkingHandover(
+            SetGraph graph,
+            MarkingStore store,
+            CountingPlan counting,
+            SetOutbox outbox,
+            int batchBytes,
+            MemoryAccount memory) {
+        this.graph = graph;
+        this.store = store;
+        this.counting = counting;
+        this.outbox = outbox;
+        this.batchBytes = batchBytes;
+        this.memory = memory;
+    }
+
+    /** Takes on new owners. Nothing is outgoing. */
+    void assign(OwnedShards next) {
+        OwnedShards before = owners;
+        owners = next;
+        for (int group = 0; group < ShardFunction.GROUPS; group++) {
+            KeyTable table = store.table(group);
+            int held = before.ownShards(group);
+            if (table != null && (held & ~owners.ownShards(group)) != 0) {
+                if (owners.soleOwner(group, held) == OwnedShards.SEVERAL) {
+                    divided.set(group);
+                } else {
+                    leaving.add(new TableCutter(group, table, held, counting.sumsOf(group)));
+                }
+                counting.forget(group);
+            }
+        }
+        if (!isEmpty()) {
+            store.releasePending(owners::isForeign, this::passOn);
+        }
+        leaving.forEach(cutter -> store.detach(cutter.group));
+    }
+
+    boolean isEmpty() {
+        return leaving.isEmpty() && divided.isEmpty();
+    }
+
+    /** Sends a few megabytes of whole tables, or else fills the outbox from the divided groups. */
+    void drain(Shards.Outlet outlet) {
+        for (int bytes = pieceBytes(); bytes > 0 && !leaving.isEmpty(); ) {
+            TableCutter cutter = leaving.getFirst();
+            TablePiece piece = cutter.next(
+                    newWriter(),
+                    pieceBytes(),
+                    (markings, at, visited) -> store.subtract(markings, at, cutter.group, visited));
+            outlet.send(
+                    owners.soleOwner(piece.group(), piece.shards()),
+                    TablePiece.toBatch(List.of(piece), graph.codec().hasRegions()));
+            bytes -= piece.markings().length;
+            if (cutter.isDone()) {
+                memory.free(leaving.remove().table.cells);
+            }
+        }
+        for (int group; leaving.isEmpty() && !outbox.isLarge() && (group = divided.nextSetBit(0)) >= 0; ) {
+            store.release(group, owners::isForeign, this::passOn);
+            divided.clear(group);
+        }
+    }
+
+    /** See {@link Shards#snapshot}. */
+    Iterator<byte[]> snapshot() {
+        Deque<TableCutter> tables = new ArrayDeque<>();
+        for (int group = 0; group < ShardFunction.GROUPS; group++) {
+            KeyTable table = store.table(group);
+            if (table != null && table.size() > 0) {
+                tables.add(new TableCutter(group, table, owners.ownShards(group), counting.sumsOf(group)));
+            }
+        }
+        StoreCursor pending = new StoreCursor(store, _ -> false);
+        return new AbstractIterator<>() {
+            @Override
+            protected byte @Nullable [] computeNext() {
+                if (!tables.isEmpty()) {
+                    return cutSome(tables);
+                }
+                return pending.advance() ? writeSome(pending) : endOfData();
+            }
+        };
+    }
+
+    /** Small tables share a batch, since each batch becomes a file. */
+    private byte[] cutSome(Deque<TableCutter> tables) {
+        List<TablePiece> pieces = new ArrayList<>();
+        for (int bytes = batchBytes; bytes > 0 && !tables.isEmpty(); ) {
+            pieces.add(tables.getFirst().next(newWriter(), pieceBytes(), (_, _, _) -> {}));
+            bytes -= pieces.getLast().markings().length;
+            if (tables.getFirst().isDone()) {
+                tables.remove();
+            }
+        }
+        return TablePiece.toBatch(pieces, graph.codec().hasRegions());
+    }
+
+    /** Writes the cursor's present marking, and some that follow. */
+    private byte[] writeSome(StoreCursor cursor) {
+        BatchWriter batch = newWriter();
+        do {
+            batch.add(cursor.markings, cursor.at, cursor.visited, cursor.pending);
+        } while (batch.length() < batchBytes && cursor.advance());
+        return batch.finish();
+    }
+
+    @Override
+    public void update(IntUnaryOperator keep) {
+        leaving.forEach(cutter -> MarkingStore.update(cutter.table, keep));
+    }
+
+    private int pieceBytes() {
+        return Math.clamp(memory.roomBytes() / ROOM_PER_PIECE, batchBytes, BATCHES_PER_PIECE * batchBytes);
+    }
+
+    private BatchWriter newWriter() {
+        return new BatchWriter(graph.sets(), graph.codec().words(), BatchWriter.ALONE);
+    }
+
+    private void passOn(int[] markings, int at, int shard, int visited, int pending) {
+        outbox.add(owners.of(shard), markings, at, visited, pending);
+    }
+}

@@ -1,0 +1,30 @@
+package org.reachline.explore.group;
+
+import java.util.function.Consumer;
+import org.reachline.explore.message.Envelope;
+import org.reachline.explore.shard.StateSpaces;
+import org.reachline.platform.memory.MemoryPool;
+import org.reachline.platform.transport.Peer;
+
+/**
+ * All that the protocol knows of its node: a clock, a network, a disk, threads and models. A simulation replaces it.
+ */
+public interface SearchEnvironment {
+    Peer self();
+
+    long nanoTime();
+
+    /** Sends to another node, and returns the bytes that takes. The message may be lost, with or without a failure. */
+    int send(Peer to, Envelope envelope, Consumer<Throwable> onFailure);
+
+    RunFiles files(String run);
+
+    MemoryPool memory();
+
+    SearchLimits limits();
+
+    StateSpaces spaces();
+
+    /** Drives an actor until it ends, and then runs {@code afterwards}. */
+    void spawn(String name, Actor actor, Runnable afterwards);
+}

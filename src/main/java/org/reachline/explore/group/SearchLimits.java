@@ -1,0 +1,23 @@
+package org.reachline.explore.group;
+
+/**
+ * The sizes that shape a run. A simulation shrinks them, so that small models take every path.
+ *
+ * @param creditBytes how much a worker may send between two polls
+ * @param mostDirectOwners larger groups on several nodes pass their batches on in several hops
+ * @param aloneNanos for how long a search stays on one worker in any case, since most are over by then
+ * @param surveyNanos the least time between two looks at the balance of a group
+ * @param freeSwaps how many times any search may load its memory from files, however little it finds
+ * @param forwardPathNanos for how long paths are sought only forwards, while the owners wait. Until its code is compiled, that
+ *     search can take longer than a small count.
+ */
+public record SearchLimits(
+        long creditBytes,
+        int mostDirectOwners,
+        long aloneNanos,
+        long surveyNanos,
+        int freeSwaps,
+        long forwardPathNanos) {
+    public static final SearchLimits DEFAULT =
+            new SearchLimits(8 << 20, 64, 150_000_000, 1_000_000_000, 6, 3_000_000_000L);
+}

@@ -1,0 +1,91 @@
+package org.reachline.explore.group;
+
+import com.google.common.base.Suppliers;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.reachline.explore.message.Envelope;
+import org.reachline.explore.message.Plan;
+import org.reachline.explore.message.SearchMessage;
+import org.reachline.explore.message.SearchParty;
+import org.reachline.explore.shard.StateSpace;
+
+/** What the actors of one attempt on one node share: the task's state space and the way to each other. Thread-safe. */
+public final class SearchSession {
+    private final SearchEnvironment environment;
+    private final String run;
+    private final long attempt;
+    private final Plan plan;
+    private final Consumer<Envelope> neighbours;
+    private final Supplier<StateSpace> space;
+
+    /** Messages for actors on this node go to {@code neighbours}. */
+    public SearchSession(
+            SearchEnvironment environment, String run, long attempt, Plan plan, Consumer<Envelope> neighbours) {
+        this.environment = environment;
+        this.run = run;
+        this.attempt = attempt;
+        this.plan = plan;
+        this.neighbours = neighbours;
+        space = Suppliers.memoize(() -> environment.spaces().open(plan.task()));
+    }
+
+    public SearchEnvironment environment() {
+        return environment;
+    }
+
+    public long attempt() {
+        return attempt;
+    }
+
+    public Plan plan() {
+        return plan;
+    }
+
+    public long nanoTime() {
+        return environment.nanoTime();
+    }
+
+    public RunFiles files() {
+        return environment.files(run);
+    }
+
+    /** The first call builds it, and the others wait for that. */
+    public StateSpace space() {
+        return space.get();
+    }
+
+    public SearchParty coordinator() {
+        return new SearchParty(SearchParty.COORDINATOR, plan.coordinator());
+    }
+
+    public boolean isLocal(SearchParty seat) {
+        return seat.node().name().equals(environment.self().name());
+    }
+
+    public boolean sharesMachine(SearchParty seat) {
+        return seat.node().machine().equals(environment.self().machine());
+    }
+
+    /** Sends a message, and returns the bytes it puts on the network. A broken link fails the sender. */
+    public int send(Actor sender, SearchParty to, SearchMessage message) {
+        return send(
+                to,
+                message,
+                cause -> sender.post(SearchMessage.Failure.interrupted(
+                        "cannot reach " + to.node().name() + ": " + cause)));
+    }
+
+    /** Sends a message whose loss does no harm. */
+    public void sendIfReachable(SearchParty to, SearchMessage message) {
+        send(to, message, _ -> {});
+    }
+
+    private int send(SearchParty to, SearchMessage message, Consumer<Throwable> onFailure) {
+        Envelope envelope = new Envelope(run, attempt, to.number(), message);
+        if (isLocal(to)) {
+            neighbours.accept(envelope);
+            return 0;
+        }
+        return environment.send(to.node(), envelope, onFailure);
+    }
+}

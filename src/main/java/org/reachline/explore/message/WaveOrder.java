@@ -1,0 +1,62 @@
+package org.reachline.explore.message;
+
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.reachline.explore.shard.SetOrder;
+import org.reachline.explore.shard.ShardMap;
+
+/** What a wave tells each worker to do before it reports. */
+@JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME)
+public sealed interface WaveOrder {
+    /** Creates the worker, which prepares its tables. It owns nothing yet. */
+    record Join(Plan plan, byte[] encoding, @Nullable Spill spill) implements WaveOrder {}
+
+    /**
+     * Begins an epoch, at a consistent cut. The worker holds, and hands over the shards that it loses.
+     *
+     * @param owners the workers by their index in the map
+     */
+    record Assign(int epoch, List<SearchParty> owners, ShardMap map) implements WaveOrder {}
+
+    /** Makes the first owner add the task's entry states. */
+    record Begin() implements WaveOrder {}
+
+    /** Makes each of some workers read a file of a checkpoint, and pass on what it does not own. */
+    record Load(List<Reading> readings, ReaderPatience patience) implements WaveOrder {}
+
+    /**
+     * Enters a phase, or stays in it.
+     *
+     * @param creditBytes how much the worker may send until the next poll
+     */
+    record Poll(Phase phase, long creditBytes) implements WaveOrder {}
+
+    /** Notes a sample of this many edges. */
+    record Survey(int sampleSize) implements WaveOrder {}
+
+    /** At a consistent cut: deletes garbage, writes everything to files, and starts making those durable. */
+    record Save(int checkpoint, Sweep sweep) implements WaveOrder {}
+
+    /** Before counting: makes each owner list its markings as it counts, unless they are too many or take too many bytes. */
+    record ListMarkings(long mostMarkings, int mostBytes) implements WaveOrder {}
+
+    /** After counting: begins an epoch with the same map, in which the owners work on sets of their states. */
+    record TurnBackward(Assign assignment) implements WaveOrder {}
+
+    /** After that, at a consistent cut: the worker holds, and carries out these orders whenever it is to expand. */
+    record OnSets(List<SetOrder> orders) implements WaveOrder {}
+
+    /** Frees everything and ends the worker. */
+    record Leave() implements WaveOrder {}
+
+    /** A file, and the number of the worker that reads it. */
+    record Reading(int worker, StoredFile file) {}
+
+    /** What workers do. They take in batches, and send what is outgoing, in every phase. */
+    enum Phase {
+        HOLD,
+        EXPAND,
+        COUNT
+    }
+}

@@ -1,0 +1,112 @@
+package org.reachline.explore.tables;
+
+import static org.reachline.states.clocks.Sets.EMPTY;
+
+import java.util.List;
+import org.reachline.explore.shard.RoundAdmission;
+import org.reachline.explore.shard.RoundWork;
+import org.reachline.platform.memory.MemoryAccount;
+
+/**
+ * The order in which markings with pending states are expanded. A record's two ints are the marking's visited set and its
+ * shard. One thread uses it at a time.
+ *
+ * <p>It goes in rounds. A set that enters another group of shards waits for the next round, and any other joins the present
+ * one. The interleavings of the same steps then reach a marking together, and the union of their sets is far simpler than
+ * its parts. A marking that was never expanded is held back for a round with an {@link RoundAdmission}.
+ *
+ * <p>Several owners are told when a round begins. One that is alone begins its own, and admits only at rest.
+ */
+public final class MarkingFrontier {
+    private static final int READY_PER_TAKEN = 4;
+    private static final int REMEMBERED_ROUNDS = 64;
+
+    /** Work that is seldom repeated is on small sets. It takes longer than it counts for, and is shared more evenly. */
+    private static final int SMALL_SETS_WEIGHT = 3;
+
+    public final RecordQueue ready;
+    private final RecordQueue nextRound;
+    private final RecordQueue held;
+    private boolean alone = true;
+
+    /** Whether several owners are in a round that also admits the markings which are found during it. */
+    private boolean admitting;
+
+    private RoundWork total = RoundWork.NONE;
+    private long admittedWork;
+    private long firstWork;
+    private long repeatedWork;
+    private double usualRoundWork;
+
+    MarkingFrontier(int words, MemoryAccount memory) {
+        ready = new RecordQueue(words, memory);
+        nextRound = new RecordQueue(words, memory);
+        held = new RecordQueue(words, true, memory);
+    }
+
+    List<RecordQueue> queues() {
+        return List.of(ready, nextRound, held);
+    }
+
+    void add(int[] markings, int at, int visited, int shard, boolean fromOtherGroup) {
+        (visited == EMPTY && !admitting ? held : fromOtherGroup ? nextRound : ready).add(markings, at, visited, shard);
+    }
+
+    public int size() {
+        return ready.size() + nextRound.size() + held.size();
+    }
+
+    public boolean hasNext() {
+        return !ready.isEmpty() || (alone && !(nextRound.isEmpty() && held.isEmpty()));
+    }
+
+    /**
+     * Returns how many markings to take from {@link #ready} next, at least one. They will not see each other's successors,
+     * so they are only a small part of those that are ready.
+     */
+    public int prepare(int most) {
+        if (ready.isEmpty()) {
+            turnRound(nextRound.isEmpty());
+        }
+        return Math.clamp(ready.size() / READY_PER_TAKEN, 1, most);
+    }
+
+    public void beginRound(boolean admit) {
+        alone = false;
+        admitting = admit;
+        turnRound(admit);
+    }
+
+    public void goOnAlone() {
+        alone = true;
+        admitting = false;
+    }
+
+    /** Some visits, of which some were a marking's first, have taken this much. */
+    public void recordWork(long work, int visits, int firstVisits) {
+        firstWork += work * firstVisits / visits;
+        repeatedWork += work * (visits - firstVisits) / visits;
+    }
+
+    /** Returns the work of a recent round. Those that several owners would not have waited for count as none. */
+    public long usualRoundWork() {
+        return (long) (usualRoundWork * (RoundAdmission.repeatsLittle(total) ? SMALL_SETS_WEIGHT : 1));
+    }
+
+    public RoundWork roundWork() {
+        return new RoundWork(firstWork, repeatedWork);
+    }
+
+    private void turnRound(boolean admit) {
+        boolean counts = !alone || firstWork > 0 || !RoundAdmission.hasEbbed(repeatedWork, admittedWork);
+        usualRoundWork += (firstWork + repeatedWork - (counts ? usualRoundWork : 0)) / REMEMBERED_ROUNDS;
+        total = total.plus(roundWork());
+        admittedWork = firstWork > 0 ? firstWork : admittedWork;
+        firstWork = 0;
+        repeatedWork = 0;
+        ready.takeAll(nextRound);
+        if (admit) {
+            ready.takeAll(held);
+        }
+    }
+}

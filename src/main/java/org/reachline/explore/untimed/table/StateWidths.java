@@ -1,0 +1,27 @@
+package org.reachline.explore.untimed.table;
+
+import java.util.Arrays;
+import org.reachline.states.graph.StateGraph;
+
+/** The widths of a packed state, as {@link StateGraph} lays it out. */
+public record StateWidths(int stateBits, int hintBits) {
+    public static StateWidths of(StateGraph graph) {
+        return new StateWidths(graph.stateBits(), graph.hintBits());
+    }
+
+    public int words() {
+        return Math.ceilDiv(stateBits + hintBits, Long.SIZE);
+    }
+
+    /** Returns the bytes that hold a state and its hint. */
+    public int bytes() {
+        return Math.ceilDiv(stateBits + hintBits, Byte.SIZE);
+    }
+
+    /** Whether two packed states, given by their first word's offset, differ in their hints at most. */
+    public boolean same(long[] left, int leftOffset, long[] right, int rightOffset) {
+        return (left[leftOffset] ^ right[rightOffset]) >>> hintBits == 0
+                && Arrays.equals(
+                        left, leftOffset + 1, leftOffset + words(), right, rightOffset + 1, rightOffset + words());
+    }
+}

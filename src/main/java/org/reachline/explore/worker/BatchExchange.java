@@ -1,0 +1,211 @@
+package org.reachline.explore.worker;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
+import org.reachline.explore.group.SearchSession;
+import org.reachline.explore.message.Batch;
+import org.reachline.explore.message.SearchMessage;
+import org.reachline.explore.message.SearchParty;
+import org.reachline.explore.message.StageEnd;
+import org.reachline.explore.message.WaveOrder;
+import org.reachline.explore.shard.Shards;
+
+/**
+ * One worker's batches during one epoch: those that wait to be taken in, to leave, or to be passed on. Used by that
+ * worker's thread.
+ *
+ * <p>A message between machines costs far more than its bytes. So batches take a few {@link Hops}, and those that share
+ * the next one leave together: in a stage of {@link RoundKeeper}, or else in bursts, which are further apart the more links the
+ * last one used.
+ */
+final class BatchExchange implements Shards.Outlet {
+    private static final long NANOS_PER_THREAD = 50_000;
+    private static final long NANOS_PER_PROCESS = 400_000;
+    private static final long NANOS_PER_MACHINE = 700_000;
+
+    /** A worker that has other work loses more by sending, and its sets grow while they wait. */
+    private static final int BUSY_FACTOR = 3;
+
+    private static final int FULL_BUNDLE_BYTES = 4 << 20;
+
+    /** Between rounds a batch of this size goes straight to its owner, since its bytes then cost more than a message. */
+    private static final int LARGE_BATCH_BYTES = 128 << 10;
+
+    /** Each link costs a message in every round, and each stage a wait. See {@code journal/spreading-sets.md}. */
+    private static final int LARGEST_RADIX_IN_ROUNDS = 6;
+
+    final Hops hops;
+    private final SearchSession session;
+    private final Shards shards;
+    private final int epoch;
+    private final List<SearchParty> owners;
+    private final int self;
+    private final boolean inRounds;
+    private final BiConsumer<SearchParty, SearchMessage> network;
+    private final Inbox inbox;
+    private final int[] nextSequence;
+    private final Map<Integer, List<Batch>> byNextHop = new TreeMap<>();
+    private long sentBytes;
+    private long receivedBytes;
+    private long creditBytes;
+    private long lastBurstNanos;
+    private long burstCostNanos;
+    private boolean betweenRounds;
+
+    /** {@code self} is this worker's index among the owners, or {@link Batch#NO_OWNER}. */
+    BatchExchange(
+            SearchSession session,
+            Shards shards,
+            WaveOrder.Assign assignment,
+            int self,
+            boolean inRounds,
+            BiConsumer<SearchParty, SearchMessage> network) {
+        this.session = session;
+        this.shards = shards;
+        this.self = self;
+        this.inRounds = inRounds;
+        this.network = network;
+        epoch = assignment.epoch();
+        owners = assignment.owners();
+        int radix = Math.min(
+                session.environment().limits().mostDirectOwners(),
+                inRounds ? LARGEST_RADIX_IN_ROUNDS : Integer.MAX_VALUE);
+        boolean direct = self == Batch.NO_OWNER || owners.stream().allMatch(session::isLocal);
+        hops = new Hops(owners.size(), self, direct ? owners.size() : radix);
+        inbox = new Inbox(owners.size());
+        nextSequence = new int[owners.size()];
+        creditBytes = session.environment().limits().creditBytes();
+        lastBurstNanos = session.nanoTime();
+    }
+
+    int epoch() {
+        return epoch;
+    }
+
+    List<SearchParty> owners() {
+        return owners;
+    }
+
+    /** Returns what was sent since the last call. */
+    long takeSentBytes() {
+        long taken = sentBytes;
+        sentBytes = 0;
+        return taken;
+    }
+
+    long takeReceivedBytes() {
+        long taken = receivedBytes;
+        receivedBytes = 0;
+        return taken;
+    }
+
+    void grant(long bytes) {
+        creditBytes = bytes;
+    }
+
+    void accept(List<Batch> batches) {
+        for (Batch batch : batches) {
+            if (batch.owner() == self) {
+                inbox.add(batch);
+            } else {
+                route(batch);
+            }
+        }
+    }
+
+    /** Gives the shards one waiting batch, and returns false if there is none. */
+    boolean deliver() {
+        Batch batch = inbox.poll();
+        if (batch != null) {
+            shards.absorb(Compression.statesOf(batch));
+            receivedBytes += batch.content().length;
+        }
+        return batch != null;
+    }
+
+    /** Turns some outgoing states into batches, and returns false if there are none or the credit is spent. */
+    boolean pack() {
+        boolean possible = canPack();
+        if (possible) {
+            shards.drain(this);
+        }
+        return possible;
+    }
+
+    /** Sends a burst if one is due, and returns the nanoseconds until the next is. */
+    long sendIfDue(boolean busy, boolean urgent) {
+        boolean own = canPack();
+        if (!own && byNextHop.isEmpty()) {
+            return Long.MAX_VALUE;
+        }
+        long waitNanos = lastBurstNanos + (busy ? BUSY_FACTOR : 1) * burstCostNanos - session.nanoTime();
+        if (waitNanos > 0 && !urgent && !(own && shards.outgoingIsLarge())) {
+            return waitNanos;
+        }
+        betweenRounds = inRounds;
+        pack();
+        betweenRounds = false;
+        burstCostNanos = 0;
+        byNextHop.forEach((hop, batches) -> send(owners.get(hop), 0, batches, null));
+        byNextHop.clear();
+        lastBurstNanos = session.nanoTime();
+        return 0;
+    }
+
+    /** Sends what waits for some hops, and tells each of them that a stage has ended. */
+    void endStage(int[] targets, int round, StageEnd end) {
+        for (int hop : targets) {
+            send(owners.get(hop), round, Objects.requireNonNullElse(byNextHop.remove(hop), List.of()), end);
+        }
+    }
+
+    @Override
+    public void send(int owner, byte[] states) {
+        Batch batch = (session.sharesMachine(owners.get(owner))
+                        ? Compression.plain(states)
+                        : Compression.compressed(states))
+                .addressed(owner, self, nextSequence[owner]++);
+        sentBytes += batch.content().length;
+        creditBytes -= batch.content().length;
+        route(batch);
+    }
+
+    /** Owners that work in rounds keep their tables. Those of spilled ones come and go. */
+    @Override
+    public boolean keepsOrder() {
+        return inRounds;
+    }
+
+    private boolean canPack() {
+        return creditBytes > 0 && shards.hasOutgoing();
+    }
+
+    private void route(Batch batch) {
+        boolean straight = self == Batch.NO_OWNER || (betweenRounds && batch.content().length >= LARGE_BATCH_BYTES);
+        byNextHop
+                .computeIfAbsent(straight ? batch.owner() : hops.nextHop(batch.owner()), _ -> new ArrayList<>())
+                .add(batch);
+    }
+
+    private void send(SearchParty hop, int round, List<Batch> batches, @Nullable StageEnd stageEnd) {
+        burstCostNanos += session.isLocal(hop)
+                ? NANOS_PER_THREAD
+                : session.sharesMachine(hop) ? NANOS_PER_PROCESS : NANOS_PER_MACHINE;
+        long bytes = 0;
+        int from = 0;
+        for (int end = 1; end < batches.size(); end++) {
+            bytes += batches.get(end - 1).content().length;
+            if (bytes >= FULL_BUNDLE_BYTES) {
+                network.accept(hop, new SearchMessage.Bundle(epoch, round, batches.subList(from, end), null));
+                from = end;
+                bytes = 0;
+            }
+        }
+        network.accept(hop, new SearchMessage.Bundle(epoch, round, batches.subList(from, batches.size()), stageEnd));
+    }
+}

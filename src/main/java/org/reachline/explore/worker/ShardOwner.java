@@ -1,0 +1,310 @@
+package org.reachline.explore.worker;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
+import org.reachline.explore.group.Actor;
+import org.reachline.explore.group.CopyTargets;
+import org.reachline.explore.group.FileFinder;
+import org.reachline.explore.group.SearchSession;
+import org.reachline.explore.message.CheckpointId;
+import org.reachline.explore.message.Note;
+import org.reachline.explore.message.SearchMessage;
+import org.reachline.explore.message.SearchParty;
+import org.reachline.explore.message.WaveOrder;
+import org.reachline.explore.message.WaveReport;
+import org.reachline.explore.shard.BackwardShards;
+import org.reachline.explore.shard.SetOrder;
+import org.reachline.explore.shard.Shards;
+import org.reachline.explore.shard.Sighting;
+import org.reachline.explore.worker.Timekeeper.Activity;
+import org.reachline.states.graph.OutgrownException;
+
+/** One worker's shards, and what it does with them under each order and between orders. Used by that worker's thread. */
+final class ShardOwner implements AutoCloseable {
+    private final SearchSession session;
+    private final Actor worker;
+    private final SearchParty seat;
+    private final BiConsumer<SearchParty, SearchMessage> network;
+    private final FileSeries log;
+    private final boolean needsRounds;
+    private final List<Note> notes = new ArrayList<>();
+
+    /** Bundles of an epoch that this worker has not yet been told of. */
+    private final List<SearchMessage.Bundle> early = new ArrayList<>();
+
+    private final Timekeeper time;
+    private Shards shards;
+    private @Nullable RoundKeeper rounds;
+    private @Nullable BatchExchange exchange;
+    private @Nullable CheckpointReader reader;
+    private @Nullable CheckpointWriter writer;
+    private WaveOrder.Phase phase = WaveOrder.Phase.HOLD;
+    private boolean owning;
+    private boolean counted;
+    private boolean outgrown;
+    private Activity activity = Activity.WAITING;
+
+    ShardOwner(
+            SearchSession session,
+            Actor worker,
+            SearchParty seat,
+            WaveOrder.Join join,
+            BiConsumer<SearchParty, SearchMessage> network) {
+        this.session = session;
+        this.worker = worker;
+        this.seat = seat;
+        this.network = network;
+        shards = Tables.open(session, seat, join);
+        needsRounds = session.space().needsRounds()
+                && join.spill() == null
+                && session.space().stretches(join.encoding()).isEmpty();
+        time = new Timekeeper(session.nanoTime());
+        log = new FileSeries(session, worker, CheckpointId.logPrefix(session.attempt(), seat.number()));
+    }
+
+    void obey(WaveOrder order) {
+        if (order instanceof WaveOrder.Assign assign) {
+            assign(assign);
+        }
+        if (exchange == null) {
+            return;
+        }
+        switch (order) {
+            case WaveOrder.Begin _ -> {
+                if (exchange.owners().getFirst().equals(seat)) {
+                    shards.addEntries();
+                }
+            }
+            case WaveOrder.Load load -> load(load, exchange.owners());
+            case WaveOrder.Poll poll -> {
+                enter(poll.phase());
+                exchange.grant(poll.creditBytes());
+            }
+            case WaveOrder.Survey survey ->
+                notes.add(new Note.Surveyed(
+                        seat.number(), shards.takeSample(survey.sampleSize()), time.takeSurveyedNanos()));
+            case WaveOrder.ListMarkings list -> shards.listWhileCounting(list.mostMarkings(), list.mostBytes());
+            case WaveOrder.Save save -> save(save, exchange.owners());
+            case WaveOrder.TurnBackward(WaveOrder.Assign assignment) -> {
+                shards = owning
+                        ? shards.turnBackward(
+                                assignment.map(), assignment.owners().indexOf(seat))
+                        : shards;
+                assign(assignment);
+            }
+            case WaveOrder.OnSets(List<SetOrder> orders) -> take(orders);
+            case WaveOrder.Join _, WaveOrder.Assign _, WaveOrder.Leave _ -> {}
+        }
+    }
+
+    void accept(SearchMessage.Bundle bundle) {
+        if (exchange != null && exchange.epoch() == bundle.epoch()) {
+            if (rounds != null) {
+                rounds.accept(bundle);
+            } else {
+                exchange.accept(bundle.batches());
+            }
+        } else if (exchange == null || bundle.epoch() > exchange.epoch()) {
+            early.add(bundle);
+        }
+    }
+
+    /** Does a bounded amount of work, and returns the nanoseconds that it may then rest. */
+    long advance() {
+        if (exchange == null) {
+            return Long.MAX_VALUE;
+        }
+        spend(Activity.BATCHES);
+        long restNanos;
+        if (rounds != null && rounds.isActive()) {
+            rounds.beginIfDue(session.nanoTime());
+            restNanos = keepInStep(rounds, exchange);
+        } else {
+            boolean busy = work(exchange);
+            spend(Activity.BATCHES);
+            restNanos = Math.min(busy ? 0 : Long.MAX_VALUE, exchange.sendIfDue(busy, phase == WaveOrder.Phase.HOLD));
+        }
+        spend(restNanos == 0 ? Activity.BATCHES : Activity.WAITING);
+        return restNanos;
+    }
+
+    private void enter(WaveOrder.Phase next) {
+        phase = next;
+        if (rounds != null) {
+            rounds.obey(next != WaveOrder.Phase.EXPAND);
+        }
+    }
+
+    /** Turns to another activity. */
+    private void spend(Activity next) {
+        if (next != activity) {
+            chargeTime();
+            activity = next;
+        }
+    }
+
+    private void chargeTime() {
+        time.charge(owning ? activity : Activity.IDLE, session.nanoTime(), phase == WaveOrder.Phase.EXPAND);
+    }
+
+    /** Does the next part of a round. Passing a stage on comes before taking batches in, since others wait for it. */
+    private long keepInStep(RoundKeeper step, BatchExchange batches) {
+        if (step.isExpanding()) {
+            boolean more = shards.outgoingIsLarge() ? batches.pack() : expand();
+            spend(Activity.BATCHES);
+            if (!more || step.isOverdue(session.nanoTime())) {
+                step.endExpanding(session.nanoTime());
+            }
+            return 0;
+        }
+        long restNanos = step.exchange(session.nanoTime());
+        if (batches.deliver()) {
+            return 0;
+        }
+        if (restNanos == 0) {
+            step.end(session.nanoTime());
+        }
+        return restNanos;
+    }
+
+    /** What has arrived comes first: it frees the network, and makes the pending sets larger. */
+    private boolean work(BatchExchange batches) {
+        if (writer != null && writer.holding()) {
+            return writer.advance();
+        }
+        if (log.congested()) {
+            return false;
+        }
+        shards.takeLogged(false).ifPresent(batch -> log.write(Compression.plain(batch)));
+        if (batches.deliver()) {
+            return true;
+        }
+        if (shards.outgoingIsLarge()) {
+            return false;
+        }
+        if (reader != null && !reader.finished()) {
+            return reader.advance(shards);
+        }
+        return switch (phase) {
+            case HOLD -> shards.settle();
+            case EXPAND -> rounds == null && expand();
+            case COUNT -> !counted && owning && count();
+        };
+    }
+
+    private boolean expand() {
+        spend(Activity.SEARCHING);
+        try {
+            return !outgrown && shards.expand();
+        } catch (OutgrownException e) {
+            notes.add(new Note.Outgrown(e.source()));
+            outgrown = true;
+            return false;
+        }
+    }
+
+    private boolean count() {
+        spend(Activity.SEARCHING);
+        shards.countSome().ifPresent(tallies -> {
+            notes.add(new Note.Counted(tallies));
+            shards.markingLists().ifPresent(lists -> notes.add(new Note.Listed(lists)));
+            counted = true;
+        });
+        return true;
+    }
+
+    WaveReport status(long networkBytes) {
+        chargeTime();
+        shards.takeSightings().forEach(sighting -> notes.add(new Note.Sighted(sighting)));
+        if (shards instanceof BackwardShards backward) {
+            backward.takeAnswers().forEach(answer -> notes.add(new Note.Answered(answer)));
+        }
+        boolean unsettled = shards.hasOutgoing()
+                || !shards.settled()
+                || (rounds != null && rounds.isActive() && phase != WaveOrder.Phase.EXPAND)
+                || (reader != null && !reader.finished())
+                || (writer != null && writer.holding());
+        WaveReport status = new WaveReport(
+                exchange == null ? 0 : exchange.takeSentBytes(),
+                exchange == null ? 0 : exchange.takeReceivedBytes(),
+                unsettled ? 1 : 0,
+                // The search must not seem to be over before it has started again.
+                shards.pendingMarkings() + (outgrown ? 1 : 0),
+                shards.pendingWork(),
+                shards.states(),
+                shards.memoryBytes(),
+                time.takeAccount(),
+                networkBytes,
+                List.copyOf(notes));
+        notes.clear();
+        return status;
+    }
+
+    List<Sighting> takeSightings() {
+        return shards.takeSightings();
+    }
+
+    private void assign(WaveOrder.Assign order) {
+        int self = order.owners().indexOf(seat);
+        if (self >= 0 || exchange != null) {
+            owning = self >= 0;
+            phase = WaveOrder.Phase.HOLD;
+            exchange = new BatchExchange(session, shards, order, self, needsRounds, network);
+            rounds =
+                    owning && order.owners().size() > 1 && needsRounds ? new RoundKeeper(shards, exchange, self) : null;
+            shards.assign(order.map(), self);
+            List<SearchMessage.Bundle> waiting = List.copyOf(early);
+            early.clear();
+            waiting.forEach(this::accept);
+        }
+    }
+
+    /** Most orders on a small graph are done at once, and answered by the same wave. */
+    private void take(List<SetOrder> orders) {
+        enter(WaveOrder.Phase.HOLD);
+        if (shards instanceof BackwardShards backward) {
+            backward.obey(orders);
+            if (!orders.getLast().needsBatches()) {
+                expand();
+            }
+        }
+    }
+
+    private void load(WaveOrder.Load order, List<SearchParty> owners) {
+        reader = new CheckpointReader(
+                new FileFinder(session, worker, order.patience(), SearchParty.nodesOf(owners)),
+                order.readings().stream()
+                        .filter(reading -> reading.worker() == seat.number())
+                        .map(WaveOrder.Reading::file)
+                        .toList(),
+                notes::add);
+    }
+
+    private void save(WaveOrder.Save order, List<SearchParty> owners) {
+        if (owning) {
+            int checkpoint = order.checkpoint();
+            if (owners.stream().filter(session::isLocal).findFirst().equals(Optional.of(seat))) {
+                session.files().sweep(seat.node(), order.sweep());
+            }
+            shards.takeLogged(true).ifPresent(batch -> log.write(Compression.plain(batch)));
+            shards.weigh().ifPresent(weights -> notes.add(new Note.Weighed(weights)));
+            String prefix = new CheckpointId(session.attempt(), checkpoint).snapshotPrefix(seat.number());
+            writer = new CheckpointWriter(
+                    checkpoint,
+                    log,
+                    new FileSeries(session, worker, prefix),
+                    shards.snapshot(),
+                    CopyTargets.of(seat.node(), owners, session.plan()),
+                    notes::add);
+        }
+    }
+
+    @Override
+    public void close() {
+        shards.close();
+        log.deleteUnsecured();
+    }
+}

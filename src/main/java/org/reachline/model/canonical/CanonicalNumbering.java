@@ -1,0 +1,12 @@
+package org.reachline.model.canonical;
+
+/**
+ * The indexes that a task gives to the parts of its canonical form. Two tasks with equal canonical bytes are the same
+ * task once each part of one is taken for the part of the other that has the same canonical index.
+ *
+ * @param configurations for each canonical configuration, the task's index of it
+ * @param places for each canonical configuration and each of its canonical places, the task's index of that place
+ * @param transitions likewise
+ * @param switches for each canonical switch, the task's index of it
+ */
+public record CanonicalNumbering(int[] configurations, int[][] places, int[][] transitions, int[] switches) {}

@@ -1,0 +1,245 @@
+package org.reachline.states.symbolic;
+
+import static org.reachline.states.clocks.Sets.EMPTY;
+import static org.reachline.states.clocks.Sets.UNIT;
+import static org.reachline.states.symbolic.ShapeMemo.NUMBER;
+import static org.reachline.states.symbolic.ShapeMemo.UNKNOWN;
+
+import org.reachline.states.clocks.ClockSets;
+import org.reachline.states.clocks.Prefetch;
+
+/**
+ * What moves do to the sets of their sources: their images, how many edges they have, and which states have none. Markings
+ * share sets and shapes, so the memos of the {@link LabelledSets} have most answers. One thread uses it at a time.
+ */
+final class MoveImages {
+    // Topics that no effect has.
+    private static final int STUCK = NUMBER;
+    private static final int STARTS = 2 | NUMBER;
+
+    private static final long MOST_EDGES_BESIDE_IMAGE = (1 << (ShapeMemo.ANSWER_BITS - ShapeMemo.SET_BITS)) - 1;
+
+    private final LabelledSets labelled;
+    private final ClockSets sets;
+    private final ClockEffects actions;
+    private final SmallSets smallSets;
+    private final ShapeMemo images;
+    private final ShapeMemo counts;
+    private final MemoPolicy policy;
+    private final int[] unknown = new int[Prefetch.AT_ONCE];
+    private final int[] results = new int[Prefetch.AT_ONCE];
+    private final RepeatedMoves repeats = new RepeatedMoves();
+    private int computed;
+
+    MoveImages(LabelledSets labelled) {
+        this.labelled = labelled;
+        actions = labelled.actions;
+        smallSets = labelled.smallSets;
+        sets = labelled.diagrams();
+        images = labelled.images;
+        counts = labelled.counts;
+        policy = labelled.policy;
+    }
+
+    /** Finds the images of some moves, and drops those that have none. */
+    void find(StateSets from, Moves moves) {
+        images.findRecords(from, from.records);
+        computed = 0;
+        for (int start = 0; start < moves.size; start += Prefetch.AT_ONCE) {
+            int count = recall(images, from, moves, start, 0);
+            if (count > 0) {
+                computeUnknown(from, moves, repeats.setAside(from, moves, unknown, count));
+                repeats.copyAnswers(moves);
+            }
+        }
+        policy.record(moves.size, computed);
+        moves.unpackAnswers();
+    }
+
+    /** Computes the answers for the {@link #unknown} moves. The images that are to be remembered are interned together. */
+    private void computeUnknown(StateSets from, Moves moves, int count) {
+        actions.prefetch(from, moves, unknown, count);
+        int kept = 0;
+        for (int index = 0; index < count; index++) {
+            int move = unknown[index];
+            int image = computeImage(from, moves.sources[move], moves.effects[move]);
+            moves.edges[move] = image;
+            if (remembers(from, moves.sources[move])) {
+                unknown[kept] = move;
+                results[kept++] = image;
+            }
+        }
+        sets.internAll(results, kept);
+        for (int index = 0; index < kept; index++) {
+            int move = unknown[index];
+            int source = moves.sources[move];
+            long answer = recall(images, from.sets[source], from.shapes[source], topicOf(moves.effects[move]));
+            moves.edges[move] =
+                    answer != UNKNOWN ? answer : rememberImage(from, source, moves.effects[move], results[index]);
+        }
+    }
+
+    /** Counts the edges of some moves. */
+    void countEdges(StateSets from, Moves moves) {
+        counts.findRecords(from, from.records);
+        for (int start = 0; start < moves.size; start += Prefetch.AT_ONCE) {
+            int count = recall(counts, from, moves, start, NUMBER);
+            actions.prefetch(from, moves, unknown, count);
+            for (int index = 0; index < count; index++) {
+                int move = unknown[index];
+                moves.edges[move] = edges(counts, from, moves.sources[move], moves.effects[move]);
+            }
+        }
+    }
+
+    /** Counts the edges that did not come with the images. */
+    void completeEdges(StateSets from, Moves moves) {
+        for (int move = 0; move < moves.size; move++) {
+            if (moves.edges[move] == 0) {
+                moves.edges[move] = edges(images, from, moves.sources[move], moves.effects[move]);
+            }
+        }
+    }
+
+    /** Puts a memo's answers for some moves from one on into their edges. Returns how many it lists as {@link #unknown}. */
+    private int recall(ShapeMemo memo, StateSets from, Moves moves, int start, int topicFlag) {
+        int count = 0;
+        for (int move = start, end = Math.min(moves.size, start + Prefetch.AT_ONCE); move < end; move++) {
+            long answer = memo.get(from.records[moves.sources[move]], topicOf(moves.effects[move]) | topicFlag);
+            moves.edges[move] = answer;
+            if (answer == UNKNOWN) {
+                unknown[count++] = move;
+            }
+        }
+        return count;
+    }
+
+    /** Whether a source passes a moment in the guard of an effect that is a test. */
+    boolean passes(StateSets from, int source, int test) {
+        if (!remembers(from, source)) {
+            return computeImage(from, source, test) != EMPTY;
+        }
+        long answer = recall(images, from.sets[source], from.shapes[source], topicOf(test));
+        if (answer == UNKNOWN) {
+            answer = rememberImage(from, source, test, sets.intern(computeImage(from, source, test)));
+        }
+        return answer != EMPTY;
+    }
+
+    /** Whether answers about a source are remembered. */
+    boolean remembers(StateSets from, int source) {
+        return ClockSets.isInterned(from.sets[source]) && policy.remembers();
+    }
+
+    /** Returns the number that {@link #rememberStarts} was given for a source's set and shape, or {@link ShapeMemo#UNKNOWN}. */
+    int recallStarts(StateSets from, int source) {
+        return (int) recall(images, from.sets[source], from.shapes[source], STARTS);
+    }
+
+    void rememberStarts(StateSets from, int source, int number) {
+        remember(images, from.sets[source], from.shapes[source], STARTS, number);
+    }
+
+    /** Counts the states of a set from which no wait leads to a step. Where no time passes, there are none. */
+    long countStuck(int set, TimingShape shape) {
+        if (!shape.mayRest || set == EMPTY) {
+            return 0;
+        }
+        long stuck = recall(images, set, shape, STUCK);
+        if (stuck == UNKNOWN) {
+            FewStates few = smallSets.statesOf(set, shape);
+            stuck = few != null ? few.countStuck() : timing(set, shape).countStuck(sets.unlabel(set));
+            remember(images, set, shape, STUCK, stuck);
+        }
+        return stuck;
+    }
+
+    /** Counts the states of a set in which time passes and nothing ever falls due. */
+    long countAtRest(int set, TimingShape shape) {
+        if (!shape.mayRest || set == EMPTY || !shape.hasAnytime) {
+            return countStuck(set, shape);
+        }
+        FewStates few = smallSets.statesOf(set, shape);
+        return few != null ? few.countAtRest() : timing(set, shape).countAtRest(sets.unlabel(set));
+    }
+
+    private Timing timing(int set, TimingShape shape) {
+        return actions.timing(sets.labelOf(set), shape);
+    }
+
+    /** Returns a move's interned image, and above that its edges if those are known and few, or else 0. */
+    private long rememberImage(StateSets from, int source, int effect, int image) {
+        int set = from.sets[source];
+        TimingShape shape = from.shapes[source];
+        computed++;
+        long edges = image != EMPTY && from.counted[source] ? computeEdges(set, shape, effect) : 0;
+        long answer = image | (edges <= MOST_EDGES_BESIDE_IMAGE ? edges << ShapeMemo.SET_BITS : 0);
+        remember(images, set, shape, topicOf(effect), answer);
+        if (edges > MOST_EDGES_BESIDE_IMAGE) {
+            remember(images, set, shape, topicOf(effect) | NUMBER, edges);
+        }
+        return answer;
+    }
+
+    private int computeImage(StateSets from, int source, int effect) {
+        int set = from.sets[source];
+        if (isIdentity(from.shapes[source], effect)) {
+            return set;
+        }
+        int ofFew = smallSets.image(set, from.shapes[source], effect);
+        if (ofFew != SmallSets.DECLINED) {
+            return ofFew;
+        }
+        ClockAction action = actions.action(sets.labelOf(set), from.shapes[source], effect);
+        if (action.guard == null) {
+            return EMPTY;
+        }
+        if (action.waits && from.moments[source] == EMPTY) {
+            from.moments[source] = action.timing.moments(sets.unlabel(set));
+        }
+        int moments = action.waits ? from.moments[source] : sets.unlabel(set);
+        if (action.tests) {
+            return sets.meets(moments, action.restriction) ? UNIT : EMPTY;
+        }
+        int image = sets.project(moments, action.projection);
+        return image == EMPTY ? EMPTY : labelled.convert(image, action.normalisation);
+    }
+
+    /** Returns 0 unless the source is counted. */
+    private long edges(ShapeMemo memo, StateSets from, int source, int effect) {
+        if (!from.counted[source]) {
+            return 0;
+        }
+        long edges = recall(memo, from.sets[source], from.shapes[source], topicOf(effect) | NUMBER);
+        if (edges == UNKNOWN) {
+            edges = computeEdges(from.sets[source], from.shapes[source], effect);
+            remember(memo, from.sets[source], from.shapes[source], topicOf(effect) | NUMBER, edges);
+        }
+        return edges;
+    }
+
+    private long computeEdges(int set, TimingShape shape, int effect) {
+        long edges = isIdentity(shape, effect) ? sets.size(set) : smallSets.edges(set, shape, effect);
+        return edges != SmallSets.DECLINED
+                ? edges
+                : actions.action(sets.labelOf(set), shape, effect).edges(sets, sets.unlabel(set));
+    }
+
+    private static int topicOf(int effect) {
+        return (effect + 1) << 1;
+    }
+
+    private static boolean isIdentity(TimingShape shape, int effect) {
+        return effect == Effects.UNTIMED && shape.instant;
+    }
+
+    private static long recall(ShapeMemo memo, int set, TimingShape shape, int topic) {
+        return memo.get(memo.findRecord(set, shape.id), topic);
+    }
+
+    private static void remember(ShapeMemo memo, int set, TimingShape shape, int topic, long number) {
+        if (ClockSets.isInterned(set)) {
+            memo.put(memo.findRecord(set, shape.id), set, shape.id, topic, number);
+        }
+    }
+}

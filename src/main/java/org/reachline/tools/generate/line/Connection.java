@@ -1,8 +1,0 @@
-package org.reachline.tools.generate.line;
-
-/** A wire between two ports, each written {@code instance.port}. */
-public record Connection(String source, String target) {
-    public String text() {
-        return "connect " + source + " -> " + target;
-    }
-}

@@ -51,7 +51,7 @@ Eight rounds of real power cuts on three members lost none of 1,920 results, and
 
 `FaultyDisks` later added failed reads, writes and syncs to the seeded test, in Ratis's files too, and made every stop a power cut that zeroes what was not synced. It does not lose names
 of files. Back-ported to 22f48e5, the test loses an acknowledged write on five members. Its first form also failed disks while one of three members was down, and expected a leader.
-That is the known stall of [one dead and one restart](bug-operator-K12-one-dead-one-restart.md), which an I/O error can set off too, so the test now starts that member again after the errors.
+That is the known stall of [one dead and one restart](bugs/operator-K12-one-dead-one-restart.md), which an I/O error can set off too, so the test now starts that member again after the errors.
 `ReleasedCatalogsTest` cuts the power at each sync of the first start on each release's catalog.
 `DiskFaultTest.aLeaderThatReadsARottedValueGivesWayAndGetsASoundCopy` failed twice on a busy machine. It could damage a file that no snapshot named yet, which a restart simply writes anew. Waiting for any snapshot was not enough, since one is taken in the middle of a large write. It now waits for one that holds the value.
 

@@ -1,0 +1,102 @@
+# Journal
+
+One file for each design decision: the problem, the options with their numbers, and what failed. Entries name classes and
+packages as they were called at the time; [twelve-packages.md](twelve-packages.md) has today's names. [bugs/](bugs) has a file for each bug.
+
+## Models and tasks
+
+- [Reading and interpreting models](reading-and-interpreting.md)
+- [Canonical tasks, and cutting a model into them](canonical-tasks.md)
+- [What a revision costs outside the engines](driving-a-revision.md)
+- [Comparing a revision with an old model](comparing-with-an-old-model.md)
+- [Generating realistic models of a wanted size](sizing-generated-models.md)
+
+## Reuse and the choice of method
+
+- [Kept graphs, and stages of a keep group](kept-graphs.md)
+- [Finding a line's history](a-lines-history.md)
+- [Choosing between composition and search](choosing-a-method.md)
+- [Where the night's gain comes from](where-the-nights-gain-comes-from.md)
+- [What a night spends beside composing](a-nights-overheads.md)
+- [Exporting graphs](exporting-graphs.md)
+
+## Properties and traces
+
+- [Searching backwards](searching-backwards.md)
+- [Properties by composition](composing-properties.md)
+- [Finding standstills](finding-standstills.md)
+- [Finding time locks](finding-time-locks.md)
+- [Planned ends](planned-ends.md)
+- [Findings without a path, and findings of a job that gives up](findings-without-a-path.md)
+- [Guiding the witness search](guiding-the-witness-search.md)
+- [Counterexamples from composition](composed-counterexamples.md)
+
+## Composition
+
+- [Grain and order of components](composition-layout.md)
+- [Composing time](composing-time.md)
+- [Composing the largest lines](composing-the-giants.md)
+- [Saturating under tests](saturating-under-tests.md)
+- [Levels and their order for plain nets](ordering-plain-nets.md)
+- [Composition invented events](invented-events.md)
+
+## Exploring with clocks
+
+- [Exploring a set of clock values at a time](clock-sets.md)
+- [Packed markings and shared sets](packed-markings.md)
+- [Large sets of clock values](large-sets.md)
+- [Thin sets at the price of single states](thin-sets.md)
+- [One thread's speed on sets of clock values](one-threads-speed.md)
+- [Deep, narrow graphs](deep-graphs.md)
+
+## Exploring without clocks
+
+- [The baseline](baseline.md)
+- [Bounds, bits and restarts](bounds-and-bits.md)
+- [Packed states in shards](packed-shards.md)
+- [Successors by table look-up](successors-by-table.md)
+- [Emitting fewer successors](hints.md)
+- [Where one thread's time goes](instructions-and-branches.md)
+- [Proving that a place grows without end](proving-growth.md)
+
+## One search on many nodes
+
+- [Owners and batches](owners-and-batches.md)
+- [Spreading sets of clock values](spreading-sets.md)
+- [Exploring without barriers](exploring-without-barriers.md)
+- [Moving tables](moving-tables.md)
+- [Dealing shards without a survey](dealing-without-a-survey.md)
+- [Losing a node](losing-a-node.md)
+- [Simulating the search, and keeping checkpoints](simulating-the-search.md)
+- [Separate machines](separate-machines.md)
+
+## Memory and disk
+
+- [One memory budget](one-memory-budget.md)
+- [States on disk](states-on-disk.md)
+
+## Scheduling and links
+
+- [Scheduling a night](scheduling.md)
+- [Sharing cores](sharing-cores.md)
+- [Sizing groups](sizing-groups.md)
+- [Taking in a night](taking-in-a-night.md)
+- [Nights on many nodes of one machine](many-nodes-on-one-machine.md)
+- [Node links](node-links.md)
+- [Large and slow requests, and threads that die](large-and-slow-requests.md)
+
+## The catalog
+
+- [The catalog and its guard](catalog-guard.md)
+- [Keeping results on disk, for their whole retention](catalog-on-disk.md)
+- [Whose a copy is, and how new its members are](old-members.md)
+- [Keeping the leader at 1,000 nodes](keeping-the-leader.md)
+
+## The project
+
+- [Twelve packages, and one name for each class](twelve-packages.md)
+- [Starting the JVM](starting-the-jvm.md)
+- [Warming up a new node](warming-up.md)
+- [What the code assumes of its libraries](library-assumptions.md)
+- [The long runs](long-runs.md)
+- [What the fixes for correctness cost in time](what-the-fixes-cost.md)

@@ -1,11 +1,12 @@
 package org.reachline.model;
 
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import com.fasterxml.jackson.annotation.JsonTypeName;
 import java.util.List;
 import java.util.stream.Stream;
 
 /** A condition on the marking of one configuration. */
-@JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME)
+@JsonTypeInfo(use = JsonTypeInfo.Id.NAME)
 public sealed interface Formula {
     /** Returns the formula that holds in every marking. */
     static Formula always() {
@@ -32,6 +33,7 @@ public sealed interface Formula {
     }
 
     /** Holds when its operand does not. */
+    @JsonTypeName("Not")
     record Not(Formula operand) implements Formula {
         @Override
         public boolean holds(int[] marking) {
@@ -40,6 +42,7 @@ public sealed interface Formula {
     }
 
     /** Holds when all its operands do. */
+    @JsonTypeName("And")
     record And(List<Formula> operands) implements Formula {
         @Override
         public boolean holds(int[] marking) {
@@ -53,6 +56,7 @@ public sealed interface Formula {
     }
 
     /** Holds when any of its operands does. */
+    @JsonTypeName("Or")
     record Or(List<Formula> operands) implements Formula {
         @Override
         public boolean holds(int[] marking) {
@@ -66,6 +70,7 @@ public sealed interface Formula {
     }
 
     /** Compares two sums. A path alone is {@code path >= 1}. */
+    @JsonTypeName("Comparison")
     record Comparison(Sum left, Relation relation, Sum right) implements Formula {
         @Override
         public boolean holds(int[] marking) {

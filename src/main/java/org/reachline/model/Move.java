@@ -1,11 +1,12 @@
 package org.reachline.model;
 
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import com.fasterxml.jackson.annotation.JsonTypeName;
 import com.google.common.primitives.ImmutableIntArray;
 import java.util.List;
 
 /** The label of an edge: a wait, then a step or a switch. */
-@JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME)
+@JsonTypeInfo(use = JsonTypeInfo.Id.NAME)
 public sealed interface Move {
     long delay();
 
@@ -27,6 +28,7 @@ public sealed interface Move {
     }
 
     /** Fires a step; its transitions' indexes ascend. */
+    @JsonTypeName("Fire")
     record Fire(long delay, List<Integer> transitions) implements Move {
         public Fire {
             // Traces hold millions of these numbers, which would take five times the room if they were boxed.
@@ -35,5 +37,6 @@ public sealed interface Move {
     }
 
     /** Takes the model's switch of this index. */
+    @JsonTypeName("Reconfigure")
     record Reconfigure(long delay, int switchIndex) implements Move {}
 }

@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import com.fasterxml.jackson.annotation.JsonTypeName;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
@@ -48,14 +49,17 @@ final class BulkMessages {
     }
 
     /** The reply to an upload has one of these for each job. */
-    @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME)
+    @JsonTypeInfo(use = JsonTypeInfo.Id.NAME)
     sealed interface Receipt {
         /** The job is durable. */
+        @JsonTypeName("Accepted")
         record Accepted(String job) implements Receipt {}
 
         /** Send the job again with the parts that have these digests. */
+        @JsonTypeName("Incomplete")
         record Incomplete(List<String> digests) implements Receipt {}
 
+        @JsonTypeName("Refused")
         record Refused(String error) implements Receipt {}
     }
 

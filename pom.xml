@@ -14,7 +14,7 @@
     <build.folder>${project.basedir}/target</build.folder>
     <byte-buddy.version>1.18.3</byte-buddy.version>
     <errorprone.flags>-Xplugin:ErrorProne -Xep:ArrayRecordComponent:OFF</errorprone.flags>
-    <!-- Many tests only wait for timeouts, so two JVMs pay even on two cores. -->
+    <!-- The JVMs that run tests. scripts/test takes as many as the machine allows. -->
     <forkCount>2</forkCount>
   </properties>
 
@@ -212,9 +212,9 @@
       </plugin>
       <plugin>
         <artifactId>maven-surefire-plugin</artifactId>
-        <version>3.5.4</version>
+        <version>3.5.6</version>
         <configuration>
-          <argLine>-Xmx4g --enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow -Djdk.attach.allowAttachSelf=true -XX:+EnableDynamicAgentLoading</argLine>
+          <argLine>-Xms96m -Xmx4g --enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow -Djdk.attach.allowAttachSelf=true -XX:+EnableDynamicAgentLoading</argLine>
         </configuration>
       </plugin>
       <plugin>

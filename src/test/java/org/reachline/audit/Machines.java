@@ -3,12 +3,10 @@ package org.reachline.audit;
 import static com.google.common.base.Preconditions.checkState;
 
 import java.io.IOException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.SplittableRandom;
+import org.reachline.testing.ReservedPorts;
 
 /** Where the nodes run. */
 sealed interface Machines {
@@ -19,24 +17,9 @@ sealed interface Machines {
 
     /** Ports on loopback and plain folders, which any user may have. */
     final class Shared implements Machines {
-        /** Below the ports that Linux gives to outgoing connections, so none takes that of a killed node. */
-        private int nextPort = 2 * new SplittableRandom().nextInt(5_000, 9_000);
-
         @Override
         public Place add(String name, Path disk) {
-            do {
-                nextPort += 2;
-                checkState(nextPort < 32_000, "No free ports");
-            } while (!isFree(nextPort) || !isFree(nextPort + 1));
-            return new Place("127.0.0.1", nextPort, Command.of());
-        }
-
-        private static boolean isFree(int port) {
-            try (var socket = new ServerSocket(port, 1, InetAddress.getLoopbackAddress())) {
-                return socket.isBound();
-            } catch (IOException e) {
-                return false;
-            }
+            return new Place("127.0.0.1", ReservedPorts.take(2), Command.of());
         }
     }
 

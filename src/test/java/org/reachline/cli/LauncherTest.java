@@ -17,6 +17,8 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
@@ -25,6 +27,7 @@ import org.reachline.check.Status;
 import org.reachline.cluster.ClusterFile;
 
 /** Uses Reachline as it is installed: the release archive, unpacked outside the checkout and called through a link. */
+@Execution(ExecutionMode.CONCURRENT)
 class LauncherTest {
     @TempDir
     static Path folder;

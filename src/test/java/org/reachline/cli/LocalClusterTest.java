@@ -17,18 +17,23 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.reachline.cluster.ClusterFile;
 import org.reachline.platform.store.Folders;
 import org.reachline.platform.transport.Peer;
+import org.reachline.testing.ReservedPorts;
 
 /** The operator's commands, on node processes that {@code cluster up} has started. */
 @Timeout(900)
+@Execution(ExecutionMode.CONCURRENT)
 class LocalClusterTest {
     private static final Path PUSHER = Path.of("examples/pusher.tnces").toAbsolutePath();
 
     @TempDir
     Path folder;
 
+    private final int firstPort = ReservedPorts.take(8);
     private final List<Process> ownNodes = new ArrayList<>();
 
     @AfterEach
@@ -204,24 +209,7 @@ class LocalClusterTest {
         up(1).expect(0);
         stop();
         Path backup = Files.move(folder.resolve("cluster"), folder.resolve("backup"));
-        Object port = ClusterFile.read(backup.resolve("cluster.json"))
-                .catalog()
-                .getFirst()
-                .port();
-        reachline(
-                        "cluster",
-                        "up",
-                        "--nodes",
-                        1,
-                        "--port",
-                        port,
-                        "--threads",
-                        1,
-                        "--memory",
-                        "200m",
-                        "--data",
-                        "cluster")
-                .expect(0);
+        up(1).expect(0);
         stop();
         for (String part : List.of("cluster.json", "node-1")) {
             Files.move(folder.resolve("cluster").resolve(part), folder.resolve("replaced-" + part));
@@ -381,7 +369,19 @@ class LocalClusterTest {
     }
 
     private Run up(int nodes) throws Exception {
-        return reachline("cluster", "up", "--nodes", nodes, "--threads", 1, "--memory", "200m", "--data", "cluster");
+        return reachline(
+                "cluster",
+                "up",
+                "--nodes",
+                nodes,
+                "--port",
+                firstPort,
+                "--threads",
+                1,
+                "--memory",
+                "200m",
+                "--data",
+                "cluster");
     }
 
     private Run upWithRetention(int days) throws Exception {

@@ -3,9 +3,7 @@ package org.reachline.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
-import java.net.InetAddress;
 import java.net.InetSocketAddress;
-import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -30,6 +28,7 @@ import org.reachline.cluster.node.NodeConfig;
 import org.reachline.cluster.web.ApiServer;
 import org.reachline.platform.store.Release;
 import org.reachline.platform.transport.Peer;
+import org.reachline.testing.ReservedPorts;
 
 /** What engineers ask of a night's results, on this machine and on a cluster of one node. */
 @Timeout(300)
@@ -64,11 +63,7 @@ class MorningTest {
 
     @BeforeAll
     static void startCluster() throws IOException {
-        int port;
-        try (ServerSocket free = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
-            port = free.getLocalPort();
-        }
-        Peer self = new Peer("only", "127.0.0.1", port, "here");
+        Peer self = new Peer("only", "127.0.0.1", ReservedPorts.take(2), "here");
         ClusterFile cluster = ClusterFile.create(List.of(self));
         Node.formCatalog(cluster, home.resolve("node"));
         node = Node.start(

@@ -2,10 +2,7 @@ package org.reachline.cluster.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.io.IOException;
-import java.net.InetAddress;
 import java.net.InetSocketAddress;
-import java.net.ServerSocket;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -24,6 +21,7 @@ import org.reachline.platform.store.Cbor;
 import org.reachline.platform.transport.NettyTransport;
 import org.reachline.platform.transport.Peer;
 import org.reachline.platform.transport.Topic;
+import org.reachline.testing.ReservedPorts;
 
 /** A message that is null, or lacks its parts, costs a node nothing. */
 @Timeout(120)
@@ -86,9 +84,7 @@ class MalformedMessagesTest {
         }
     }
 
-    private static Peer peer(String name) throws IOException {
-        try (ServerSocket free = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
-            return new Peer(name, "127.0.0.1", free.getLocalPort(), "here");
-        }
+    private static Peer peer(String name) {
+        return new Peer(name, "127.0.0.1", ReservedPorts.take(2), "here");
     }
 }

@@ -5,8 +5,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.IOException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -52,6 +50,7 @@ import org.reachline.platform.transport.Peer;
 import org.reachline.testing.Models;
 import org.reachline.testing.PlainExplorer;
 import org.reachline.testing.RandomModels;
+import org.reachline.testing.ReservedPorts;
 
 /** Three whole nodes in this process, with real sockets, folders and engines. */
 @Timeout(300)
@@ -255,9 +254,7 @@ class NodeTest {
         }
     }
 
-    private static Peer peer(String name) throws IOException {
-        try (ServerSocket free = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
-            return new Peer(name, "127.0.0.1", free.getLocalPort(), "here");
-        }
+    private static Peer peer(String name) {
+        return new Peer(name, "127.0.0.1", ReservedPorts.take(2), "here");
     }
 }

@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -12,6 +14,7 @@ import org.junit.jupiter.params.provider.EnumSource;
  * Whole nights against the bound that their total work and their longest task set. No schedule can reach that bound: it
  * charges nothing for sub-linear speed-up, and a group is slowed by its slowest member.
  */
+@Execution(ExecutionMode.CONCURRENT)
 class SimulatedNightTest {
     @ParameterizedTest
     @CsvSource({

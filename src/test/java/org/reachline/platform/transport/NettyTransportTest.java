@@ -9,9 +9,7 @@ import com.google.common.primitives.Bytes;
 import com.google.common.primitives.Ints;
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.IOException;
-import java.net.InetAddress;
 import java.net.InetSocketAddress;
-import java.net.ServerSocket;
 import java.net.Socket;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -33,6 +31,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.reachline.testing.ReservedPorts;
 
 @Timeout(60)
 class NettyTransportTest {
@@ -315,10 +314,8 @@ class NettyTransportTest {
         return caller.call(server, Topic.STORE, request, PATIENCE).join();
     }
 
-    private static Peer peer(String name) throws IOException {
-        try (ServerSocket socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
-            return new Peer(name, "localhost", socket.getLocalPort(), name);
-        }
+    private static Peer peer(String name) {
+        return new Peer(name, "localhost", ReservedPorts.take(1), name);
     }
 
     private NettyTransport start(String name) throws IOException {

@@ -1,11 +1,15 @@
 package org.reachline.testing;
 
+import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noMethods;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.tngtech.archunit.core.importer.ClassFileImporter;
+import com.tngtech.archunit.core.importer.ImportOption;
 import org.assertj.core.api.AbstractThrowableAssert;
 import org.junit.jupiter.api.Assumptions;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.opentest4j.TestAbortedException;
 
 class KnownIssueExtensionTest {
@@ -41,6 +45,21 @@ class KnownIssueExtensionTest {
         assertThatJudging(() -> Assumptions.abort("no browser"), MESSAGE)
                 .isInstanceOf(TestAbortedException.class)
                 .hasMessage("no browser");
+    }
+
+    /** Pioneer's mark accepts any failure. */
+    @Test
+    void noTestHasAnotherMark() {
+        noMethods()
+                .that()
+                .areDeclaredInClassesThat()
+                .haveNameNotMatching(".*\\.(catalog\\..*|ComparisonTest|PnmlTest|ReleasedPassesTest)")
+                .should()
+                .beAnnotatedWith(ExpectedToFail.class)
+                .because("@KnownIssue names the failure to expect")
+                .check(new ClassFileImporter()
+                        .withImportOption(ImportOption.Predefined.ONLY_INCLUDE_TESTS)
+                        .importPackages("org.reachline"));
     }
 
     private static AbstractThrowableAssert<?, ?> assertThatJudging(Runnable test, String failsWith) {

@@ -25,7 +25,6 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.reachline.check.TaskSpaces;
 import org.reachline.compose.Compositions;
 import org.reachline.explore.node.LocalExplorer;
@@ -47,6 +46,7 @@ import org.reachline.semantics.step.Nets;
 import org.reachline.semantics.step.Stepper;
 import org.reachline.semantics.step.SuccessorLister;
 import org.reachline.states.encoding.probe.Probe;
+import org.reachline.testing.KnownIssue;
 import org.reachline.testing.Models;
 import org.reachline.testing.Outcomes;
 import org.reachline.testing.PlainExplorer;
@@ -132,9 +132,9 @@ final class RivalTransitionsTest {
 
     /** Whether a part is kept or lifted, one entry is logged for it. The lamp's token is never in danger. */
     @Test
-    @ExpectedToFail(
-            value = "takers that exclude each other only through their drivers all count",
-            withExceptions = AssertionError.class)
+    @KnownIssue(
+            because = "takers that exclude each other only through their drivers all count",
+            failsWith = "[stepper] Expecting Optional to contain: 41 but was empty")
     void followersOfRivalsThatShareASupplyCostFewTries() {
         Line line = new Line(
                 "a log",

@@ -21,10 +21,10 @@ import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.reachline.check.Result;
 import org.reachline.check.Status;
 import org.reachline.cluster.ClusterFile;
+import org.reachline.testing.KnownIssue;
 
 /** Uses Reachline as it is installed: the release archive, unpacked outside the checkout and called through a link. */
 @Execution(ExecutionMode.CONCURRENT)
@@ -65,9 +65,9 @@ class LauncherTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "Java puts a replacement character for each byte of an argument that is not UTF-8",
-            withExceptions = AssertionError.class)
+    @KnownIssue(
+            because = "Java puts a replacement character for each byte of an argument that is not UTF-8",
+            failsWith = "caf\\357\\277\\275.xml")
     void aReportIsWrittenWhereItWasAskedForThoughThePathIsNotUtf8() throws Exception {
         Run run =
                 besideLatinFolder("$reachline check pusher.tnces $small --junit $latin.xml; ls -b; test -f $latin.xml");

@@ -11,8 +11,8 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.reachline.check.Result;
+import org.reachline.testing.KnownIssue;
 
 /** Which traces a result keeps when they do not all fit, with and without an earlier revision in the store. */
 final class LongTracesTest {
@@ -108,9 +108,9 @@ final class LongTracesTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "paths that gave way are asked for only once, before it is known which entry has a whole route",
-            withExceptions = AssertionError.class)
+    @KnownIssue(
+            because = "paths that gave way are asked for only once, before it is known which entry has a whole route",
+            failsWith = "[] to contain exactly (and in same order): [230010]")
     void anExitIsSoughtFromAnEntryWhoseOwnRouteGaveWay() throws IOException {
         assertThat(traceLengths("""
                 module Tool { place ok = 1 }
@@ -143,9 +143,9 @@ final class LongTracesTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "a result has no room for a trace of more than 250,000 steps",
-            withExceptions = AssertionError.class)
+    @KnownIssue(
+            because = "a result has no room for a trace of more than 250,000 steps",
+            failsWith = "[] to contain exactly (and in same order): [250001]")
     void aFindingHasItsTraceHoweverLong() throws IOException {
         assertThat(traceLengths("configuration A { instance o : Order(250001)  invariant some : o.todo }"))
                 .containsExactly(250_001);

@@ -12,7 +12,6 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.reachline.model.Model;
 import org.reachline.model.language.ModelReader;
 import org.reachline.model.language.ParsedModel;
@@ -20,6 +19,7 @@ import org.reachline.model.task.Outcome;
 import org.reachline.model.task.Task;
 import org.reachline.platform.memory.MemoryPool;
 import org.reachline.platform.store.Store;
+import org.reachline.testing.KnownIssue;
 import org.reachline.testing.Models;
 import org.reachline.testing.PlainExplorer;
 import org.reachline.tools.generate.family.Family;
@@ -128,13 +128,15 @@ class ComposerCostTest {
     }
 
     @Test
-    @ExpectedToFail(value = "each step of the response takes a backward search", withExceptions = AssertionError.class)
+    @KnownIssue(
+            because = "each step of the response takes a backward search",
+            failsWith = "polls for four times the length")
     void aResponseBesideIdleSwitchesCostsInProportionToItsLength() {
-        assertThat(pollsForResponse(400)).isLessThan(8 * pollsForResponse(100));
+        assertThat(pollsForResponse(400)).as("polls for four times the length").isLessThan(8 * pollsForResponse(100));
     }
 
     @Test
-    @ExpectedToFail(value = "each value of the sum so far is a case of its own", withExceptions = AssertionError.class)
+    @KnownIssue(because = "each value of the sum so far is a case of its own", failsWith = "300L to be less than: 300L")
     void aSumOfLoadsOfDifferentSizesCostsLittle() {
         List<Integer> sizes = new Random(1).ints(40, 1, 10_000_000).boxed().toList();
         Model model = Models.parse("""
@@ -152,7 +154,7 @@ class ComposerCostTest {
 
     /** All that a composition has built hangs on what polls its budget. The pool has had that memory back. */
     @Test
-    @ExpectedToFail(value = "its levels hold their meter, and that its poll", withExceptions = AssertionError.class)
+    @KnownIssue(because = "its levels hold their meter, and that its poll", failsWith = "what the budget holds")
     void aGraphThatWaitsToBeKeptDoesNotHoldOnToItsComposition() {
         List<AtomicLong> polls = new ArrayList<>(List.of(new AtomicLong()));
         WeakReference<AtomicLong> heldByBudget = new WeakReference<>(polls.getFirst());
@@ -160,7 +162,7 @@ class ComposerCostTest {
 
         System.gc();
 
-        assertThat(heldByBudget.get()).isNull();
+        assertThat(heldByBudget.get()).as("what the budget holds").isNull();
         assertThat(graph.markings()).isNotEmpty();
     }
 

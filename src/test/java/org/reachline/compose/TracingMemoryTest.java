@@ -11,7 +11,6 @@ import java.util.List;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.reachline.model.Move;
 import org.reachline.model.Property;
 import org.reachline.model.language.ModelReader;
@@ -25,6 +24,7 @@ import org.reachline.platform.store.Store;
 import org.reachline.property.TraceCheck;
 import org.reachline.semantics.interpreter.Interpreter;
 import org.reachline.testing.ExtremeModels;
+import org.reachline.testing.KnownIssue;
 import org.reachline.testing.Models;
 
 final class TracingMemoryTest {
@@ -70,9 +70,9 @@ final class TracingMemoryTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "the search for a trace has no limit of its own on time",
-            withExceptions = CancellationException.class)
+    @KnownIssue(
+            because = "the search for a trace has no limit of its own on time",
+            failsWith = "three times the polls of the verdicts")
     void aCompositionDoesNotWaitLongForATraceThatIsTooLongToGive() {
         Budget thriceTheVerdicts = new Budget() {
             private long polls;
@@ -81,7 +81,7 @@ final class TracingMemoryTest {
             @Override
             public void poll(long statesKnown) {
                 if (++polls > most) {
-                    throw new CancellationException();
+                    throw new CancellationException("three times the polls of the verdicts");
                 }
             }
 

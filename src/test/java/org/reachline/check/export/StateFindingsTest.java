@@ -7,10 +7,10 @@ import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.reachline.model.Model;
 import org.reachline.model.language.text.Allowance;
 import org.reachline.semantics.interpreter.Interpreter;
+import org.reachline.testing.KnownIssue;
 import org.reachline.testing.Models;
 
 final class StateFindingsTest {
@@ -43,9 +43,9 @@ final class StateFindingsTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "each state is judged by a search of single states, with a budget",
-            withExceptions = AssertionError.class)
+    @KnownIssue(
+            because = "each state is judged by a search of single states, with a budget",
+            failsWith = "undecided no_time_lock")
     void aStateOfATimeLockIsMarkedHoweverLongItsLoopIs() {
         assertThat(alongAPath(COUNTER.formatted(400_000, WAY_BACK), Allowance.NO_TIME_LOCK, 1))
                 .containsExactly(List.of("property no_time_lock"));

@@ -16,7 +16,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.reachline.check.Answer;
 import org.reachline.check.Finding;
 import org.reachline.check.Findings;
@@ -42,6 +41,7 @@ import org.reachline.platform.memory.MemoryPool;
 import org.reachline.platform.store.Store;
 import org.reachline.semantics.interpreter.StandstillSearch;
 import org.reachline.semantics.warning.Warning;
+import org.reachline.testing.KnownIssue;
 import org.reachline.testing.Models;
 import org.reachline.testing.PlainExplorer;
 
@@ -243,7 +243,9 @@ final class ConclusionTest {
     }
 
     @Test
-    @ExpectedToFail(value = "a backward search needs all states in memory", withExceptions = AssertionError.class)
+    @KnownIssue(
+            because = "a backward search needs all states in memory",
+            failsWith = "ends is undecided: configuration C: out of memory")
     void aNestedPropertyIsJudgedOnDisk() {
         assertThat(checkInLittleMemory().undecided()).isEmpty();
     }
@@ -276,9 +278,9 @@ final class ConclusionTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "the longest time also stands for all that were cut to it",
-            withExceptions = AssertionError.class)
+    @KnownIssue(
+            because = "the longest time also stands for all that were cut to it",
+            failsWith = "expected: 4294967294 but was: null")
     void aResponseOfJustTheLongestTimeIsExact() {
         String text = KILN.replace("1500000003", "1294967291") + "property whole : k.heat leads to k.busy";
 
@@ -309,7 +311,9 @@ final class ConclusionTest {
     }
 
     @Test
-    @ExpectedToFail(value = "the store does not tell whether it took a value", withExceptions = AssertionError.class)
+    @KnownIssue(
+            because = "the store does not tell whether it took a value",
+            failsWith = "COMPLETE not to be equal to: COMPLETE")
     void aCheckThatCouldNotKeepItsGraphIsNotComplete() throws IOException {
         CheckOptions keeping =
                 new CheckOptions(true, CheckOptions.Method.AUTO, 0, Long.MAX_VALUE, false, 5_000, 0, true);

@@ -16,7 +16,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.reachline.check.Answer;
 import org.reachline.check.Counterexample;
 import org.reachline.check.Finding;
@@ -33,6 +32,7 @@ import org.reachline.model.task.Progress;
 import org.reachline.model.task.Task;
 import org.reachline.model.task.Witness;
 import org.reachline.platform.failure.NoVerdictException;
+import org.reachline.testing.KnownIssue;
 import org.reachline.testing.Models;
 import org.reachline.testing.PlainExplorer;
 
@@ -120,11 +120,11 @@ final class DroppedClaimsTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "its trace is sought only backwards, along lists of moves",
-            withExceptions = AssertionError.class)
+    @KnownIssue(because = "its trace is sought only backwards, along lists of moves", failsWith = "the trace of mixed")
     void anotherPropertyHasItsTraceThoughTheMovesDoNotFit() {
-        assertThat(traceOf("mixed", checkWithoutRoomForMoves(MIXED))).isNotEmpty();
+        assertThat(traceOf("mixed", checkWithoutRoomForMoves(MIXED)))
+                .as("the trace of mixed")
+                .isNotEmpty();
     }
 
     @ParameterizedTest

@@ -16,7 +16,6 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.reachline.check.Answer;
 import org.reachline.check.Counterexample;
 import org.reachline.check.FakeExploration;
@@ -44,6 +43,7 @@ import org.reachline.platform.memory.MemoryPool;
 import org.reachline.platform.store.FolderStore;
 import org.reachline.platform.store.Store;
 import org.reachline.testing.ExtremeModels;
+import org.reachline.testing.KnownIssue;
 import org.reachline.testing.Models;
 import org.reachline.testing.PlainExplorer;
 
@@ -213,9 +213,9 @@ final class InterimAnswersTest {
 
     /** The last search and the last replays come after the tracing, so that cannot have all the time that a job may run over. */
     @Test
-    @ExpectedToFail(
-            value = "each stage past the limit has an allowance of its own",
-            withExceptions = AssertionError.class)
+    @KnownIssue(
+            because = "each stage past the limit has an allowance of its own",
+            failsWith = "this element did not: 2S")
     void theTracingAtTheLimitLeavesAPartOfItsTwoSecondsToTheReplays() {
         List<Duration> allowances = new CopyOnWriteArrayList<>();
         TaskRunner runner = new TaskRunner() {

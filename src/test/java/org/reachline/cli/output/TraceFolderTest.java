@@ -12,10 +12,10 @@ import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.reachline.cluster.local.LocalChecker;
 import org.reachline.model.language.ModelReader;
 import org.reachline.model.task.CheckOptions;
+import org.reachline.testing.KnownIssue;
 import org.reachline.testing.Models;
 
 /** Separate commands share a folder in a zip archive, which is a file system without extended attributes. */
@@ -29,7 +29,7 @@ class TraceFolderTest {
     }
 
     @Test
-    @ExpectedToFail(value = "only an attribute tells whose a file is", withExceptions = AssertionError.class)
+    @KnownIssue(because = "only an attribute tells whose a file is", failsWith = "Expected size: 2 but was: 1")
     void pathsThatDifferOnlyInSignsKeepTheirTraces() throws IOException {
         assertThat(tracesOf("a-b/m.tnces", "a/b/m.tnces")).hasSize(2);
     }

@@ -9,7 +9,6 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.reachline.check.Answer;
 import org.reachline.check.Source;
 import org.reachline.check.TaskRun;
@@ -24,6 +23,7 @@ import org.reachline.model.task.CheckOptions;
 import org.reachline.model.task.Task;
 import org.reachline.platform.memory.MemoryPool;
 import org.reachline.platform.store.Store;
+import org.reachline.testing.KnownIssue;
 import org.reachline.testing.Models;
 import org.reachline.testing.PlainExplorer;
 
@@ -138,17 +138,13 @@ final class ClusterRunnerTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "a run is named by the options that can end it early",
-            withExceptions = AssertionError.class)
+    @KnownIssue(because = "a run is named by the options that can end it early", failsWith = "the runs of both jobs")
     void jobsShareARunWhateverTheirLimitsOfStates() {
         assertSharesARun(2_000, false);
     }
 
     @Test
-    @ExpectedToFail(
-            value = "a run is named by the options that can end it early",
-            withExceptions = AssertionError.class)
+    @KnownIssue(because = "a run is named by the options that can end it early", failsWith = "the runs of both jobs")
     void jobsShareARunWhetherOrNotTheyFailFast() {
         assertSharesARun(1_000, true);
     }
@@ -157,7 +153,7 @@ final class ClusterRunnerTest {
         start(5_000, false);
         start(new CheckOptions(true, CheckOptions.Method.AUTO, 0, maxStates, failFast, 5_000));
 
-        assertThat(runs).containsExactly(runs.getFirst(), runs.getFirst());
+        assertThat(runs).as("the runs of both jobs").containsExactly(runs.getFirst(), runs.getFirst());
     }
 
     private TaskRun start(long checkpointMillis, boolean keepGraph) {

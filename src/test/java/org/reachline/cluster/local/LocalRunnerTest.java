@@ -11,7 +11,6 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.reachline.check.Answer;
 import org.reachline.check.FakeExploration;
 import org.reachline.check.FakeRun;
@@ -27,6 +26,7 @@ import org.reachline.model.task.Progress;
 import org.reachline.model.task.Progress.Phase;
 import org.reachline.model.task.Work;
 import org.reachline.platform.failure.NoVerdictException;
+import org.reachline.testing.KnownIssue;
 
 @Timeout(60)
 final class LocalRunnerTest {
@@ -209,9 +209,9 @@ final class LocalRunnerTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "a disk that stands still looks like a task that hangs",
-            withExceptions = AssertionError.class)
+    @KnownIssue(
+            because = "a disk that stands still looks like a task that hangs",
+            failsWith = "no progress for 120 s while preparing")
     void aTaskWhoseDiskStandsStillForMinutesStillGetsItsAnswer() throws InterruptedException {
         stepMillis = 2_000;
         try (LocalRunner runner = runner(1)) {

@@ -5,10 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.reachline.check.Result;
 import org.reachline.model.language.ModelReader;
 import org.reachline.model.task.CheckOptions;
+import org.reachline.testing.KnownIssue;
 import org.reachline.testing.Models;
 
 /** Edits after which a check repeats work that an earlier one has done. */
@@ -22,7 +22,7 @@ final class ReuseLimitsTest {
 
     /** Composition declines the lamp, so the states that are explored measure all work. */
     @Test
-    @ExpectedToFail(value = "the edited configuration is explored whole", withExceptions = AssertionError.class)
+    @KnownIssue(because = "the edited configuration is explored whole", failsWith = "states explored with a warm store")
     void unchangedModulesSaveMostWorkAfterAnEditToATimer() {
         String line = """
                 module Order { place todo = 20, done  anytime transition make : todo -> done }
@@ -35,7 +35,7 @@ final class ReuseLimitsTest {
         long warm = statesExplored("warm", line.formatted(4));
         long cold = statesExplored("cold", line.formatted(4));
 
-        assertThat(warm).isLessThan(cold / 2);
+        assertThat(warm).as("states explored with a warm store").isLessThan(cold / 2);
     }
 
     @Test
@@ -44,9 +44,11 @@ final class ReuseLimitsTest {
     }
 
     @Test
-    @ExpectedToFail(value = "no graph is made of states on disk", withExceptions = AssertionError.class)
+    @KnownIssue(because = "no graph is made of states on disk", failsWith = "states explored again")
     void aSearchOnDiskKeepsItsGraph() {
-        assertThat(statesExploredForANewInvariant(2 << 20)).isZero();
+        assertThat(statesExploredForANewInvariant(2 << 20))
+                .as("states explored again")
+                .isZero();
     }
 
     private long statesExploredForANewInvariant(long firstMemoryBytes) {

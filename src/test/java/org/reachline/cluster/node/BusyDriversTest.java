@@ -5,9 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.reachline.check.Result;
 import org.reachline.model.task.CheckOptions;
+import org.reachline.testing.KnownIssue;
 
 /** To wait for a driver's seat costs a job time, but not its answer. */
 class BusyDriversTest {
@@ -19,7 +19,7 @@ class BusyDriversTest {
     }
 
     @Test
-    @ExpectedToFail(value = "a driver that is at work gives its seat to nobody", withExceptions = AssertionError.class)
+    @KnownIssue(because = "a driver that is at work gives its seat to nobody", failsWith = "to be less than: 25000L")
     void aJobThatWaitsForASeatEndsAtItsTimeLimit() {
         assertThat(limitedJobAmongSlowOnes().tookMillis()).isLessThan(25_000);
     }

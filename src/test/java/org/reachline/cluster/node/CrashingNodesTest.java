@@ -7,10 +7,10 @@ import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.reachline.check.Status;
 import org.reachline.cluster.protocol.TaskEnding;
 import org.reachline.model.task.CheckOptions;
+import org.reachline.testing.KnownIssue;
 
 /** Crashes never fail work that is not to blame, and work that ends its nodes leaves the catalog its majority. */
 class CrashingNodesTest {
@@ -93,13 +93,13 @@ class CrashingNodesTest {
     }
 
     @Test
-    @ExpectedToFail(value = "it looks like crashes, which must hold up no job", withExceptions = AssertionError.class)
+    @KnownIssue(because = "it looks like crashes, which must hold up no job", failsWith = "members lost")
     void aTaskThatEndsItsNodesWithoutASignTakesAtMostOneMember() {
-        assertThat(membersLost(5, SimulatedNode::kill)).isLessThan(2);
+        assertThat(membersLost(5, SimulatedNode::kill)).as("members lost").isLessThan(2);
     }
 
     @Test
-    @ExpectedToFail(value = "either job may be to blame, so neither is held", withExceptions = AssertionError.class)
+    @KnownIssue(because = "either job may be to blame, so neither is held", failsWith = "members lost")
     void aTaskThatEndsANodeWithSeveralJobsTakesAtMostOneMember() {
         Simulation cluster = Simulation.settled(3);
         cluster.submit("bob", CheckOptions.DEFAULT, List.of(SimulatedTask.of(1, 1e9)));
@@ -116,7 +116,7 @@ class CrashingNodesTest {
                             .breakDown());
         }
 
-        assertThat(deadMembers(cluster)).isLessThan(2);
+        assertThat(deadMembers(cluster)).as("members lost").isLessThan(2);
     }
 
     @Test
@@ -133,7 +133,7 @@ class CrashingNodesTest {
     }
 
     @Test
-    @ExpectedToFail(value = "a first attempt may have every member", withExceptions = AssertionError.class)
+    @KnownIssue(because = "a first attempt may have every member", failsWith = "members lost")
     void aTaskThatEndsItsWholeGroupLeavesTheMajority() {
         Simulation cluster = Simulation.settled(5);
         cluster.submit("ann", CheckOptions.DEFAULT, List.of(SimulatedTask.of(0, 1e9)));
@@ -141,7 +141,7 @@ class CrashingNodesTest {
         List.copyOf(cluster.attempts.getLast().group.members())
                 .forEach(member -> member.node().breakDown());
 
-        assertThat(deadMembers(cluster)).isLessThan(2);
+        assertThat(deadMembers(cluster)).as("members lost").isLessThan(2);
     }
 
     @Test
@@ -150,7 +150,7 @@ class CrashingNodesTest {
     }
 
     @Test
-    @ExpectedToFail(value = "it looks like crashes, which must hold up no job", withExceptions = AssertionError.class)
+    @KnownIssue(because = "it looks like crashes, which must hold up no job", failsWith = "members lost")
     void aJobThatEndsItsDriversWithoutASignTakesAtMostOneMemberAndOthersGoOn() {
         assertOthersGoOnBesideAJobThatEndsItsDrivers(SimulatedNode::kill);
     }
@@ -169,6 +169,7 @@ class CrashingNodesTest {
 
         assertThat(cluster.members)
                 .filteredOn(member -> !cluster.node(member).life().alive())
+                .as("members lost")
                 .hasSize(1);
         assertThat(cluster.time.runUntil(other::done, 10_000)).isTrue();
     }
@@ -192,18 +193,18 @@ class CrashingNodesTest {
     }
 
     @Test
-    @ExpectedToFail(value = "crashes that follow a task count against it", withExceptions = AssertionError.class)
+    @KnownIssue(because = "crashes that follow a task count against it", failsWith = "Interrupted[message=node")
     void aTaskOutlastsAnyNumberOfCrashesWithoutProgress() {
         Simulation cluster = Simulation.settled(5);
         SimulatedClient client = cluster.submit("ann", CheckOptions.DEFAULT, List.of(SimulatedTask.composition(0, 60)));
         endCoordinators(cluster, 1_800, SimulatedNode::restart);
         cluster.finish(HOUR_MILLIS);
 
-        assertThat(client.result().status()).isEqualTo(Status.COMPLETE);
+        assertThat(client.result().status()).as("%s", client.result()).isEqualTo(Status.COMPLETE);
     }
 
     @Test
-    @ExpectedToFail(value = "60 broken attempts use up its allowance", withExceptions = AssertionError.class)
+    @KnownIssue(because = "60 broken attempts use up its allowance", failsWith = "a link broke")
     void aTaskOutlastsAnyNumberOfBrokenAttemptsWithoutProgress() {
         Simulation cluster = Simulation.settled(3);
         SimulatedClient client = cluster.submit("ann", CheckOptions.DEFAULT, List.of(SimulatedTask.composition(0, 60)));
@@ -213,7 +214,7 @@ class CrashingNodesTest {
         }
         cluster.finish(HOUR_MILLIS);
 
-        assertThat(client.result().status()).isEqualTo(Status.COMPLETE);
+        assertThat(client.result().status()).as("%s", client.result()).isEqualTo(Status.COMPLETE);
     }
 
     private static long membersLost(int nodes, Consumer<SimulatedNode> ending) {

@@ -8,13 +8,13 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.reachline.check.Status;
 import org.reachline.cluster.protocol.TaskEnding;
 import org.reachline.model.task.CheckOptions;
 import org.reachline.model.task.Progress;
 import org.reachline.platform.failure.NoVerdictException;
 import org.reachline.platform.transport.Peer;
+import org.reachline.testing.KnownIssue;
 
 /** A lack of memory is final only for a task that has had all its nodes to itself, and no retry is made in vain. */
 class LackOfMemoryTest {
@@ -174,9 +174,7 @@ class LackOfMemoryTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "no task gets its nodes to itself while others want them",
-            withExceptions = AssertionError.class)
+    @KnownIssue(because = "no task gets its nodes to itself while others want them", failsWith = "reason=OUT_OF_MEMORY")
     void aTaskOutlastsAnyNumberOfLargeNeighbours() {
         Simulation cluster = Simulation.settled(2);
         SimulatedClient client = cluster.submit("ann", spread(2), List.of(small(0, 1e8)));
@@ -193,18 +191,20 @@ class LackOfMemoryTest {
         }
         cluster.finish(HOUR_MILLIS);
 
-        assertThat(client.result().status()).isEqualTo(Status.COMPLETE);
+        assertThat(client.result().status()).as("%s", client.result()).isEqualTo(Status.COMPLETE);
     }
 
     @Test
-    @ExpectedToFail(value = "spread tasks give turns only to each other", withExceptions = AssertionError.class)
+    @KnownIssue(because = "spread tasks give turns only to each other", failsWith = "the later task ends")
     void aTaskThatNeedsTheNodesOfAnEndlessSpreadOneGetsATurn() {
         Simulation cluster = Simulation.settled(4);
         cluster.submit("bob", spread(2), List.of(small(1, 1e12)));
         cluster.time.pass(2_000);
         SimulatedClient client = cluster.submit("ann", spread(0), List.of(filling(cluster, 2.5)));
 
-        assertThat(cluster.time.runUntil(client::done, 900_000)).isTrue();
+        assertThat(cluster.time.runUntil(client::done, 900_000))
+                .as("the later task ends")
+                .isTrue();
     }
 
     @ParameterizedTest
@@ -243,9 +243,9 @@ class LackOfMemoryTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "a whole machine is shunned, which leaves too few steady nodes",
-            withExceptions = AssertionError.class)
+    @KnownIssue(
+            because = "a whole machine is shunned, which leaves too few steady nodes",
+            failsWith = "attempts that may go to disk")
     void aSpreadTaskGoesToDiskOnTheMachineOfALargerNodeThatKeepsCrashing() {
         Simulation cluster = Simulation.settled(3);
         cluster.addNode(new Peer("steady", "host", 5, "own-machine"), 1);
@@ -253,6 +253,7 @@ class LackOfMemoryTest {
 
         assertThat(cluster.attempts)
                 .filteredOn(attempt -> attempt.spec.maySpill())
+                .as("attempts that may go to disk")
                 .anyMatch(attempt -> attempt.spec.members().stream()
                         .noneMatch(member -> member.peer().name().equals("large")));
     }

@@ -6,11 +6,11 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.reachline.check.Status;
 import org.reachline.cluster.protocol.TaskEnding;
 import org.reachline.model.task.CheckOptions;
 import org.reachline.platform.failure.NoVerdictException;
+import org.reachline.testing.KnownIssue;
 
 /** One node's bad disk costs a retry, while the others have good ones. */
 class NodeDiskTest {
@@ -31,7 +31,7 @@ class NodeDiskTest {
     }
 
     @Test
-    @ExpectedToFail(value = "only a missing node is waited for", withExceptions = AssertionError.class)
+    @KnownIssue(because = "only a missing node is waited for", failsWith = "no attempt goes to disk")
     void aTaskWaitsForTheMemoryOfANodeWhoseDiskHangsForAWhile() {
         Simulation cluster = Simulation.settled(3);
         cluster.addNode(4);
@@ -45,7 +45,7 @@ class NodeDiskTest {
                 "ann", CheckOptions.DEFAULT, List.of(SimulatedTask.of(0, states).withBytesPerState(bytesPerState)));
         cluster.finish(3_600_000);
 
-        assertThat(cluster.attempts).noneMatch(attempt -> attempt.spec.maySpill());
+        assertThat(cluster.attempts).as("no attempt goes to disk").noneMatch(attempt -> attempt.spec.maySpill());
     }
 
     @Test

@@ -8,11 +8,11 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.reachline.check.Result;
 import org.reachline.check.Status;
 import org.reachline.model.task.CheckOptions;
 import org.reachline.platform.transport.Peer;
+import org.reachline.testing.KnownIssue;
 
 /** Shutdowns, restarts and bad nodes hold up no job, and what is held for a reason keeps its limits and gets its nodes back. */
 class OrdinaryFaultsTest {
@@ -104,7 +104,7 @@ class OrdinaryFaultsTest {
     }
 
     @Test
-    @ExpectedToFail(value = "it looks like work that ends its nodes", withExceptions = AssertionError.class)
+    @KnownIssue(because = "it looks like work that ends its nodes", failsWith = "the job ends")
     void aTaskDoesWithoutTwoWorkersThatKeepCrashingInTurn() {
         Simulation cluster = Simulation.settled(3);
         List<SimulatedNode> flapping = IntStream.range(3, 5)
@@ -117,7 +117,7 @@ class OrdinaryFaultsTest {
             flapping.get(crashes % 2).restart();
         }
 
-        assertThat(client.done()).isTrue();
+        assertThat(client.done()).as("the job ends").isTrue();
         assertThat(client.result().status()).isEqualTo(Status.COMPLETE);
     }
 

@@ -10,7 +10,6 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.reachline.check.Status;
 import org.reachline.cluster.jobs.LedgerLimits;
 import org.reachline.cluster.protocol.Packed;
@@ -19,6 +18,7 @@ import org.reachline.model.task.CheckOptions;
 import org.reachline.model.task.Estimate;
 import org.reachline.platform.failure.NoVerdictException;
 import org.reachline.platform.store.Cbor;
+import org.reachline.testing.KnownIssue;
 
 /** Every task and every owner gets a turn, whatever the others have queued. */
 class StarvationTest {
@@ -202,11 +202,13 @@ class StarvationTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "a job whose answers are in no store keeps its seat while the leader could not keep them",
-            withExceptions = AssertionError.class)
+    @KnownIssue(
+            because = "a job whose answers are in no store keeps its seat while the leader could not keep them",
+            failsWith = "the new owner is served")
     void largeAnswersKeepNoNewOwnerOutAmongJobsWithoutReuseEither() {
-        assertThat(aNewOwnerIsServedBesideLargeAnswers(options(0))).isTrue();
+        assertThat(aNewOwnerIsServedBesideLargeAnswers(options(0)))
+                .as("the new owner is served")
+                .isTrue();
     }
 
     private static boolean aNewOwnerIsServedBesideLargeAnswers(CheckOptions others) {

@@ -5,10 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.reachline.model.task.Estimate;
 import org.reachline.model.task.Progress;
 import org.reachline.model.task.Progress.Phase;
+import org.reachline.testing.KnownIssue;
 
 class RunHistoryTest {
     @ParameterizedTest
@@ -26,11 +26,13 @@ class RunHistoryTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "processor time counts as progress, since long work shows nothing else",
-            withExceptions = AssertionError.class)
+    @KnownIssue(
+            because = "processor time counts as progress, since long work shows nothing else",
+            failsWith = "stuck after a day")
     void aSearchThatKeepsACoreBusyForADayAndFindsNothingIsStuck() {
-        assertThat(observed(Phase.SEARCHING, 1, 1_000, 86_400).stuck()).isTrue();
+        assertThat(observed(Phase.SEARCHING, 1, 1_000, 86_400).stuck())
+                .as("stuck after a day")
+                .isTrue();
     }
 
     /** Nothing changes in these seconds but the processor time. */

@@ -10,8 +10,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.reachline.platform.transport.Peer;
+import org.reachline.testing.KnownIssue;
 
 class ProcessesTest {
     @TempDir
@@ -29,7 +29,7 @@ class ProcessesTest {
     }
 
     @Test
-    @ExpectedToFail(value = "Java reads only the start of a command line", withExceptions = AssertionError.class)
+    @KnownIssue(because = "Java reads only the start of a command line", failsWith = "the node is found")
     void aNodeWithLongOptionsIsFound() throws IOException {
         assertFound("-Dnote=" + "x".repeat(100_000), "--data", "%s/node-1", true);
     }
@@ -45,6 +45,7 @@ class ProcessesTest {
             assertThat(new Processes(root, List.of())
                             .find(new Peer("node-1", "127.0.0.1", 1, "machine"))
                             .isPresent())
+                    .as("the node is found")
                     .isEqualTo(found);
         } finally {
             process.destroyForcibly();

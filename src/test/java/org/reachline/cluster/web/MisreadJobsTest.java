@@ -20,7 +20,6 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.reachline.check.PropertyResult;
 import org.reachline.check.Result;
 import org.reachline.check.RevisionComparison;
@@ -40,6 +39,7 @@ import org.reachline.model.task.CheckOptions;
 import org.reachline.platform.store.Cbor;
 import org.reachline.platform.transport.Credentials;
 import org.reachline.platform.transport.Peer;
+import org.reachline.testing.KnownIssue;
 import org.reachline.testing.Models;
 import org.reachline.testing.UndecidedResults;
 
@@ -153,9 +153,9 @@ class MisreadJobsTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "the steps are told from the model, which is read by today's rules",
-            withExceptions = AssertionError.class)
+    @KnownIssue(
+            because = "the steps are told from the model, which is read by today's rules",
+            failsWith = "this number comes to 2147483648")
     void aStoredFindingHasItsTimelineThoughItsModelIsNowRefused() throws Exception {
         String model = LAMP.replace("-> lit", "->");
         add("old", Models.sources(model));

@@ -17,7 +17,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.reachline.explore.forward.ClockSetSpace;
 import org.reachline.explore.group.SearchLimits;
 import org.reachline.explore.shard.MemoryShards;
@@ -31,6 +30,7 @@ import org.reachline.platform.failure.NoVerdictException;
 import org.reachline.platform.memory.MemoryPool;
 import org.reachline.states.graph.OutgrownException;
 import org.reachline.states.graph.Tally;
+import org.reachline.testing.KnownIssue;
 import org.reachline.testing.MemoryFiles;
 import org.reachline.testing.Models;
 
@@ -163,7 +163,7 @@ class SpilledShardsTest {
 
     /** A chain of as many states, whose one counter only falls, takes few turns. */
     @Test
-    @ExpectedToFail(value = "no bit of the marking keeps the line in a slice", withExceptions = AssertionError.class)
+    @KnownIssue(because = "no bit of the marking keeps the line in a slice", failsWith = "1000 to be less than: 1000")
     void aDeepLineWhoseCountersAllKeepChangingTakesFewTurns() {
         Task task = Task.of(Models.parse("""
                 module Wheels { place a = 1001, b = 1000
@@ -179,7 +179,7 @@ class SpilledShardsTest {
 
     /** Each counter runs through its values hundreds of times, and only their difference changes seldom. The scout finds it. */
     @Test
-    @ExpectedToFail(value = "slices are cut by single bits, not by regions", withExceptions = AssertionError.class)
+    @KnownIssue(because = "slices are cut by single bits, not by regions", failsWith = "1000 to be less than: 1000")
     void aDeepLineWithRegionsTakesFewTurns() {
         StateSpace space = new ClockSetSpace(Task.of(Models.parse("""
                 module Line {

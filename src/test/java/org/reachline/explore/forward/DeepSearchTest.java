@@ -11,7 +11,6 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.reachline.explore.shard.Scout;
 import org.reachline.explore.shard.ShardMap;
 import org.reachline.explore.shard.Shards;
@@ -26,6 +25,7 @@ import org.reachline.states.graph.Tally;
 import org.reachline.states.symbolic.marking.MarkingCodec;
 import org.reachline.states.symbolic.marking.RegionFinder;
 import org.reachline.testing.ExtremeModels;
+import org.reachline.testing.KnownIssue;
 import org.reachline.testing.Models;
 
 /** Lines whose counters make a long cycle, searched from seeds and in regions, against the search without those. */
@@ -71,12 +71,14 @@ class DeepSearchTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "each step of the scout reads the whole net, so it leaves a large one alone",
-            withExceptions = AssertionError.class)
+    @KnownIssue(
+            because = "each step of the scout reads the whole net, so it leaves a large one alone",
+            failsWith = "what the scout found")
     void idlePlacesDoNotCostALongCycleItsSeeds() {
         Task task = line(ExtremeModels.repeat(20_000, "place spare#"));
-        assertThat(scout(new ClockSetSpace(task, PORTIONS))).isPresent();
+        assertThat(scout(new ClockSetSpace(task, PORTIONS)))
+                .as("what the scout found")
+                .isPresent();
     }
 
     @Test

@@ -8,11 +8,11 @@ import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.reachline.explore.Exploration;
 import org.reachline.model.task.Progress;
 import org.reachline.model.task.Task;
 import org.reachline.platform.transport.Peer;
+import org.reachline.testing.KnownIssue;
 import org.reachline.testing.Models;
 import org.reachline.testing.Outcomes;
 
@@ -63,11 +63,13 @@ class RecoveryTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "holders that are silent for long cannot be told from destroyed ones",
-            withExceptions = AssertionError.class)
+    @KnownIssue(
+            because = "holders that are silent for long cannot be told from destroyed ones",
+            failsWith = "resumed states")
     void holdersThatAreAwayForMinutesCostNoWork() {
-        assertThat(resumedStates(resumeWithout(holders, Duration.ofMinutes(3)))).isPositive();
+        assertThat(resumedStates(resumeWithout(holders, Duration.ofMinutes(3))))
+                .as("resumed states")
+                .isPositive();
     }
 
     @Test

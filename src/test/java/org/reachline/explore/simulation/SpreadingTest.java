@@ -10,13 +10,13 @@ import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.reachline.explore.Exploration;
 import org.reachline.explore.shard.MemoryShards;
 import org.reachline.explore.shard.StateSpace;
 import org.reachline.model.Claim;
 import org.reachline.model.StateFormula;
 import org.reachline.model.task.Task;
+import org.reachline.testing.KnownIssue;
 import org.reachline.testing.Models;
 import org.reachline.testing.Outcomes;
 import org.reachline.testing.PlainExplorer;
@@ -88,7 +88,9 @@ class SpreadingTest {
     }
 
     @Test
-    @ExpectedToFail(value = "all nodes get equal parts, whatever their memory", withExceptions = AssertionError.class)
+    @KnownIssue(
+            because = "all nodes get equal parts, whatever their memory",
+            failsWith = "out of memory: the limit of 1024 MiB is reached")
     void aNodeWithLittleMemoryGetsFewStates() {
         Simulation world = newWorld(0, UnaryOperator.identity());
         world.node(world.peers.getLast()).memory().reserve(SimulatedNode.MEMORY_BYTES * 9 / 10);

@@ -8,9 +8,9 @@ import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.reachline.model.Switch;
 import org.reachline.model.task.Task;
+import org.reachline.testing.KnownIssue;
 import org.reachline.testing.Models;
 
 /** The heap that it takes to have many modes which all switch to each other with {@code keep all}. No memory is charged for it. */
@@ -30,7 +30,7 @@ class KeptPlacesTest {
     }
 
     @Test
-    @ExpectedToFail(value = "each place that a switch keeps is a vertex", withExceptions = AssertionError.class)
+    @KnownIssue(because = "each place that a switch keeps is a vertex", failsWith = "bytes allocated")
     void theCanonicalFormTakesLittleMoreHeapThanTheTask() {
         Task task = modes(20);
         long kept = task.model().switches().stream()
@@ -41,7 +41,9 @@ class KeptPlacesTest {
 
         assertThat(CanonicalTask.of(task).bytes()).isNotEmpty();
 
-        assertThat(threads.getCurrentThreadAllocatedBytes() - beforeBytes).isLessThan(100 * kept);
+        assertThat(threads.getCurrentThreadAllocatedBytes() - beforeBytes)
+                .as("bytes allocated")
+                .isLessThan(100 * kept);
     }
 
     private static Task modes(int count) {

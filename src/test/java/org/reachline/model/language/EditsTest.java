@@ -7,7 +7,7 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.reachline.testing.KnownIssue;
 import org.reachline.testing.Models;
 
 class EditsTest {
@@ -74,7 +74,7 @@ class EditsTest {
     }
 
     @Test
-    @ExpectedToFail(value = "new names count only inside their module", withExceptions = AssertionError.class)
+    @KnownIssue(because = "new names count only inside their module", failsWith = "Expecting empty but was: [\"C\"]")
     void aRenameIsNoChangeOfAConfigurationThatNamesThePlace() {
         String old = """
                 module M { place a = 1, b  transition t : a -> b }

@@ -9,11 +9,11 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.reachline.model.Property;
 import org.reachline.model.language.diagnostic.ModelException;
 import org.reachline.model.language.pnml.FormulaReader;
 import org.reachline.model.language.text.PropertyResolver;
+import org.reachline.testing.KnownIssue;
 import org.reachline.testing.Models;
 
 /** A formula file or a query means what it says of a net, or is refused. */
@@ -63,9 +63,9 @@ class PnmlQuestionsTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "a property is read whole, under the limit of one node",
-            withExceptions = ModelException.class)
+    @KnownIssue(
+            because = "a property is read whole, under the limit of one node",
+            failsWith = "past the limit of 1,048,576 characters of labels")
     void aFormulaMayListMoreTransitionsThanANodeHasRoomForInLabels() {
         int count = 100_000;
         String ids = "<transition>t</transition>\n".repeat(count);

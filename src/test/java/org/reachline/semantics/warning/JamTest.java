@@ -4,11 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.reachline.model.Model;
 import org.reachline.model.State;
 import org.reachline.semantics.interpreter.Interpreter;
 import org.reachline.testing.ExtremeModels;
+import org.reachline.testing.KnownIssue;
 import org.reachline.testing.Models;
 
 final class JamTest {
@@ -53,7 +53,7 @@ final class JamTest {
     }
 
     @Test
-    @ExpectedToFail(value = "all guesses of a result share one budget", withExceptions = AssertionError.class)
+    @KnownIssue(because = "all guesses of a result share one budget", failsWith = "the causes of a later failure")
     void eachOfManyFailuresOfALargeLineHasItsCause() {
         Model large = Models.parse(
                 TEXT.replace("place hot = 1", "place hot = 1 " + ExtremeModels.repeat(30_000, "place spare#")));
@@ -63,6 +63,7 @@ final class JamTest {
         for (int failure = 0; failure < 200; failure++) {
             assertThat(jams.causes(State.declared(large, 0), _ -> true))
                     .extracting(Standstill::instance)
+                    .as(failure == 0 ? "the first causes" : "the causes of a later failure")
                     .contains("b");
         }
     }

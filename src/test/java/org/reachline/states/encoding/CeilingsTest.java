@@ -4,10 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.Arrays;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.reachline.model.State;
 import org.reachline.model.task.Task;
 import org.reachline.semantics.step.Nets;
+import org.reachline.testing.KnownIssue;
 import org.reachline.testing.Models;
 
 final class CeilingsTest {
@@ -36,14 +36,16 @@ final class CeilingsTest {
     }
 
     @Test
-    @ExpectedToFail(value = "numbers are added, and never multiplied", withExceptions = AssertionError.class)
+    @KnownIssue(because = "numbers are added, and never multiplied", failsWith = "900 times 900 is explained")
     void aProductOfTwoNumbersIsExplainedThoughNoArcsBoundIt() {
         String model = """
                 module M { place raw, p
                   transition refill : -> 900 * raw when not raw and not p
                   transition cut : raw -> 900 * p  transition ship : p -> }
                 configuration C { instance m : M }""";
-        assertThat(explains(model, "m.p", 810_000)).isTrue();
+        assertThat(explains(model, "m.p", 810_000))
+                .as("900 times 900 is explained")
+                .isTrue();
     }
 
     private static boolean explains(String model, String place, int tokens) {

@@ -8,7 +8,6 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.reachline.model.State;
 import org.reachline.model.task.Task;
 import org.reachline.platform.failure.NoVerdictException;
@@ -16,6 +15,7 @@ import org.reachline.platform.failure.NoVerdictException.Reason;
 import org.reachline.platform.store.Store;
 import org.reachline.semantics.step.Nets;
 import org.reachline.states.encoding.probe.Probe;
+import org.reachline.testing.KnownIssue;
 import org.reachline.testing.RandomModels;
 
 class UnboundedTest {
@@ -55,9 +55,9 @@ class UnboundedTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "each lap is longer than the last, so no path repeats",
-            withExceptions = AssertionError.class)
+    @KnownIssue(
+            because = "each lap is longer than the last, so no path repeats",
+            failsWith = "Expecting code to raise a throwable")
     void growthThroughTestsForZeroIsFound() {
         Task task = Samples.task(Samples.net("""
                 place a = 1, b, fill = 1, drain

@@ -7,7 +7,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.reachline.model.task.Task;
 import org.reachline.platform.store.Store;
 import org.reachline.semantics.step.Nets;
@@ -15,6 +14,7 @@ import org.reachline.states.encoding.probe.Probe;
 import org.reachline.states.graph.Expander;
 import org.reachline.states.graph.StateBuffer;
 import org.reachline.states.graph.StateGraph;
+import org.reachline.testing.KnownIssue;
 
 /** An event has many receivers, each with a choice of two transitions. */
 class WideStepsTest {
@@ -44,9 +44,9 @@ class WideStepsTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "the successors of a block lie in one array on the heap",
-            withExceptions = AssertionError.class)
+    @KnownIssue(
+            because = "the successors of a block lie in one array on the heap",
+            failsWith = "to be less than: 1572864")
     void stepsToManyStatesTakeLittleRoomAtOnce() {
         StateGraph graph = open(broadcast(21, 21, ""), Encoding.Kind.PARTS);
         StateBuffer out = new StateBuffer();

@@ -27,6 +27,7 @@ packages as they were called at the time; [twelve-packages.md](twelve-packages.m
 - [Finding standstills](finding-standstills.md)
 - [Finding time locks](finding-time-locks.md)
 - [Planned ends](planned-ends.md)
+- [Keeping what is known when a limit falls](keeping-known-verdicts.md)
 - [Findings without a path, and findings of a job that gives up](findings-without-a-path.md)
 - [Guiding the witness search](guiding-the-witness-search.md)
 - [Counterexamples from composition](composed-counterexamples.md)

@@ -1,6 +1,7 @@
 package org.reachline.check;
 
 import java.math.BigInteger;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
 import org.reachline.compose.ComponentUse;
@@ -17,6 +18,11 @@ import org.reachline.model.task.Work;
  */
 public record Answer(
         Outcome outcome, Source source, List<ComponentUse> components, List<String> changed, Set<Integer> restored) {
+    private static final Comparator<Outcome> FULLEST_LAST = Comparator.comparing(
+                    Outcome::undecidedClaims, Comparator.reverseOrder())
+            .thenComparing(Outcome::knowsTimeLocks)
+            .thenComparing(Outcome::missingPaths, Comparator.reverseOrder());
+
     public Answer(Outcome outcome, Source source, List<ComponentUse> components) {
         this(outcome, source, components, List.of(), Set.of());
     }
@@ -27,6 +33,11 @@ public record Answer(
                 .reduce(BigInteger.ZERO, BigInteger::add)
                 .min(BigInteger.valueOf(Long.MAX_VALUE))
                 .longValueExact();
+    }
+
+    /** Returns this answer so far, unless another to the same task has more verdicts, or as many and more paths. */
+    public Answer orFuller(Answer other) {
+        return FULLEST_LAST.compare(other.outcome, outcome) > 0 ? other : this;
     }
 
     public Answer withWork(Work work) {

@@ -23,7 +23,7 @@ public interface TaskRun {
     }
 
     /**
-     * Returns, once the counts and the claims' verdicts are known, the answer so far. It is complete, but may lack paths and
+     * Returns, once the counts are known, the answer so far. It is complete, but may leave claims undecided, lack paths and
      * not know the time locks. It serves a job that can wait no longer, and is never stored.
      */
     default Optional<Answer> interim() {

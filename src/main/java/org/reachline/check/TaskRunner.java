@@ -13,6 +13,11 @@ public interface TaskRunner {
     /** Starts on a task, given by its canonical bytes. The run is speculative until it is confirmed. */
     TaskRun start(byte[] task, CheckOptions options);
 
+    /** Does the same, and gives the names of the task's claims to whoever else shows its progress. */
+    default TaskRun start(byte[] task, CheckOptions options, List<String> claimNames) {
+        return start(task, options);
+    }
+
     /**
      * Gives a witness for each {@link TaskRun#sightings sighting} of a run that is given up, with the paths that can be
      * found in some time.

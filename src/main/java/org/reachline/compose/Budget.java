@@ -1,6 +1,8 @@
 package org.reachline.compose;
 
 import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.reachline.model.task.ClaimAtHand;
 import org.reachline.model.task.Outcome;
 
 /** The caller's hold on a composition. It is called about every millisecond, on the composing thread. */
@@ -17,8 +19,11 @@ public interface Budget {
     /** Hears that the next polls tell of all states, and that only edges and paths are left to do. */
     default void allStatesKnown() {}
 
-    /** Hears of the outcome so far, now and then, from when the counts and the claims' verdicts are known. */
+    /** Hears of the outcome so far, now and then, from when the counts are known. Claims are undecided in it until they are judged. */
     default void interim(Outcome outcome, List<ComponentUse> components) {}
+
+    /** Hears, before each poll, which claim is being judged, if any. */
+    default void judging(@Nullable ClaimAtHand claim) {}
 
     /** Hears that the search for some path has lacked memory, so that the answer may come without it. */
     default void lacksMemoryForPaths() {}

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.base.Suppliers;
 import java.math.BigInteger;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -16,6 +17,7 @@ import org.reachline.compose.diagram.Forest;
 import org.reachline.compose.diagram.Meter;
 import org.reachline.compose.layout.Level;
 import org.reachline.compose.layout.LevelLayout;
+import org.reachline.model.task.ClaimAtHand;
 import org.reachline.model.task.Outcome;
 import org.reachline.model.task.Share;
 import org.reachline.model.task.Task;
@@ -39,7 +41,9 @@ final class CompositionAttempt {
     private boolean searched;
     private long statesKnown;
     private long nextEstimate;
-    /** Null until the counts and the claims' verdicts are known. */
+    private @Nullable ClaimAtHand judging;
+
+    /** Null until the counts are known. */
     private @Nullable Supplier<Outcome> interim;
 
     private long nextInterim;
@@ -94,6 +98,11 @@ final class CompositionAttempt {
         return Optional.of(interim.get());
     }
 
+    @Nullable
+    ClaimAtHand judging() {
+        return judging;
+    }
+
     /** Whether it has failed in a search for a path. */
     boolean failedInTracing() {
         return running != null && running.isTracing();
@@ -134,22 +143,33 @@ final class CompositionAttempt {
             untracedLocks = suspects.isEmpty() ? Optional.of(List.of()) : Optional.empty();
             boolean locksFirst = !suspects.isEmpty() && tuning.timeLocksFirst();
             Supplier<ComposedSets> sets = Suppliers.memoize(() -> new ComposedSets(symbolic, reachability, tuning));
-            Consumer<List<Verdict>> beforeFarPaths = known -> {
-                show(counted, known, untracedLocks);
-                goals.findNear(tuning);
-                if (locksFirst && counted.outcome(known, Optional.empty()).missingPaths() > 0) {
-                    judgingLocksEarly = true;
-                    untracedLocks = Optional.of(sets.get().untracedTimeLocks(suspects));
-                    judgingLocksEarly = false;
+            ClaimJudge.Observer observer = new ClaimJudge.Observer() {
+                @Override
+                public void judging(ClaimAtHand claim, List<Verdict> soFar) {
+                    judging = claim;
+                    show(counted, soFar, untracedLocks);
+                }
+
+                @Override
+                public void judged(List<Verdict> known) {
                     show(counted, known, untracedLocks);
+                    goals.findNear(tuning);
+                    if (locksFirst && counted.outcome(known, Optional.empty()).missingPaths() > 0) {
+                        judgingLocksEarly = true;
+                        untracedLocks = Optional.of(sets.get().untracedTimeLocks(suspects));
+                        judgingLocksEarly = false;
+                        show(counted, known, untracedLocks);
+                    }
                 }
             };
+            show(counted, Collections.nCopies(task.claims().size(), Verdict.UNDECIDED), untracedLocks);
             List<Verdict> verdicts;
             if (task.claims().isEmpty()) {
                 verdicts = List.of();
-                beforeFarPaths.accept(verdicts);
+                observer.judged(verdicts);
             } else {
-                verdicts = ClaimJudge.judge(task, sets.get(), beforeFarPaths, locksFirst);
+                verdicts = ClaimJudge.judge(task, sets.get(), observer, locksFirst);
+                judging = null;
             }
             show(counted, verdicts, untracedLocks);
             var _ = goals.find(tuning);

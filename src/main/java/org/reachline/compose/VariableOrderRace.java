@@ -234,6 +234,7 @@ final class VariableOrderRace {
             budget.allStatesKnown();
         }
         attempt.takeInterim().ifPresent(outcome -> budget.interim(ofWholeTask(outcome), List.copyOf(components)));
+        budget.judging(attempt.judging());
         polling = true;
         budget.poll(statesKnown);
         polling = false;

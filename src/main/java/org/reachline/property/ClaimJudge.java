@@ -4,11 +4,11 @@ import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
-import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.reachline.model.Claim;
 import org.reachline.model.Formula;
 import org.reachline.model.State;
+import org.reachline.model.task.ClaimAtHand;
 import org.reachline.model.task.ShortestTraces;
 import org.reachline.model.task.Task;
 import org.reachline.model.task.Verdict;
@@ -21,11 +21,25 @@ public final class ClaimJudge {
     private final ReachableSets sets;
     private final Interpreter interpreter;
     private final State initial;
-    private final List<Verdict> verdicts = new ArrayList<>();
+    private final List<Verdict> verdicts;
     private final ShortestTraces<Integer> traces = new ShortestTraces<>();
+    private final Observer observer;
     private int lastSet = ReachableSets.ALL;
 
-    private ClaimJudge(Task task, ReachableSets sets) {
+    /** Hears how far the judge has come, on the judge's thread. Each list is a view, which changes as it goes on. */
+    public interface Observer {
+        Observer NONE = new Observer() {};
+
+        /** Comes before all work on a claim, with a verdict for each claim: undecided for those that are still to be judged. */
+        default void judging(ClaimAtHand claim, List<Verdict> soFar) {}
+
+        /** Comes once, before any trace is sought, with all verdicts. They then gain their traces. */
+        default void judged(List<Verdict> all) {}
+    }
+
+    private ClaimJudge(Task task, ReachableSets sets, Observer observer) {
+        this.observer = observer;
+        verdicts = new ArrayList<>(Collections.nCopies(task.claims().size(), Verdict.UNDECIDED));
         this.sets = sets;
         this.task = task;
         interpreter = new Interpreter(task.model());
@@ -34,45 +48,45 @@ public final class ClaimJudge {
 
     /** Returns a verdict for each claim, in order. The shortest traces are kept. It blocks while the sets do. */
     public static List<Verdict> judge(Task task, ReachableSets sets) {
-        return judge(task, sets, _ -> {}, false);
+        return judge(task, sets, Observer.NONE, false);
     }
 
     /**
-     * Does the same. Before any trace is sought, {@code known} gets a view of all verdicts, which then gain their traces.
+     * Does the same, and tells an observer of each verdict.
      *
-     * @param makesSets whether {@code known} may make sets of its own, so that none should be held meanwhile
+     * @param makesSets whether the observer may make sets of its own once all is judged, so that none should be held meanwhile
      */
-    public static List<Verdict> judge(Task task, ReachableSets sets, Consumer<List<Verdict>> known, boolean makesSets) {
-        return new ClaimJudge(task, sets).judgeAll(known, makesSets);
+    public static List<Verdict> judge(Task task, ReachableSets sets, Observer observer, boolean makesSets) {
+        return new ClaimJudge(task, sets, observer).judgeAll(makesSets);
     }
 
     /**
      * A trace can take far longer than any verdict, so at most the last claim's is built at once. The other claims that need one are
      * judged again, since to hold their sets meanwhile could cost a verdict.
      */
-    private List<Verdict> judgeAll(Consumer<List<Verdict>> known, boolean makesSets) {
+    private List<Verdict> judgeAll(boolean makesSets) {
         List<Claim> claims = task.claims();
         int deferred = makesSets ? claims.size() : Math.max(0, claims.size() - 1);
         for (int index = 0; index < deferred; index++) {
-            verdicts.add(judge(claims.get(index), _ -> false));
+            verdicts.set(index, judge(index, _ -> false));
         }
         Predicate<Verdict> announce = verdict -> {
-            verdicts.add(verdict);
-            known.accept(Collections.unmodifiableList(verdicts));
+            verdicts.set(deferred, verdict);
+            observer.judged(Collections.unmodifiableList(verdicts));
             return true;
         };
         if (deferred < claims.size()) {
-            Verdict verdict = judge(claims.getLast(), announce);
-            if (verdicts.size() < claims.size()) {
+            Verdict verdict = judge(deferred, announce);
+            if (verdicts.get(deferred).equals(Verdict.UNDECIDED)) {
                 var _ = announce.test(verdict);
             }
             settle(deferred, verdict);
         } else {
-            known.accept(Collections.unmodifiableList(verdicts));
+            observer.judged(Collections.unmodifiableList(verdicts));
         }
         for (int index = 0; index < deferred; index++) {
             if (verdicts.get(index).lacksTrace()) {
-                settle(index, judge(claims.get(index), _ -> true));
+                settle(index, judge(index, _ -> true));
             }
         }
         return List.copyOf(verdicts);
@@ -86,11 +100,12 @@ public final class ClaimJudge {
         }
     }
 
-    private Verdict judge(Claim claim, Predicate<Verdict> mayTrace) {
+    private Verdict judge(int index, Predicate<Verdict> mayTrace) {
+        observer.judging(new ClaimAtHand(index + 1, verdicts.size(), null), Collections.unmodifiableList(verdicts));
         Interruption.poll();
         try (SetAlgebra algebra = new SetAlgebra(sets, () -> ++lastSet)) {
             TraceBuilder trace = new TraceBuilder(interpreter, sets, initial, traces, mayTrace);
-            return switch (claim) {
+            return switch (task.claims().get(index)) {
                 case Claim.Holds holds -> new CtlCheck(algebra, sets, trace).judge(holds.formula());
                 case Claim.LeadsTo leads -> new ResponseCheck(task.model(), algebra, sets, trace).judge(leads);
                 case Claim.Free free -> new GoalSearch(task, sets).judge(free, algebra, trace);

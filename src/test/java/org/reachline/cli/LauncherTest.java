@@ -48,6 +48,19 @@ class LauncherTest {
     }
 
     @Test
+    void aHeapOfFixedSizeCostsNoVerdict() throws Exception {
+        Path untimed = Files.writeString(folder.resolve("untimed.tnces"), """
+                module Order { place todo = 99, done  transition make : todo -> done }
+                configuration A { instance a : Order  instance b : Order }
+                """);
+        List<String> fixed = List.of("env", "REACHLINE_JAVA_OPTIONS=-Xms1g -Xmx1g", "./reachline");
+
+        Run run = launch(fixed, "check", untimed, "--no-reuse", "--threads", 1, "--memory", "256m");
+
+        assertThat(run.expect(1).out()).contains("10,000 states");
+    }
+
+    @Test
     void aJvmThatCannotStartGivesNoVerdict() throws Exception {
         for (String command : List.of("check", "node")) {
             Run run = launch(List.of("env", "REACHLINE_JAVA_OPTIONS=-Xmx8gb", "./reachline"), command, pusher);

@@ -87,7 +87,9 @@ final class TracingMemoryTest {
 
             @Override
             public void interim(Outcome outcome, List<ComponentUse> components) {
-                most = Math.min(most, 3 * polls);
+                if (outcome.undecidedClaims() == 0) {
+                    most = Math.min(most, 3 * polls);
+                }
             }
         };
 
@@ -124,7 +126,9 @@ final class TracingMemoryTest {
 
             @Override
             public void interim(Outcome outcome, List<ComponentUse> components) {
-                shown.add(outcome);
+                if (outcome.undecidedClaims() == 0) {
+                    shown.add(outcome);
+                }
             }
         };
         return composer.compose(counters(16, more, "not"), limit).outcome();

@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Streams;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -59,9 +58,7 @@ final class Conclusion {
         faults = new OpenFaults(parsed, agenda.traces());
         crowded = new CrowdedPaths(agenda, answers);
         List<Claim> claims = Lists.transform(parsed.properties(), Property::claim);
-        List<Verdict> known = agenda.whyClaimsAreDropped().isPresent()
-                ? Collections.nCopies(claims.size(), Verdict.UNDECIDED)
-                : agenda.isQuery() ? List.of() : agenda.verdicts(answers);
+        List<Verdict> known = agenda.isQuery() ? List.of() : agenda.verdicts(answers);
         dropped = known.stream().anyMatch(DroppedClaims::isOpen)
                 ? new DroppedClaims(parsed.model(), claims, known)
                 : null;
@@ -133,7 +130,7 @@ final class Conclusion {
                 Property property = parsed.properties().get(index);
                 String cause = requireNonNull(dropped)
                         .whyUnanswered(index)
-                        .or(agenda::whyClaimsAreDropped)
+                        .or(agenda::whyClaimsAreUndecided)
                         .orElseThrow();
                 undecided.add(new Undecided(
                         property.name(),

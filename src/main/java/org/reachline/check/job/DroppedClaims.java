@@ -22,7 +22,7 @@ import org.reachline.model.task.Witness;
 import org.reachline.property.CtlCheck;
 
 /**
- * The model's own properties after their task has run out of memory, and the model was counted without them. Those that
+ * The model's own properties that their task has left undecided, though the model is counted. Those that
  * only ask whether some markings or a deadlock are reachable are still decided, as the invariants and deadlocks of a task
  * that may go to disk. The others stay undecided. The same task gives a trace to one that was judged, but lacked the
  * memory for that. Not thread-safe.

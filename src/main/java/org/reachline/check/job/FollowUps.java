@@ -1,12 +1,11 @@
 package org.reachline.check.job;
 
-import static java.util.Objects.requireNonNull;
-
 import com.google.common.base.Suppliers;
 import com.google.common.collect.Iterables;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -42,7 +41,8 @@ final class FollowUps {
     private volatile Work work = Work.NONE;
 
     /**
-     * A task, and who hears of its answer or of why there is none. One of the two is called, once.
+     * A task, and who hears of its answer or of why there is none. One of the two is called, once; or both
+     * in turn, if the answer leaves claims undecided.
      *
      * @param settledBy tells whether an answer so far has all that is asked, so that the task's other paths are not waited for
      */
@@ -80,7 +80,11 @@ final class FollowUps {
             TaskRun run = runner.start(question.part().canonical().bytes(), options);
             underWay.put(run, waiting.remove());
             run.confirm();
-            var _ = run.answer().whenComplete((answer, failure) -> steps.execute(() -> end(run, answer, failure)));
+            var _ = run.answer()
+                    .whenComplete((answer, failure) -> steps.execute(() -> end(
+                            run,
+                            failure == null ? Optional.of(answer) : run.answerDespite(failure),
+                            () -> Failures.describe(failure))));
             if (question.settledBy() != null) {
                 watch(run, question.part(), question.settledBy());
             }
@@ -94,13 +98,15 @@ final class FollowUps {
             if (underWay.containsKey(run)) {
                 steps.execute(() -> run.interim()
                         .filter(answer -> settledBy.test(part.lift(answer, UnaryOperator.identity())))
-                        .ifPresentOrElse(answer -> endEarly(run, answer), () -> watch(run, part, settledBy)));
+                        .ifPresentOrElse(
+                                answer -> endEarly(run, answer, "it was no longer needed"),
+                                () -> watch(run, part, settledBy)));
             }
         });
     }
 
-    private void endEarly(TaskRun run, Answer interim) {
-        end(run, interim, null);
+    private void endEarly(TaskRun run, Answer interim, String cause) {
+        end(run, Optional.of(interim), () -> cause);
         run.cancel();
     }
 
@@ -112,10 +118,10 @@ final class FollowUps {
         return work;
     }
 
-    /** Takes the answers so far of the tasks that have their verdicts, and ends those. */
-    void takeInterims() {
+    /** Takes the answers so far of the tasks that have their counts, and ends those. */
+    void takeInterims(String cause) {
         for (TaskRun run : List.copyOf(underWay.keySet())) {
-            run.interim().ifPresent(answer -> endEarly(run, answer));
+            run.interim().ifPresent(answer -> endEarly(run, answer, cause));
         }
     }
 
@@ -129,18 +135,19 @@ final class FollowUps {
         runs.forEach(TaskRun::cancel);
     }
 
-    private void end(TaskRun run, Answer answer, @Nullable Throwable failure) {
+    /** The cause is asked for only if the answer leaves something open. */
+    private void end(TaskRun run, Optional<Answer> answer, Supplier<String> cause) {
         Question question = underWay.get(run);
         if (question == null) {
             return;
         }
         ModelPart part = question.part();
-        Answer best = failure == null ? answer : run.answerDespite(failure).orElse(null);
-        if (best != null) {
+        answer.ifPresent(best -> {
             question.answered().accept(part.lift(best, new TraceBudget(Witness.MAX_MOVES)::admitFromAnswer));
             work = work.plus(best.outcome().work());
-        } else {
-            question.unanswered().accept(part.canonical().restoreNames(Failures.describe(requireNonNull(failure))));
+        });
+        if (answer.filter(best -> best.outcome().undecidedClaims() == 0).isEmpty()) {
+            question.unanswered().accept(part.canonical().restoreNames(cause.get()));
         }
         underWay.remove(run);
     }

@@ -94,10 +94,10 @@ final class JobDriver implements Job {
     /** It has ended its tasks, and waits only for the paths to what they had met. */
     private boolean givingUp;
 
-    /** It has taken a task's answer so far as it gave up, and may therefore know all verdicts. */
+    /** It has taken a task's answer so far as it gave up, and may therefore know all counts. */
     private boolean tookInterim;
 
-    private record UnderWay(ModelPart part, TaskRun run) {}
+    private record UnderWay(ModelPart part, TaskRun run, List<String> claimNames) {}
 
     private JobDriver(
             JobLabel label,
@@ -144,7 +144,8 @@ final class JobDriver implements Job {
     @Override
     public Progress progress() {
         return Stream.concat(
-                        underWay.values().stream().map(task -> task.run().progress()),
+                        underWay.values().stream()
+                                .map(task -> task.run().progress().withClaimNames(task.claimNames())),
                         Stream.ofNullable(followUps).flatMap(FollowUps::progress))
                 .reduce(Progress.ofStates(work.exploredStates(), 0), Progress::plus);
     }
@@ -244,15 +245,21 @@ final class JobDriver implements Job {
         }
         givingUp = true;
         if (followUps != null) {
-            followUps.takeInterims();
+            followUps.takeInterims(error);
             followUps.abandon(error);
             finish(inGrace(this::complete));
             return;
         }
+        agenda.counted().ifPresent(counted -> {
+            List.copyOf(underWay.keySet()).forEach(this::drop);
+            agenda = counted;
+            tookInterim = true;
+        });
+        agenda.explainUndecidedClaims(error);
         Duration allowance = Duration.ofMillis(Math.max(LEAST_TRACING_MILLIS, tracingMillis));
         List<CompletableFuture<?>> traced = new ArrayList<>();
         for (UnderWay task : List.copyOf(underWay.values())) {
-            Optional<Answer> interim = task.run().interim();
+            Optional<Answer> interim = task.run().interim().filter(agenda::canTake);
             List<Sighting> sightings = withoutPaths(task.run().sightings(), interim);
             drop(task.part().entries());
             if (!sightings.isEmpty()) {
@@ -283,8 +290,7 @@ final class JobDriver implements Job {
         if (interim.isPresent()) {
             Answer answer = interim.orElseThrow();
             tookInterim = true;
-            work = work.plus(answer.outcome().work());
-            agenda.answered(part, answer.withOutcome(answer.outcome().withWitnesses(found)));
+            takeAnswer(part, answer.withOutcome(answer.outcome().withWitnesses(found)));
         } else {
             agenda.found(part, found);
         }
@@ -352,15 +358,32 @@ final class JobDriver implements Job {
                 .result(label, work.plus(requireNonNull(followUps).work()));
     }
 
-    /** Returns whether a task has failed over a question without which its states may be counted, and leaves that out. */
-    private boolean asksLess(ModelPart part, Throwable failure) {
-        if (Failures.hasReason(failure, NoVerdictException.Reason.TOO_MANY_PATHS)) {
-            return agenda.dropStandstills(part);
+    private void takeAnswer(ModelPart part, Answer answer) {
+        work = work.plus(answer.outcome().work());
+        agenda.answered(part, answer);
+    }
+
+    /**
+     * Keeps what a task had when it failed. If it failed over a question without which its states may be counted, and
+     * their paths found, it is asked again without that.
+     */
+    private void takeFailure(ModelPart part, Optional<Answer> soFar, Throwable failure) {
+        if (soFar.filter(answer -> answer.outcome().undecidedClaims() == 0).isPresent()) {
+            takeAnswer(part, soFar.orElseThrow());
+            return;
         }
-        Optional<TaskPlan> plain =
-                Failures.isOutOfMemory(failure) ? agenda.withoutClaims(describe(part, failure)) : Optional.empty();
-        agenda = plain.orElse(agenda);
-        return plain.isPresent();
+        if (Failures.hasReason(failure, NoVerdictException.Reason.TOO_MANY_PATHS) && agenda.dropStandstills(part)) {
+            return;
+        }
+        String cause = describe(part, failure);
+        agenda.explainUndecidedClaims(cause);
+        soFar.ifPresent(answer -> takeAnswer(part, answer));
+        Optional<TaskPlan> plain = Failures.isOutOfMemory(failure) ? agenda.withoutClaims() : Optional.empty();
+        if (plain.isPresent()) {
+            agenda = plain.orElseThrow();
+        } else if (soFar.isEmpty()) {
+            agenda.failed(part, cause, Failures.witnesses(failure));
+        }
     }
 
     private void pursue(List<TaskPlan.Item> items) {
@@ -378,10 +401,14 @@ final class JobDriver implements Job {
     }
 
     private TaskRun launch(ModelPart part) {
+        List<String> claimNames = agenda.judgesClaims()
+                ? part.canonical().inOrderOfClaims(Lists.transform(parsed.properties(), Property::name))
+                : List.of();
         TaskRun run = runner.start(
                 part.canonical().bytes(),
-                failFast ? options.passingOver(part.goals(properties::mayBeNoFinding)) : options);
-        UnderWay task = new UnderWay(part, run);
+                failFast ? options.passingOver(part.goals(properties::mayBeNoFinding)) : options,
+                claimNames);
+        UnderWay task = new UnderWay(part, run, claimNames);
         underWay.put(part.entries(), task);
         var _ = run.answer()
                 .whenComplete((answer, failure) -> step(() -> {
@@ -389,14 +416,10 @@ final class JobDriver implements Job {
                         return;
                     }
                     confirmed.remove(run);
-                    Answer best = failure == null
-                            ? answer
-                            : run.answerDespite(failure).orElse(null);
-                    if (best != null) {
-                        work = work.plus(best.outcome().work());
-                        agenda.answered(part, best);
-                    } else if (!asksLess(part, failure)) {
-                        agenda.failed(part, describe(part, failure), Failures.witnesses(failure));
+                    if (failure == null) {
+                        takeAnswer(part, answer);
+                    } else {
+                        takeFailure(part, run.answerDespite(failure).filter(agenda::canTake), failure);
                     }
                 }));
         var _ = run.missedStore()

@@ -10,6 +10,7 @@ import com.google.common.collect.Streams;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -93,12 +94,17 @@ final class OpenFaults {
         if (asked.isEmpty()) {
             return Optional.empty();
         }
+        Set<UndecidedProperty> open = new HashSet<>(asked);
         return Optional.of(new FollowUps.Question(
                 () -> ModelPart.asking(
                         model, groups, entry, asked.stream().map(this::claim).toList()),
-                answer -> Streams.forEachPair(
-                        asked.stream(), answer.verdicts().stream(), (doubt, verdict) -> take(doubt, entry, verdict)),
-                cause -> asked.forEach(doubt -> unanswered.putIfAbsent(doubt, cause))));
+                answer -> Streams.forEachPair(asked.stream(), answer.verdicts().stream(), (doubt, verdict) -> {
+                    if (!verdict.equals(Verdict.UNDECIDED)) {
+                        take(doubt, entry, verdict);
+                        open.remove(doubt);
+                    }
+                }),
+                cause -> open.forEach(doubt -> unanswered.putIfAbsent(doubt, cause))));
     }
 
     private Claim claim(UndecidedProperty doubt) {

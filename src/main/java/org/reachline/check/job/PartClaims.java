@@ -3,6 +3,7 @@ package org.reachline.check.job;
 import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -47,6 +48,10 @@ final class PartClaims {
                 .map(claim -> claim.select(configurations))
                 .filter(claim -> !addsUp || !countsNothing(claim))
                 .toList();
+    }
+
+    List<Verdict> undecided() {
+        return Collections.nCopies(claims.size(), Verdict.UNDECIDED);
     }
 
     /** Takes answers that cover the model's graph, and what gives the routes to some of their entries. */

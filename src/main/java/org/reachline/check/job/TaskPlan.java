@@ -11,6 +11,7 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -45,7 +46,10 @@ final class TaskPlan {
     private final Model model;
     private final PartClaims claims;
     private final boolean isQuery;
-    private final @Nullable String whyClaimsAreDropped;
+    /** The agenda whose task ran out of memory, if this one counts the model without its claims. */
+    private final @Nullable TaskPlan withClaims;
+
+    private @Nullable String whyClaimsAreUndecided;
     private final KeepGroups groups;
     private final Interpreter interpreter;
     private final BuiltInProperties properties;
@@ -86,11 +90,8 @@ final class TaskPlan {
     }
 
     private TaskPlan(
-            BuiltInProperties properties,
-            List<Claim> claims,
-            TraceBudget traces,
-            @Nullable String whyClaimsAreDropped) {
-        this.whyClaimsAreDropped = whyClaimsAreDropped;
+            BuiltInProperties properties, List<Claim> claims, TraceBudget traces, @Nullable TaskPlan withClaims) {
+        this.withClaims = withClaims;
         isQuery = claims.stream().anyMatch(Claim.Count.class::isInstance);
         this.traces = traces;
         this.properties = properties;
@@ -169,14 +170,32 @@ final class TaskPlan {
     }
 
     /** Returns an agenda that counts the model without judging its own properties, if this one judges any. */
-    Optional<TaskPlan> withoutClaims(String cause) {
-        return claims.needWholeGraph() && !isQuery
-                ? Optional.of(new TaskPlan(properties, List.of(), traces, cause))
-                : Optional.empty();
+    Optional<TaskPlan> withoutClaims() {
+        return judgesClaims() ? Optional.of(new TaskPlan(properties, List.of(), traces, this)) : Optional.empty();
     }
 
-    Optional<String> whyClaimsAreDropped() {
-        return Optional.ofNullable(whyClaimsAreDropped);
+    /** Whether its one task has a claim for each of the model's own properties. */
+    boolean judgesClaims() {
+        return claims.needWholeGraph() && !isQuery;
+    }
+
+    /** Returns the agenda that this one has taken over from, if that had counted the model. */
+    Optional<TaskPlan> counted() {
+        return Optional.ofNullable(withClaims).filter(earlier -> earlier.cover().isPresent());
+    }
+
+    /** Whether a task's answer so far is of use. The counts are no answer to a query. */
+    boolean canTake(Answer soFar) {
+        return !isQuery || soFar.outcome().undecidedClaims() == 0;
+    }
+
+    /** Gives the cause for the claims that its answers leave undecided. The first cause counts. */
+    void explainUndecidedClaims(String cause) {
+        whyClaimsAreUndecided = Objects.requireNonNullElse(whyClaimsAreUndecided, cause);
+    }
+
+    Optional<String> whyClaimsAreUndecided() {
+        return withClaims == null ? Optional.ofNullable(whyClaimsAreUndecided) : withClaims.whyClaimsAreUndecided();
     }
 
     /** Whether the job only counts the states of a formula. */
@@ -214,9 +233,11 @@ final class TaskPlan {
         return new Counterexamples(new Witnesses(model, interpreter), properties, routes).of(findings, room);
     }
 
-    /** Returns a verdict for each claim, given the {@link #cover}. */
+    /** Returns a verdict for each claim, given the {@link #cover}. Some may be undecided. */
     List<Verdict> verdicts(List<PartAnswer> cover) {
-        return claims.join(cover, confirmations::routesTo);
+        return withClaims == null
+                ? claims.join(cover, confirmations::routesTo)
+                : withClaims.cover().map(withClaims::verdicts).orElseGet(withClaims.claims::undecided);
     }
 
     /** Notes that a part's answer is not stored, and so will take a while. */

@@ -3,10 +3,12 @@ package org.reachline.check.plan;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 import org.reachline.check.Answer;
 import org.reachline.check.Source;
 import org.reachline.compose.Budget;
 import org.reachline.compose.ComponentUse;
+import org.reachline.model.task.ClaimAtHand;
 import org.reachline.model.task.Outcome;
 import org.reachline.platform.failure.NoVerdictException;
 
@@ -28,6 +30,11 @@ final class CompositionAlone implements Budget {
         this.run = run;
         this.lapNanos = lapNanos;
         this.maxStates = maxStates;
+    }
+
+    @Override
+    public void judging(@Nullable ClaimAtHand claim) {
+        run.showComposedClaim(claim);
     }
 
     @Override

@@ -13,12 +13,14 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 import org.reachline.check.Answer;
 import org.reachline.check.Failures;
 import org.reachline.check.Source;
 import org.reachline.check.plan.PlannedRun.SpareCore;
 import org.reachline.compose.Budget;
 import org.reachline.compose.ComponentUse;
+import org.reachline.model.task.ClaimAtHand;
 import org.reachline.model.task.FailureWithWitnesses;
 import org.reachline.model.task.Outcome;
 import org.reachline.model.task.Progress;
@@ -194,6 +196,11 @@ final class MethodRace {
         @Override
         public void allStatesKnown() {
             allKnown = true;
+        }
+
+        @Override
+        public void judging(@Nullable ClaimAtHand claim) {
+            run.showComposedClaim(claim);
         }
 
         @Override

@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import java.lang.management.ManagementFactory;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CancellationException;
@@ -22,7 +21,7 @@ import org.reachline.compose.ComposedGraph;
 import org.reachline.explore.Assignment.Member;
 import org.reachline.explore.Exploration;
 import org.reachline.explore.shard.Sighting;
-import org.reachline.model.task.Outcome;
+import org.reachline.model.task.ClaimAtHand;
 import org.reachline.model.task.Progress;
 import org.reachline.platform.concurrent.Interruption;
 import org.reachline.states.markings.MarkingDiagram;
@@ -32,8 +31,6 @@ import org.reachline.states.markings.MarkingDiagram;
  * Thread-safe, but only the planning thread starts and steers the search.
  */
 final class PlannedRun implements TaskRun {
-    private static final Comparator<Outcome> FULLEST_LAST = Comparator.comparing(Outcome::knowsTimeLocks)
-            .thenComparing(Outcome::missingPaths, Comparator.reverseOrder());
 
     private final AtomicReference<@Nullable Answer> interim = new AtomicReference<>();
     private final CompletableFuture<Answer> answer = new CompletableFuture<>();
@@ -48,6 +45,7 @@ final class PlannedRun implements TaskRun {
     private volatile boolean cancelled;
     private volatile long composedMillis;
     private volatile boolean composingAlone;
+    private volatile @Nullable ClaimAtHand composedClaim;
     private volatile boolean paused;
     private volatile @Nullable Progress tracing;
     private volatile List<Sighting> queried = List.of();
@@ -128,7 +126,8 @@ final class PlannedRun implements TaskRun {
                 search.cpuMillis() + composedMillis,
                 composingAlone ? 1 : Math.max(composing ? 2 : 1, usefulCores),
                 search.memoryBytes(),
-                search.time());
+                search.time(),
+                composing ? composedClaim : search.judging());
     }
 
     @Override
@@ -148,8 +147,7 @@ final class PlannedRun implements TaskRun {
 
     /** Takes one method's answer so far. */
     void showInterim(Answer shown) {
-        interim.updateAndGet(
-                held -> held == null || FULLEST_LAST.compare(shown.outcome(), held.outcome()) > 0 ? shown : held);
+        interim.updateAndGet(held -> held == null ? shown : held.orFuller(shown));
     }
 
     /** Drops the answer so far, which may be that of a method with a defect. */
@@ -172,6 +170,10 @@ final class PlannedRun implements TaskRun {
         planningReports.incrementAndGet();
         composedMillis = millis;
         composingAlone = alone;
+    }
+
+    void showComposedClaim(@Nullable ClaimAtHand claim) {
+        composedClaim = claim;
     }
 
     /** Says that the search will soon have use for this many cores, however narrow it is now. */

@@ -169,9 +169,12 @@ public final class Planner implements AutoCloseable {
             });
         } catch (RuntimeException failure) {
             run.stopExploring();
-            // A search that fails after its count does so to be tried again with more room.
+            // A search that fails after its count does so to be tried again with more room, and so does any run with
+            // claims left.
             return stored.join()
-                    .or(() -> run.answerDespite(failure).filter(known -> known.source() != Source.EXPLORED))
+                    .or(() -> run.answerDespite(failure)
+                            .filter(known -> known.source() != Source.EXPLORED
+                                    && known.outcome().undecidedClaims() == 0))
                     .orElseThrow(() -> failure);
         }
     }

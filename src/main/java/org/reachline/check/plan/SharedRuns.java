@@ -36,16 +36,21 @@ public final class SharedRuns implements TaskRunner {
 
     @Override
     public TaskRun start(byte[] task, CheckOptions options) {
+        return start(task, options, List.of());
+    }
+
+    @Override
+    public TaskRun start(byte[] task, CheckOptions options, List<String> claimNames) {
         if (!Planner.mayShareResults(options)) {
-            return runner.start(task, options);
+            return runner.start(task, options, claimNames);
         }
         Key key = new Key(ByteBuffer.wrap(task), options);
         Claim claim;
         boolean first;
         synchronized (this) {
             first = !underWay.containsKey(key);
-            Shared shared =
-                    underWay.computeIfAbsent(key, _ -> new Shared(runner.start(task, options), new ArrayList<>()));
+            Shared shared = underWay.computeIfAbsent(
+                    key, _ -> new Shared(runner.start(task, options, claimNames), new ArrayList<>()));
             claim = new Claim(key, shared);
             shared.claims().add(claim);
         }

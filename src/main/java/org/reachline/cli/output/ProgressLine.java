@@ -86,7 +86,7 @@ public final class ProgressLine implements AutoCloseable {
                         Wording.count(now.states(), "state"),
                         Wording.number(now.frontier()),
                         rate == 0 ? "" : Wording.number(rate) + " states/s, ",
-                        now.cpuMillis() > 0 ? now.phase().word() + ", " : "",
+                        now.cpuMillis() > 0 ? Printable.lines(now.activity()) + ", " : "",
                         remark.get());
         err.print(terminal ? ERASE + WRAPPING_OFF + line + WRAPPING_ON : line + "\n");
         err.flush();

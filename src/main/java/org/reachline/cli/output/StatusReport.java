@@ -106,7 +106,7 @@ public final class StatusReport {
     }
 
     private static String phase(Progress progress) {
-        return progress.cpuMillis() > 0 ? ", " + progress.phase().word() : "";
+        return progress.cpuMillis() > 0 ? ", " + progress.activity() : "";
     }
 
     private static String verdict(JobSummary job) {

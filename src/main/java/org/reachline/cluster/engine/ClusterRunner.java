@@ -52,10 +52,15 @@ final class ClusterRunner implements TaskRunner {
 
     @Override
     public TaskRun start(byte[] task, CheckOptions options) {
+        return start(task, options, List.of());
+    }
+
+    @Override
+    public TaskRun start(byte[] task, CheckOptions options, List<String> claimNames) {
         // A task that may not be shared gets a run of its own, under a name that the job's next driver would choose
         // too.
         String scope = Planner.mayShareResults(options) ? "" : job + "/" + unshared.add(Arrays.hashCode(task), 1);
-        RemoteRun run = new RemoteRun();
+        RemoteRun run = new RemoteRun(claimNames);
         lookups.execute(() -> {
             try {
                 planner.stored(task, options)
@@ -106,11 +111,16 @@ final class ClusterRunner implements TaskRunner {
     private final class RemoteRun implements TaskRun {
         private final CompletableFuture<Answer> answer = new CompletableFuture<>();
         private final CompletableFuture<Void> missedStore = new CompletableFuture<>();
+        private final List<String> claimNames;
         private Optional<String> asked = Optional.empty();
         private boolean confirmed;
 
+        RemoteRun(List<String> claimNames) {
+            this.claimNames = claimNames;
+        }
+
         void ask(byte[] task, CheckOptions options, String scope) {
-            ask(specOf(task, options, scope), reply -> {
+            ask(specOf(task, options, scope).withClaimNames(claimNames), reply -> {
                 Answer given = answerOf(reply);
                 if (options.keepGraph() && !wasAskedForGraph(reply) && scope.isEmpty() && !planner.hasKeptGraph(task)) {
                     ask(task, options, KEEPING_GRAPH);

@@ -3,6 +3,7 @@ package org.reachline.cluster.local;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.reachline.check.Answer;
 import org.reachline.check.Failures;
@@ -119,7 +120,9 @@ final class LocalRun implements TaskRun {
 
     @Override
     public Optional<Answer> interim() {
-        return Optional.ofNullable(attempt).flatMap(LocalAttempt::interim).or(() -> earlierInterim);
+        return Stream.concat(
+                        earlierInterim.stream(), Optional.ofNullable(attempt).flatMap(LocalAttempt::interim).stream())
+                .reduce(Answer::orFuller);
     }
 
     @Override

@@ -112,7 +112,8 @@ public final class RunHistory {
                 Math.max(known.cpuMillis(), progress.cpuMillis()),
                 usefulCores,
                 behind ? Math.max(known.memoryBytes(), progress.memoryBytes()) : progress.memoryBytes(),
-                progress.time());
+                progress.time(),
+                progress.judging());
     }
 
     public Progress progress() {

@@ -36,7 +36,7 @@ final class TurnMeter {
                 searchedMillis = 0;
             }
             case SEARCHING -> searchedMillis += millis;
-            case COUNTING, TRACING -> {}
+            case COUNTING, JUDGING, TRACING -> {}
         }
     }
 

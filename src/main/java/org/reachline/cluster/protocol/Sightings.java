@@ -13,8 +13,9 @@ import org.reachline.explore.shard.Sighting;
  *
  * @param count how many it has met; not all of them may be packed
  * @param interim its {@link TaskRun#interim answer so far}, if it has one
+ * @param undecidedClaims how many claims that answer leaves undecided
  */
-public record Sightings(int count, Packed packed, @Nullable Packed interim) {
+public record Sightings(int count, Packed packed, @Nullable Packed interim, int undecidedClaims) {
     /** Its paths may have so many moves and firings, since the leader holds it and passes it to each job that waits. */
     private static final int MOST_INTERIM_MOVES = 100_000;
 
@@ -35,13 +36,16 @@ public record Sightings(int count, Packed packed, @Nullable Packed interim) {
                 Packed.ofValue(kept),
                 interim.map(answer -> Packed.ofValue(LongTraces.within(answer, MOST_INTERIM_MOVES)))
                         .filter(answer -> answer.size() <= SessionMessage.MAX_CARGO_BYTES / 2)
-                        .orElse(null));
+                        .orElse(null),
+                interim.map(answer -> answer.outcome().undecidedClaims()).orElse(0));
     }
 
-    /** An attempt that starts again from the beginning has met less than the one before it. */
+    /** An attempt that starts again from the beginning has met and judged less than the one before it. */
     public Sightings orMore(Sightings other) {
         Sightings more = other.count > count ? other : this;
-        return new Sightings(more.count, more.packed, other.interim == null ? interim : other.interim);
+        Sightings fuller =
+                interim == null || (other.interim != null && other.undecidedClaims <= undecidedClaims) ? other : this;
+        return new Sightings(more.count, more.packed, fuller.interim, fuller.undecidedClaims);
     }
 
     public int size() {

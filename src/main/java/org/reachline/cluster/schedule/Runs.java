@@ -44,6 +44,7 @@ final class Runs {
         });
         run.waiters.add(job);
         job.awaited.add(run);
+        job.noteClaimNames(run.name(), spec.claimNames());
         if (checkpoints.runs().contains(run.name())) {
             notes.claim(job.id(), run.name());
         }

@@ -1,8 +1,10 @@
 package org.reachline.cluster.schedule;
 
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.OptionalLong;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -44,6 +46,9 @@ final class ScheduledJob {
     private final Set<String> asked = new HashSet<>();
 
     private long askedAtMillis;
+
+    /** By the run, since jobs that share one may name its claims differently. */
+    private final Map<String, List<String>> claimNames = new HashMap<>();
 
     ScheduledJob(LedgerEntry entry, JobOwner owner) {
         this.entry = entry;
@@ -89,7 +94,15 @@ final class ScheduledJob {
         }
     }
 
+    void noteClaimNames(String run, List<String> names) {
+        if (!names.isEmpty()) {
+            claimNames.put(run, names);
+        }
+    }
+
     Progress progress() {
-        return Progress.ofStates(answeredStates, 0).plus(Run.total(awaited));
+        return awaited.stream()
+                .map(run -> run.history.progress().withClaimNames(claimNames.getOrDefault(run.name(), List.of())))
+                .reduce(Progress.ofStates(answeredStates, 0), Progress::plus);
     }
 }

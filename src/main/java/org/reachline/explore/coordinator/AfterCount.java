@@ -7,6 +7,7 @@ import org.jspecify.annotations.Nullable;
 import org.reachline.explore.group.SearchSession;
 import org.reachline.explore.message.SearchMessage;
 import org.reachline.explore.message.WaveReport;
+import org.reachline.model.task.ClaimAtHand;
 import org.reachline.model.task.Goal;
 import org.reachline.model.task.Task;
 import org.reachline.model.task.Verdict;
@@ -31,6 +32,7 @@ final class AfterCount implements AutoCloseable {
     private final CountedOwners owners;
     private final Paths paths;
     private final Consumer<Findings> interim;
+    private final Consumer<@Nullable ClaimAtHand> atHand;
     private final Consumer<Findings> then;
     private final OwnedSets sets;
     /** The configurations that may have a time lock. */
@@ -55,7 +57,8 @@ final class AfterCount implements AutoCloseable {
     }
 
     /**
-     * @param interim hears what is known, from when the claims are judged. Its verdicts gain their traces later.
+     * @param interim hears what is known, from the start. Its verdicts are undecided at first, and gain their traces last.
+     * @param atHand hears which claim is being judged, if any
      * @param then is called once the owners are no longer needed
      */
     AfterCount(
@@ -64,7 +67,9 @@ final class AfterCount implements AutoCloseable {
             CountedOwners owners,
             Paths paths,
             Consumer<Findings> interim,
+            Consumer<@Nullable ClaimAtHand> atHand,
             Consumer<Findings> then) {
+        this.atHand = atHand;
         this.session = session;
         this.ledger = ledger;
         this.owners = owners;
@@ -77,27 +82,39 @@ final class AfterCount implements AutoCloseable {
 
     void start() {
         suspects = TimeLockProof.suspects(task, ledger.shares(task.model()));
+        timeLocks = suspects.isEmpty() ? List.of() : null;
         if (task.claims().isEmpty()) {
             seekTimeLocks();
         } else {
-            run(() -> ClaimJudge.judge(task, sets, this::takeVerdicts, !suspects.isEmpty()), judged -> {
+            run(() -> ClaimJudge.judge(task, sets, new JudgeObserver(), !suspects.isEmpty()), judged -> {
                 verdicts = judged;
                 seekTimeLocks();
             });
         }
     }
 
-    private void takeVerdicts(List<Verdict> known) {
-        verdicts = known;
-        showInterim(suspects.isEmpty() ? List.of() : null);
-        if (!suspects.isEmpty() && known.stream().anyMatch(Verdict::lacksTrace)) {
-            List<Witness> locks = new GoalSearch(task, sets).untracedTimeLocks(suspects);
-            suspects = locks.stream().map(lock -> lock.goal().configuration()).toList();
-            showInterim(locks);
+    private final class JudgeObserver implements ClaimJudge.Observer {
+        @Override
+        public void judging(ClaimAtHand claim, List<Verdict> soFar) {
+            atHand.accept(claim);
+            verdicts = soFar;
+            showInterim(timeLocks);
+        }
+
+        @Override
+        public void judged(List<Verdict> known) {
+            showInterim(timeLocks);
+            if (!suspects.isEmpty() && known.stream().anyMatch(Verdict::lacksTrace)) {
+                List<Witness> locks = new GoalSearch(task, sets).untracedTimeLocks(suspects);
+                suspects =
+                        locks.stream().map(lock -> lock.goal().configuration()).toList();
+                showInterim(locks);
+            }
         }
     }
 
     private void seekTimeLocks() {
+        atHand.accept(null);
         stage = Stage.TIME_LOCKS;
         if (suspects.isEmpty()) {
             seekPaths(List.of());
@@ -184,6 +201,7 @@ final class AfterCount implements AutoCloseable {
         boolean ends = switch (stage) {
             case CLAIMS ->
                 !verdicts.isEmpty()
+                        && !verdicts.contains(Verdict.UNDECIDED)
                         && failure.reason() == NoVerdictException.Reason.OUT_OF_MEMORY
                         && owners.haveAllMemory();
             case TIME_LOCKS -> failure.reason() == NoVerdictException.Reason.OUT_OF_MEMORY;

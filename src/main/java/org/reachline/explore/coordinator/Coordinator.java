@@ -89,7 +89,13 @@ public final class Coordinator extends Actor {
                             session.files()
                                     .spillFiles(CheckpointId.spillPrefix(session.attempt(), SearchParty.COORDINATOR))));
             afterCount = new AfterCount(
-                    session, ledger, owners, paths(), Coordinator.this::showInterim, found -> finish(true, found));
+                    session,
+                    ledger,
+                    owners,
+                    paths(),
+                    Coordinator.this::showInterim,
+                    handle::showJudging,
+                    found -> finish(true, found));
             afterCount.start();
         }
 
@@ -206,15 +212,17 @@ public final class Coordinator extends Actor {
             return 0;
         }
         recovery.advance();
-        if (searching && handle.progress().phase() == Progress.Phase.COUNTING) {
+        Progress.Phase phase = handle.progress().phase();
+        if (searching && (phase == Progress.Phase.COUNTING || phase == Progress.Phase.JUDGING)) {
             // A worker answers no poll while it counts one large set.
-            handle.show(ledger.counting(
+            handle.show(ledger.unanswered(
+                    phase,
                     Math.max(0, waves.workedUntilNanos() - heardNanos),
                     handle.progress().usefulCores()));
         }
         if (searching
                 && handle.suspending()
-                && (handle.progress().phase() == Progress.Phase.RESTORING
+                && (phase == Progress.Phase.RESTORING
                         || (afterCount != null && afterCount.judgesClaims() && !checkpoints.busy()))) {
             throw new InterruptedAttemptException("suspended");
         }

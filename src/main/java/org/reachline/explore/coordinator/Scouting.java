@@ -52,6 +52,7 @@ final class Scouting {
     boolean advance() {
         Progress progress = handle.progress();
         if (progress.phase() == Progress.Phase.COUNTING
+                || progress.phase() == Progress.Phase.JUDGING
                 || (better.isPresent() && !mayStartAfresh() && !suitsCheckpoints)) {
             stop();
         }

@@ -4,11 +4,13 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
 import org.reachline.explore.Assignment;
 import org.reachline.explore.Exploration;
 import org.reachline.explore.group.Silence;
 import org.reachline.explore.message.SearchMessage;
 import org.reachline.explore.shard.Sighting;
+import org.reachline.model.task.ClaimAtHand;
 import org.reachline.model.task.Outcome;
 import org.reachline.model.task.Progress;
 import org.reachline.platform.failure.NoVerdictException;
@@ -22,6 +24,7 @@ final class SearchControl implements Exploration {
     private final CompletableFuture<Outcome> published;
     private final AtomicLong busyWorkerNanos = new AtomicLong();
     private volatile Progress progress = Progress.NONE;
+    private volatile @Nullable ClaimAtHand judging;
     private volatile List<Assignment.Member> members;
     private volatile List<Sighting> sightings = List.of();
     private volatile Optional<Outcome> interim = Optional.empty();
@@ -49,7 +52,8 @@ final class SearchControl implements Exploration {
 
     @Override
     public Progress progress() {
-        return progress;
+        Progress shown = progress;
+        return shown.phase() == Progress.Phase.JUDGING ? shown.withJudging(judging) : shown;
     }
 
     @Override
@@ -140,6 +144,10 @@ final class SearchControl implements Exploration {
 
     void show(Progress shown) {
         progress = shown;
+    }
+
+    void showJudging(@Nullable ClaimAtHand claim) {
+        judging = claim;
     }
 
     /** Notes that a worker has computed from one probe to the next. */

@@ -419,6 +419,7 @@ final class SearchController {
         phase = Progress.Phase.COUNTING;
         poller.poll(WaveOrder.Phase.COUNT, _ -> {
             if (parts.ledger().counted() == balancer.current().owners().size()) {
+                phase = Progress.Phase.JUDGING;
                 parts.finish()
                         .counted(new CountedOwners(
                                 parts,

@@ -139,9 +139,9 @@ final class SearchTotals {
         return progress(phase, Math.max(usefulCores, scoutedCores), busyNanos, latest.memoryBytes());
     }
 
-    /** Returns the progress of workers that have counted for some time since they last answered. */
-    Progress counting(long unreportedNanos, int usefulCores) {
-        return progress(Progress.Phase.COUNTING, usefulCores, busyNanos + unreportedNanos, latest.memoryBytes());
+    /** Returns the progress of workers that have been in a phase for some time since they last answered. */
+    Progress unanswered(Progress.Phase phase, long unreportedNanos, int usefulCores) {
+        return progress(phase, usefulCores, busyNanos + unreportedNanos, latest.memoryBytes());
     }
 
     private Progress progress(Progress.Phase phase, int usefulCores, long cpuNanos, long memoryBytes) {

@@ -1,17 +1,10 @@
 package org.reachline.explore.node;
 
-import static java.util.Objects.requireNonNull;
-
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.nio.channels.FileChannel;
-import java.nio.channels.FileLock;
-import java.nio.channels.OverlappingFileLockException;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.time.Instant;
-import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -28,28 +21,27 @@ import org.reachline.model.task.Progress;
 import org.reachline.model.task.Work;
 import org.reachline.platform.failure.NoVerdictException;
 import org.reachline.platform.memory.MemoryPool;
-import org.reachline.platform.store.Checksum;
-import org.reachline.platform.store.Folders;
 import org.reachline.states.markings.MarkingDiagram;
 import org.slf4j.LoggerFactory;
 
 /**
  * Explores on this machine's threads. A run is named after its task, so a check that was killed resumes when the same
- * task is started again. A lock on one byte of a shared file keeps two processes out of the same run. Thread-safe.
+ * task is started again. Thread-safe.
  */
 public final class LocalExplorer implements AutoCloseable {
     private static final Duration ABANDONED_AFTER = Duration.ofDays(3);
 
     private final Path folder;
-    private final RunFolders folders;
-    private final NodeExplorer node;
-    private @Nullable FileChannel locks;
+    private final MemoryPool memory;
+    private final StateSpaces spaces;
+    private @Nullable Workplace workplace;
+    private boolean closed;
     private long lastAttempt;
 
     public LocalExplorer(Path folder, MemoryPool memory, StateSpaces spaces) {
         this.folder = folder;
-        folders = new RunFolders(folder);
-        node = new NodeExplorer(new NoLinks(), folders, memory, spaces);
+        this.memory = memory;
+        this.spaces = spaces;
     }
 
     /** Returns the group of this many threads of this machine. */
@@ -64,25 +56,29 @@ public final class LocalExplorer implements AutoCloseable {
 
     /** Does the same for a caller that may be able to make room. {@code maySpill} is as in {@link Assignment}. */
     public synchronized Exploration start(byte[] task, CheckOptions options, int threads, BooleanSupplier maySpill) {
-        FileLock lock = lockRunOf(task);
-        String run = HexFormat.of().toHexDigits(lock.position());
+        if (closed) {
+            throw new NoVerdictException(NoVerdictException.Reason.CANCELLED, "cancelled");
+        }
+        Workplace place = workplace();
+        LocalRunLocks.Held held = place.locks().holdRunOf(task);
+        String run = held.run();
         lastAttempt = Math.max(lastAttempt + 1, System.currentTimeMillis());
         Assignment assignment = new Assignment(run, lastAttempt, task, options, group(threads), List.of(), maySpill);
-        Exploration exploration = node.start(assignment, new FileCheckpointLog(folders.folderOf(run), task));
+        Exploration exploration = place.node()
+                .start(assignment, new FileCheckpointLog(place.folders().folderOf(run), task));
         return new Local(
                 exploration,
                 exploration
                         .outcome()
                         .thenApply(LocalExplorer::withOwnWork)
-                        .whenComplete((_, error) -> release(
-                                run, lock, error != null && error.getCause() instanceof InterruptedAttemptException)));
+                        .whenComplete((_, error) -> place.release(
+                                held, error != null && error.getCause() instanceof InterruptedAttemptException)));
     }
 
     /** Deletes the files that a suspended exploration of this task has left. */
     public synchronized void discard(byte[] task) {
-        if (locks != null && locks.isOpen()) {
-            FileLock lock = lockRunOf(task);
-            release(HexFormat.of().toHexDigits(lock.position()), lock, false);
+        if (workplace != null && !closed) {
+            workplace.release(workplace.locks().holdRunOf(task), false);
         }
     }
 
@@ -93,71 +89,53 @@ public final class LocalExplorer implements AutoCloseable {
         return outcome.withWork(work.plus(earlier));
     }
 
-    /** Locks the first free run from the task's own onwards. */
-    private FileLock lockRunOf(byte[] task) {
-        try {
-            if (locks == null) {
-                Folders.createPrivate(folder);
-                locks = FileChannel.open(folder.resolve("locks"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
-                discardAbandoned();
-            }
-            for (long position = Integer.toUnsignedLong(Checksum.of(task)); ; position++) {
-                FileLock lock = tryLock(position);
-                if (lock != null) {
-                    return lock;
-                }
-            }
-        } catch (IOException e) {
-            throw new NoVerdictException(
-                    NoVerdictException.Reason.DISK_FULL, "cannot keep checkpoints in " + folder + ": " + e);
+    /** The folder is not touched until a task is explored. */
+    private Workplace workplace() {
+        if (workplace == null) {
+            LocalRunLocks locks = LocalRunLocks.open(folder, Path.of(System.getProperty("java.io.tmpdir")));
+            RunFolders folders = new RunFolders(locks.folder());
+            workplace = new Workplace(locks, folders, new NodeExplorer(new NoLinks(), folders, memory, spaces));
+            workplace.discardAbandoned();
         }
-    }
-
-    private @Nullable FileLock tryLock(long position) throws IOException {
-        try {
-            return requireNonNull(locks).tryLock(position, 1, false);
-        } catch (OverlappingFileLockException _) {
-            return null;
-        }
-    }
-
-    private void discardAbandoned() throws IOException {
-        Instant oldest = Instant.now().minus(ABANDONED_AFTER);
-        for (String run : folders.runs()) {
-            if (run.matches("0[0-9a-f]{15}")
-                    && Instant.ofEpochMilli(folders.folderOf(run).toFile().lastModified())
-                            .isBefore(oldest)) {
-                FileLock lock = tryLock(HexFormat.fromHexDigitsToLong(run));
-                if (lock != null) {
-                    release(run, lock, false);
-                }
-            }
-        }
-    }
-
-    private void release(String run, FileLock lock, boolean keepFiles) {
-        if (!lock.isValid()) {
-            return;
-        }
-        try (lock) {
-            if (!keepFiles) {
-                node.awaitDisk(run);
-                folders.discard(run);
-            }
-        } catch (IOException e) {
-            LoggerFactory.getLogger(LocalExplorer.class).debug("cannot unlock run {}", run, e);
-        }
+        return workplace;
     }
 
     /** Ends the runs under way, and leaves their checkpoints for another check to resume. */
     @Override
     public synchronized void close() {
-        try (node) {
-            if (locks != null) {
-                locks.close();
+        closed = true;
+        if (workplace != null) {
+            try (LocalRunLocks locks = workplace.locks();
+                    var _ = workplace.node()) {
+                locks.unlockAll();
+            } catch (IOException e) {
+                throw new UncheckedIOException(e);
             }
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
+        }
+    }
+
+    private record Workplace(LocalRunLocks locks, RunFolders folders, NodeExplorer node) {
+        void discardAbandoned() {
+            Instant oldest = Instant.now().minus(ABANDONED_AFTER);
+            try {
+                for (String run : folders.runs()) {
+                    if (Instant.ofEpochMilli(folders.folderOf(run).toFile().lastModified())
+                            .isBefore(oldest)) {
+                        locks.hold(run).ifPresent(held -> release(held, false));
+                    }
+                }
+            } catch (IOException | UncheckedIOException e) {
+                LoggerFactory.getLogger(LocalExplorer.class).debug("cannot delete old checkpoints", e);
+            }
+        }
+
+        void release(LocalRunLocks.Held held, boolean keepFiles) {
+            held.release(() -> {
+                if (!keepFiles) {
+                    node.awaitDisk(held.run());
+                    folders.discard(held.run());
+                }
+            });
         }
     }
 

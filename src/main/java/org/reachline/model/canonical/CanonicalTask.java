@@ -79,6 +79,11 @@ public final class CanonicalTask {
                 outcome.knowsTimeLocks());
     }
 
+    /** Takes one item for each of the original task's claims, and returns them in the decoded task's order. */
+    public <T> List<T> inOrderOfClaims(List<T> items) {
+        return order.claims().reorder(items);
+    }
+
     /** Returns the index that an original configuration has in the decoded task. */
     public int decodedIndex(int configuration) {
         return order.configurations().canonical(configuration);

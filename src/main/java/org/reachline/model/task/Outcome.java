@@ -3,6 +3,7 @@ package org.reachline.model.task;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
+import java.util.Collections;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -34,7 +35,12 @@ public record Outcome(
 
     /** Whether no run with more memory or time could improve on it, so that it may be stored. */
     public boolean definitive() {
-        return complete && !verdicts.contains(Verdict.UNDECIDED) && missingPaths() == 0;
+        return complete && undecidedClaims() == 0 && missingPaths() == 0;
+    }
+
+    /** Returns how many claims are still to be judged. Only the outcome so far of a run has any. */
+    public int undecidedClaims() {
+        return Collections.frequency(verdicts, Verdict.UNDECIDED);
     }
 
     /** Returns how many of its paths a longer search may yet find. */

@@ -1,9 +1,12 @@
 package org.reachline.model.task;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonValue;
 import com.google.common.math.LongMath;
+import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * How far a run has come, and what it could use.
@@ -13,9 +16,17 @@ import java.util.Objects;
  * @param usefulCores how many cores it could use now; 1 while it composes or traces, or on a narrow graph
  * @param memoryBytes what all members hold together
  * @param time how the owners of its states have spent the present attempt
+ * @param judging null unless it is at one of its claims, by either method
  */
 public record Progress(
-        long states, long frontier, Phase phase, long cpuMillis, int usefulCores, long memoryBytes, OwnerTime time) {
+        long states,
+        long frontier,
+        Phase phase,
+        long cpuMillis,
+        int usefulCores,
+        long memoryBytes,
+        OwnerTime time,
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable ClaimAtHand judging) {
     /** A group grows once its fullest member is this full, which leaves time for the move. */
     public static final double MEMORY_FILL = 0.7;
 
@@ -30,6 +41,17 @@ public record Progress(
         this(states, frontier, phase, cpuMillis, usefulCores, memoryBytes, OwnerTime.NONE);
     }
 
+    public Progress(
+            long states,
+            long frontier,
+            Phase phase,
+            long cpuMillis,
+            int usefulCores,
+            long memoryBytes,
+            OwnerTime time) {
+        this(states, frontier, phase, cpuMillis, usefulCores, memoryBytes, time, null);
+    }
+
     /** What a run is doing. */
     public enum Phase {
         PREPARING,
@@ -37,6 +59,8 @@ public record Progress(
         RESTORING,
         SEARCHING,
         COUNTING,
+        /** The states are counted, and their owners search backwards: for properties, time locks or hard traces. */
+        JUDGING,
         TRACING;
 
         @JsonValue
@@ -51,11 +75,31 @@ public record Progress(
     }
 
     public Progress withMemoryBytes(long bytes) {
-        return new Progress(states, frontier, phase, cpuMillis, usefulCores, bytes, time);
+        return new Progress(states, frontier, phase, cpuMillis, usefulCores, bytes, time, judging);
     }
 
     public Progress plusCpuMillis(long millis) {
-        return new Progress(states, frontier, phase, cpuMillis + millis, usefulCores, memoryBytes, time);
+        return new Progress(states, frontier, phase, cpuMillis + millis, usefulCores, memoryBytes, time, judging);
+    }
+
+    public Progress withJudging(@Nullable ClaimAtHand claim) {
+        return new Progress(states, frontier, phase, cpuMillis, usefulCores, memoryBytes, time, claim);
+    }
+
+    /** Takes the names of the task's claims, in the task's order. */
+    public Progress withClaimNames(List<String> names) {
+        return judging == null ? this : withJudging(judging.named(names));
+    }
+
+    /** Returns what it is doing, in a few words for the user. */
+    public String activity() {
+        return judging == null
+                ? phase.word()
+                : "judging %s (%d of %d)"
+                        .formatted(
+                                Objects.requireNonNullElse(judging.property(), "a property"),
+                                judging.number(),
+                                judging.total());
     }
 
     /** Returns the progress of two runs together, in the phase of the one that has taken more processor time, or else of the first. */
@@ -67,6 +111,7 @@ public record Progress(
                 cpuMillis + other.cpuMillis,
                 Math.max(usefulCores, other.usefulCores),
                 memoryBytes + other.memoryBytes,
-                time.plus(other.time));
+                time.plus(other.time),
+                judging == null || (other.judging != null && other.cpuMillis > cpuMillis) ? other.judging : judging);
     }
 }

@@ -34,6 +34,16 @@ public interface Heap {
     /** Returns what it has taken from the machine, garbage and free room included. */
     long takenBytes();
 
+    /** Returns the size below which it never shrinks. */
+    default long leastBytes() {
+        return 0;
+    }
+
+    /** Returns the memory of the machine or container that it is in. */
+    default long machineBytes() {
+        return Long.MAX_VALUE;
+    }
+
     /** Gives the machine back what it does not need. That may pause the process. */
     void shrink();
 

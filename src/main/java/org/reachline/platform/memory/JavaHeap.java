@@ -1,6 +1,7 @@
 package org.reachline.platform.memory;
 
 import com.sun.management.HotSpotDiagnosticMXBean;
+import com.sun.management.OperatingSystemMXBean;
 import java.lang.management.ManagementFactory;
 import java.util.ArrayList;
 import java.util.List;
@@ -42,6 +43,16 @@ public final class JavaHeap implements Heap {
     @Override
     public long takenBytes() {
         return Runtime.getRuntime().totalMemory();
+    }
+
+    @Override
+    public long leastBytes() {
+        return Long.parseLong(option("MinHeapSize"));
+    }
+
+    @Override
+    public long machineBytes() {
+        return ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
     }
 
     /** A heap that always kept so little free would collect all the time. */

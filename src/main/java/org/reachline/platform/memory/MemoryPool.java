@@ -8,7 +8,8 @@ import org.reachline.platform.failure.NoVerdictException;
  *
  * <p>The pool of a process gives two more guarantees. What it grants on the heap leaves room there for the rest of the
  * program. And the heap with its garbage, plus what is off it, stays within the larger of the heap's own limit and the
- * pool's limit with that room.
+ * pool's limit with that room. A heap that the user keeps from shrinking so far, as one of fixed size, does not count
+ * against what is off it, as long as the machine has room for both.
  */
 public final class MemoryPool {
     /** For models, messages and the catalog's index. A small heap spares a quarter. */
@@ -20,10 +21,15 @@ public final class MemoryPool {
     /** A pool that has this share of the heap's room is bounded by the heap, which would soon grow again if it shrank. */
     private static final double SNUG_SHARE = 0.9;
 
+    /** What the heap and the tables beside it may take of the machine. */
+    private static final double MACHINE_SHARE = 0.9;
+
     private final long limitBytes;
     private final Heap heap;
     private final long heapLimitBytes;
-    private final long processLimitBytes;
+    /** It is raised only once it is reached, since asking the JVM for its options would slow every start. */
+    private long processLimitBytes;
+
     private volatile long usedBytes;
     private long offHeapBytes;
     private long releasedSinceShrinkingBytes;
@@ -103,10 +109,20 @@ public final class MemoryPool {
 
     private void makeRoomInProcess(long bytes) {
         if (heap.takenBytes() + offHeapBytes + bytes > processLimitBytes) {
+            processLimitBytes = Math.max(processLimitBytes, limitBesideLeastHeap());
+        }
+        if (heap.takenBytes() + offHeapBytes + bytes > processLimitBytes) {
             shrinkHeap();
             requireWithin(
                     processLimitBytes, heap.takenBytes() + offHeapBytes + bytes, "the process's %d MiB are in use");
         }
+    }
+
+    /** However full the machine is, it leaves enough off the heap for a search that keeps its states on disk. */
+    private long limitBesideLeastHeap() {
+        long leastBytes = heap.leastBytes();
+        long roomBytes = Math.max(OVERHEAD_BYTES, (long) (MACHINE_SHARE * heap.machineBytes()) - leastBytes);
+        return leastBytes + Math.min(limitBytes, roomBytes);
     }
 
     private void shrinkHeap() {

@@ -69,12 +69,13 @@ function totals({ states, edges, work }) {
   return `, ${counts.join(", ")}, ${count(work.configurations_reused, "configuration")} reused, ${duration(work.seconds * 1000)}`;
 }
 
-function progress({ states, frontier }) {
+function progress({ states, frontier, judging }) {
   return element(
     "div",
     { className: "tiles" },
     tile(number(states), "states so far"),
     tile(number(frontier), "frontier"),
+    judging ? tile(`${judging.number} of ${judging.total}`, `judging ${judging.property ?? "a property"}`) : "",
   );
 }
 

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.reachline.check.Answer;
 import org.reachline.check.Source;
@@ -12,7 +13,9 @@ import org.reachline.model.Move;
 import org.reachline.model.task.Goal;
 import org.reachline.model.task.Outcome;
 import org.reachline.model.task.Task;
+import org.reachline.model.task.Verdict;
 import org.reachline.model.task.Witness;
+import org.reachline.model.task.Work;
 import org.reachline.testing.Models;
 import org.reachline.testing.PlainExplorer;
 
@@ -32,6 +35,22 @@ final class SightingsTest {
         assertThat(interim.witnesses())
                 .extracting(witness -> witness.moves().size())
                 .containsExactly(5, 0);
+    }
+
+    @Test
+    void theVerdictsSoFarOutlastAnAttemptThatHasFewer() {
+        Sightings received = judged(0).orMore(judged(2)).orMore(judged(1));
+
+        assertThat(received.unpackInterim().orElseThrow().outcome().undecidedClaims())
+                .isEqualTo(1);
+    }
+
+    private static Sightings judged(int ofThree) {
+        List<Verdict> verdicts = IntStream.range(0, 3)
+                .mapToObj(claim -> claim < ofThree ? new Verdict(true, null, null) : Verdict.UNDECIDED)
+                .toList();
+        Outcome outcome = new Outcome(true, List.of(), List.of(), Work.NONE, verdicts, true);
+        return sent(Sightings.of(List.of(), Optional.of(new Answer(outcome, Source.EXPLORED, List.of()))));
     }
 
     private static Sightings sent(Sightings sightings) {

@@ -35,7 +35,7 @@ final class SearchTotalsTest {
         ledger.keepCount();
         OwnerTime time = new OwnerTime(750, 250, 500);
 
-        assertThat(ledger.counting(SECOND_NANOS, 4))
+        assertThat(ledger.unanswered(Progress.Phase.COUNTING, SECOND_NANOS, 4))
                 .isEqualTo(new Progress(7, 0, Progress.Phase.COUNTING, 2_000, 4, 1 << 30, time));
         assertThat(ledger.traced(SECOND_NANOS))
                 .isEqualTo(new Progress(7, 0, Progress.Phase.TRACING, 2_000, 1, 0, time));

@@ -264,6 +264,32 @@ class LocalExplorerTest {
     }
 
     @Test
+    void aFolderThatCannotBeWrittenCostsNotEvenTheVerdictOfATaskThatNeedsTheDisk() throws IOException {
+        try (LocalExplorer explorer = new LocalExplorer(unwritable(), new MemoryPool(1 << 20), Grids.TASKS)) {
+            Grids.assertCounted(
+                    explorer.start(Grids.grid(5, 18), OPTIONS, 2).outcome().join(), 5, 18);
+        }
+    }
+
+    @Test
+    void aTemporaryFolderThatStandsInIsDeletedAndOneCanDoWithout() throws IOException {
+        Path unwritable = unwritable();
+        try (LocalRunLocks locks = LocalRunLocks.open(unwritable, folder)) {
+            assertThat(locks.folder()).hasParent(folder).isDirectory();
+        }
+        assertThat(folder.toFile().list()).containsExactly("file");
+
+        try (LocalRunLocks none = LocalRunLocks.open(unwritable, unwritable)) {
+            assertThat(none.holdRunOf(new byte[0])).isNotEqualTo(none.holdRunOf(new byte[0]));
+        }
+    }
+
+    /** Not even root can make a folder below a file. */
+    private Path unwritable() throws IOException {
+        return Files.createFile(folder.resolve("file")).resolve("checkpoints");
+    }
+
+    @Test
     void aLongChainGoesToDiskRatherThanAskForMoreRoom() {
         try (LocalExplorer explorer = explorer(new MemoryPool(4 << 20))) {
             Exploration chain = explorer.start(Grids.grid(1, 1_500_000), OPTIONS, 1, () -> false);

@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.reachline.platform.failure.NoVerdictException;
 
 class MemoryPoolTest {
@@ -15,6 +17,9 @@ class MemoryPoolTest {
     private static final class FakeHeap implements Heap {
         long liveBytes = 100 * MIB;
         long garbageBytes;
+        long leastBytes;
+        long machineBytes = Long.MAX_VALUE;
+        int shrinkings;
         int tidyings;
 
         @Override
@@ -24,11 +29,22 @@ class MemoryPoolTest {
 
         @Override
         public long takenBytes() {
-            return liveBytes + garbageBytes;
+            return Math.max(leastBytes, liveBytes + garbageBytes);
+        }
+
+        @Override
+        public long leastBytes() {
+            return leastBytes;
+        }
+
+        @Override
+        public long machineBytes() {
+            return machineBytes;
         }
 
         @Override
         public void shrink() {
+            shrinkings++;
             garbageBytes = 0;
         }
 
@@ -63,6 +79,28 @@ class MemoryPoolTest {
         heap.liveBytes = 2000 * MIB;
         assertThatThrownBy(() -> pool.reserveOffHeap(1200 * MIB)).hasMessageContaining("2784 MiB are in use");
         assertThat(pool.usedBytes()).isZero();
+    }
+
+    @Test
+    void aHeapOfFixedSizeLeavesTheWholeLimitToTablesOffIt() {
+        heap.leastBytes = heap.largestBytes();
+
+        pool.reserveOffHeap(2399 * MIB);
+        pool.reserve(MIB);
+
+        assertThat(pool.usedBytes()).isEqualTo(2400 * MIB);
+        assertThat(heap.shrinkings).isZero();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"5000, 1500", "3100, 384"})
+    void tablesBesideAFixedHeapDoNotOverfillTheMachine(long machineMiB, long grantedMiB) {
+        heap.leastBytes = heap.largestBytes();
+        heap.machineBytes = machineMiB * MIB;
+
+        pool.reserveOffHeap(grantedMiB * MIB);
+
+        assertThatThrownBy(() -> pool.reserveOffHeap(MIB)).isInstanceOf(NoVerdictException.class);
     }
 
     @Test

@@ -10,6 +10,7 @@ import java.util.Optional;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.reachline.check.TaskSpaces;
 import org.reachline.compose.Compositions;
@@ -38,13 +39,19 @@ class MethodAgreementTest {
     private final MemoryPool memory = new MemoryPool(1 << 30);
     private final Compositions compositions = new Compositions(memory);
 
+    enum Language {
+        CORE,
+        ANYTIME_AND_URGENT,
+        CHOICES
+    }
+
     @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void everyMethodAnswersLikeTheInterpreter(boolean wholeLanguage, @TempDir Path folder) {
+    @EnumSource
+    void everyMethodAnswersLikeTheInterpreter(Language language, @TempDir Path folder) {
         try (LocalExplorer explorer = new LocalExplorer(folder, memory, new TaskSpaces())) {
             List<String> failures = LongStream.range(FIRST_SEED, FIRST_SEED + SEEDS)
                     .parallel()
-                    .mapToObj(seed -> disagreement(seed, wholeLanguage, explorer))
+                    .mapToObj(seed -> disagreement(seed, language, explorer))
                     .flatMap(Optional::stream)
                     .toList();
             assertThat(failures.stream().limit(FAILURES_SHOWN))
@@ -58,7 +65,7 @@ class MethodAgreementTest {
     @ValueSource(longs = {81_508, 117_666, 159_240})
     void soDoTheyOnRareModels(long seed, @TempDir Path folder) {
         try (LocalExplorer explorer = new LocalExplorer(folder, memory, new TaskSpaces())) {
-            assertThat(disagreement(seed, false, explorer)).isEmpty();
+            assertThat(disagreement(seed, Language.CORE, explorer)).isEmpty();
         }
     }
 
@@ -67,12 +74,16 @@ class MethodAgreementTest {
     @ValueSource(longs = {140_088, 167_357})
     void aPathEndsInAStandstillAndNotInAStateThatWaitsIntoIt(long seed, @TempDir Path folder) {
         try (LocalExplorer explorer = new LocalExplorer(folder, memory, new TaskSpaces())) {
-            assertThat(disagreement(seed, false, explorer)).isEmpty();
+            assertThat(disagreement(seed, Language.CORE, explorer)).isEmpty();
         }
     }
 
-    private Optional<String> disagreement(long seed, boolean wholeLanguage, LocalExplorer explorer) {
-        DenseModels.Sample sample = wholeLanguage ? DenseModels.sampleOfWholeLanguage(seed) : DenseModels.sample(seed);
+    private Optional<String> disagreement(long seed, Language language, LocalExplorer explorer) {
+        DenseModels.Sample sample = switch (language) {
+            case CORE -> DenseModels.sample(seed);
+            case ANYTIME_AND_URGENT -> DenseModels.sampleOfWholeLanguage(seed);
+            case CHOICES -> DenseModels.sampleWithChoices(seed);
+        };
         CanonicalTask canonical = CanonicalTask.of(sample.task());
         try {
             Map<String, Outcome> outcomes = composeUnlessDeclined(CanonicalTask.decode(canonical.bytes()));

@@ -65,6 +65,6 @@ final class PlaceRenaming {
     }
 
     private static List<Object> shape(Transition it) {
-        return List.of(it.takes(), it.puts(), it.tests(), it.triggers(), it.needsAllTriggers(), it.anytime());
+        return List.of(it.takes(), it.puts(), it.guard(), it.triggers(), it.needsAllTriggers(), it.anytime());
     }
 }

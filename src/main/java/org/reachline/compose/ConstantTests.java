@@ -7,6 +7,7 @@ import java.util.stream.IntStream;
 import org.reachline.model.Configuration;
 import org.reachline.model.Model;
 import org.reachline.model.Switch;
+import org.reachline.model.TokenCondition;
 import org.reachline.model.Transition;
 import org.reachline.model.task.Task;
 
@@ -15,7 +16,6 @@ import org.reachline.model.task.Task;
  * inputs, and so smaller spaces, and a flag that every station reads no longer pulls the order of levels together.
  */
 final class ConstantTests {
-    private static final Transition.Test NEVER = new Transition.Test(Transition.Test.NO_PLACE, 1, true);
 
     private ConstantTests() {}
 
@@ -74,7 +74,7 @@ final class ConstantTests {
                         transition.name(),
                         transition.takes(),
                         transition.puts(),
-                        open(transition.tests(), declared, changing),
+                        open(transition, declared, changing),
                         transition.triggers(),
                         transition.needsAllTriggers(),
                         transition.anytime(),
@@ -84,11 +84,24 @@ final class ConstantTests {
                 net.name(), net.places(), transitions, net.invariants(), net.instances(), net.location());
     }
 
-    private static List<Transition.Test> open(List<Transition.Test> tests, int[] declared, BitSet changing) {
-        return tests.stream().allMatch(test -> test.mayHold(declared, changing))
-                ? tests.stream()
-                        .filter(test -> test.place() != Transition.Test.NO_PLACE && changing.get(test.place()))
-                        .toList()
-                : List.of(NEVER);
+    private static List<TokenCondition> open(Transition transition, int[] declared, BitSet changing) {
+        return transition.passesIf(test -> test.mayHold(declared, changing))
+                ? open(new TokenCondition.Junction(true, transition.guard()), declared, changing)
+                        .conjuncts()
+                : List.of(Transition.Test.NEVER);
+    }
+
+    /** Drops the operands of a condition that always hold or always fail. It is not itself one of those that fail. */
+    private static TokenCondition open(TokenCondition condition, int[] declared, BitSet changing) {
+        if (!(condition instanceof TokenCondition.Junction junction)) {
+            return condition;
+        }
+        return TokenCondition.join(
+                junction.needsAll(),
+                junction.operands().stream()
+                        .filter(operand -> operand.holdsIf(test -> test.mayHold(declared, changing))
+                                && !operand.holdsIf(test -> !test.negated().mayHold(declared, changing)))
+                        .map(operand -> open(operand, declared, changing))
+                        .toList());
     }
 }

@@ -3,12 +3,16 @@ package org.reachline.model;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.function.Function;
 import java.util.function.IntPredicate;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * A transition with its signals resolved.
  *
+ * @param guard the parts of its {@code when}, which must all hold: plain tests, and choices that are joined by "or"
  * @param triggers the drivers of each {@code on} name; an unconnected input has none. Empty when spontaneous.
  * @param needsAllTriggers whether the names are joined by {@code and}
  * @param anytime whether it is spontaneous and never due
@@ -17,7 +21,7 @@ public record Transition(
         String name,
         List<Take> takes,
         List<Put> puts,
-        List<Test> tests,
+        List<TokenCondition> guard,
         List<List<Integer>> triggers,
         boolean needsAllTriggers,
         boolean anytime,
@@ -25,7 +29,7 @@ public record Transition(
     public Transition {
         takes = List.copyOf(takes);
         puts = List.copyOf(puts);
-        tests = List.copyOf(tests);
+        guard = List.copyOf(guard);
         List<List<Integer>> copies = new ArrayList<>(triggers);
         copies.replaceAll(List::copyOf);
         triggers = List.copyOf(copies);
@@ -50,6 +54,54 @@ public record Transition(
     /** Whether it is spontaneous, or a step with these transitions would trigger it. */
     public boolean isTriggeredBy(IntPredicate inStep) {
         return neededTriggers().stream().allMatch(drivers -> drivers.stream().anyMatch(inStep::test));
+    }
+
+    /** Whether its guard holds when just these of its tests do. */
+    public boolean passesIf(Predicate<Test> holding) {
+        for (TokenCondition part : guard) {
+            if (!part.holdsIf(holding)) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    /** Returns every test in its guard. One within a choice need not hold for it to fire. */
+    public Stream<Test> tests() {
+        return guard.stream().flatMap(TokenCondition::tests);
+    }
+
+    /** Returns the tests that must hold. They are its whole guard unless it has {@link #choices}. */
+    public List<Test> requiredTests() {
+        return guardParts(Test.class);
+    }
+
+    /** Returns the parts of its guard that are joined by "or". */
+    public List<TokenCondition.Junction> choices() {
+        return guardParts(TokenCondition.Junction.class);
+    }
+
+    private <T> List<T> guardParts(Class<T> kind) {
+        List<T> parts = new ArrayList<>();
+        for (TokenCondition part : guard) {
+            if (kind.isInstance(part)) {
+                parts.add(kind.cast(part));
+            }
+        }
+        return parts;
+    }
+
+    /** Returns the places that its guard reads. */
+    public IntStream testedPlaces() {
+        return guard.stream().flatMapToInt(TokenCondition::places);
+    }
+
+    /** Returns the formula that holds where it is feasible alone but for its clocks. */
+    public Formula enabling() {
+        return new Formula.And(Stream.concat(
+                        takes.stream().map(take -> new Test(take.place(), take.weight(), true)), guard.stream())
+                .map(TokenCondition::formula)
+                .toList());
     }
 
     /** Returns the places that it takes from or puts into. */
@@ -89,12 +141,54 @@ public record Transition(
     public record Put(int place, int weight) {}
 
     /** Holds when {@code (tokens of place >= threshold) == atLeast}. */
-    public record Test(int place, int threshold, boolean atLeast) {
+    public record Test(int place, int threshold, boolean atLeast) implements TokenCondition {
         /** Stands for the source of an unconnected condition: a place that is always empty. */
         public static final int NO_PLACE = -1;
 
+        /** The value of an unconnected condition. */
+        public static final Test NEVER = new Test(NO_PLACE, 1, true);
+
+        @Override
         public boolean holds(int[] marking) {
-            return ((place == NO_PLACE ? 0 : marking[place]) >= threshold) == atLeast;
+            return holdsWith(place == NO_PLACE ? 0 : marking[place]);
+        }
+
+        /** Whether it holds when its place has so many tokens. */
+        public boolean holdsWith(int tokens) {
+            return (tokens >= threshold) == atLeast;
+        }
+
+        /** False if it fails whatever the marking, as it reads an unconnected condition. */
+        public boolean mayEverHold() {
+            return place != NO_PLACE || holdsWith(0);
+        }
+
+        @Override
+        public boolean holdsIf(Predicate<Test> holding) {
+            return holding.test(this);
+        }
+
+        @Override
+        public Stream<Test> tests() {
+            return Stream.of(this);
+        }
+
+        @Override
+        public Test negated() {
+            return new Test(place, threshold, !atLeast);
+        }
+
+        @Override
+        public TokenCondition map(Function<Test, TokenCondition> replacement) {
+            return replacement.apply(this);
+        }
+
+        @Override
+        public Formula formula() {
+            return new Formula.Comparison(
+                    new Formula.Sum(place == NO_PLACE ? List.of() : List.of(place), 0),
+                    atLeast ? Formula.Relation.AT_LEAST : Formula.Relation.LESS,
+                    new Formula.Sum(List.of(), threshold));
         }
 
         /** Whether it holds in a marking, or reads one of some places whose tokens are not known. */

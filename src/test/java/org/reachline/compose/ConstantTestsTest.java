@@ -40,7 +40,8 @@ class ConstantTestsTest {
                 initial Far  switch fix : Far -> Fixed keep reader
                 """));
         assertThat(ConstantTests.decided(task).model().configurations())
-                .map(net -> net.transitions().getLast().tests().getFirst().place() >= 0)
+                .map(net ->
+                        net.transitions().getLast().requiredTests().getFirst().place() >= 0)
                 .isEqualTo(List.of(true, false));
     }
 }

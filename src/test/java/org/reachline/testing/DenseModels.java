@@ -29,6 +29,9 @@ public final class DenseModels {
     /** Whether the model may have anytime transitions, urgent switches and a keep across arguments. */
     private final boolean wholeLanguage;
 
+    /** How likely a guard or an output is to have "or", "not" and parentheses. Formulas then have outputs and "implies". */
+    private final double joined;
+
     private final List<Integer> placeCounts;
 
     /** Whether the first two modules lie inside the composite instance {@code pair}. */
@@ -38,7 +41,8 @@ public final class DenseModels {
     private final List<String> pairMembers = new ArrayList<>();
     private final List<String> connections = new ArrayList<>();
 
-    private DenseModels(Dice dice, boolean wholeLanguage) {
+    private DenseModels(Dice dice, boolean wholeLanguage, double joined) {
+        this.joined = joined;
         this.wholeLanguage = wholeLanguage;
         this.dice = dice;
         placeCounts = Stream.generate(() -> dice.between(1, 4))
@@ -49,19 +53,24 @@ public final class DenseModels {
 
     /** Returns a task that seeks standstills, and may have several entries and switches that lead outside. */
     public static Sample sample(long seed) {
-        return sample(seed, false);
+        return sample(seed, false, 0);
     }
 
     /** Likewise, with anytime transitions, urgent switches and a keep across arguments. */
     public static Sample sampleOfWholeLanguage(long seed) {
-        return sample(seed, true);
+        return sample(seed, true, 0);
     }
 
-    private static Sample sample(long seed, boolean wholeLanguage) {
+    /** Likewise, with "or", "not" and parentheses in guards and outputs. Every other one has the whole language. */
+    public static Sample sampleWithChoices(long seed) {
+        return sample(seed, seed % 2 == 1, 0.5);
+    }
+
+    private static Sample sample(long seed, boolean wholeLanguage, double joined) {
         Dice dice = new Dice(seed);
         int leastStates = dice.of(List.of(1, 3, 8, 8));
         while (true) {
-            String text = new DenseModels(dice, wholeLanguage).write();
+            String text = new DenseModels(dice, wholeLanguage, joined).write();
             Task cut = RandomModels.cut(Models.parse(text), dice);
             Task task = new Task(cut.model(), cut.entries(), true);
             Optional<Outcome> expected = PlainExplorer.tryExplore(task, STATE_LIMIT)
@@ -105,9 +114,10 @@ public final class DenseModels {
         Mix mix = new Mix(
                 dice.of(List.of(0.3, 0.5, 0.7)),
                 dice.of(List.of(0.0, 0.3, 0.6, 0.9)),
-                dice.of(List.of(0.0, 0.2, 0.5)),
+                dice.of(joined > 0 ? List.of(0.4, 0.8) : List.of(0.0, 0.2, 0.5)),
                 dice.of(List.of(0.3, 0.6, 0.9)),
-                wholeLanguage ? dice.of(List.of(0.0, 0.0, 0.3, 0.7)) : 0);
+                wholeLanguage ? dice.of(List.of(0.0, 0.0, 0.3, 0.7)) : 0,
+                joined);
         for (int index = 0; index < placeCounts.size(); index++) {
             DenseModule module = new DenseModule(dice, mix, index, placeCounts, drivers);
             sections.add(module.section());
@@ -165,6 +175,9 @@ public final class DenseModels {
     }
 
     private String formula() {
+        if (joined > 0 && dice.chance(joined)) {
+            return place().replaceFirst("\\.p(\\d)$", ".q$1") + " implies " + formula();
+        }
         return dice.of(
                 place(),
                 "not " + place(),

@@ -2,6 +2,7 @@ package org.reachline.testing;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
@@ -17,7 +18,7 @@ final class DenseModule {
     record Wire(int source, String output, int target, String input, boolean event) {}
 
     /** How likely each feature is. Every model has its own mix, so that some are extreme in each. */
-    record Mix(double forced, double timed, double tested, double conjunction, double anytime) {}
+    record Mix(double forced, double timed, double tested, double conjunction, double anytime, double joined) {}
 
     private final Dice dice;
     private final Mix mix;
@@ -34,7 +35,8 @@ final class DenseModule {
         this.placeCounts = placeCounts;
         for (int place = 0; place < placeCounts.get(index); place++) {
             members.add("place p" + place + " = " + (place == 0 ? dice.of("1", "1", "2") : dice.of("0", "0", "1")));
-            members.add("output condition q" + place + " = " + test("p" + place));
+            members.add("output condition q" + place + " = "
+                    + (joins() ? joined(() -> test(places(1).getFirst())) : test("p" + place)));
         }
         for (int rank = 0; rank < drivers.size(); rank++) {
             if (drivers.get(rank).module() == index) {
@@ -95,7 +97,22 @@ final class DenseModule {
         return dice.of(place, place, "not " + place, place + " >= 2", place + " < 2");
     }
 
+    private boolean joins() {
+        return mix.joined() > 0 && dice.chance(mix.joined());
+    }
+
+    /** Returns a junction of some tests, which may be nested and negated. */
+    private String joined(Supplier<String> test) {
+        return IntStream.range(0, dice.between(2, 3))
+                .mapToObj(_ -> dice.chance(0.25) ? joined(test) : test.get())
+                .collect(Collectors.joining(dice.of(" or ", " or ", " and "), dice.of("(", "(", "not ("), ")"));
+    }
+
     private String condition() {
+        return joins() ? joined(this::plainCondition) : plainCondition();
+    }
+
+    private String plainCondition() {
         if (dice.chance(0.3)) {
             return test(places(1).getFirst());
         }

@@ -31,7 +31,7 @@ final class IdleMoves {
                 .stream()
                 .mapToObj(transitions::get)
                 .filter(Transition::anytime)
-                .map(IdleMoves::hasTokens);
+                .map(Transition::enabling);
         List<Formula> moves = Stream.concat(
                         repeatable, switches.stream().filter(detour).map(Switch::guard))
                 .toList();
@@ -42,7 +42,7 @@ final class IdleMoves {
                 switches.stream().filter(Switch::urgent).map(Switch::guard).toList()));
         Formula fallsDue = new Formula.Or(transitions.stream()
                 .filter(transition -> transition.fallsDue() && !mayMissItsWindow(transition))
-                .map(IdleMoves::hasTokens)
+                .map(Transition::enabling)
                 .toList());
         return Optional.of(new Formula.Or(
                 List.of(new Formula.Not(new Formula.Or(moves)), new Formula.And(List.of(timePasses, fallsDue)))));
@@ -51,22 +51,6 @@ final class IdleMoves {
     /** With one arc and no test, it is due at its deadline at the latest. */
     private static boolean mayMissItsWindow(Transition transition) {
         return transition.takes().stream().anyMatch(Transition.Take::hasDeadline)
-                && (transition.takes().size() > 1 || !transition.tests().isEmpty());
-    }
-
-    /** Holds where the transition is feasible but for its clocks. */
-    private static Formula hasTokens(Transition transition) {
-        return new Formula.And(Stream.concat(
-                        transition.takes().stream().map(take -> compare(take.place(), true, take.weight())),
-                        transition.tests().stream()
-                                .map(test -> compare(test.place(), test.atLeast(), test.threshold())))
-                .toList());
-    }
-
-    private static Formula compare(int place, boolean atLeast, int tokens) {
-        return new Formula.Comparison(
-                new Formula.Sum(place == Transition.Test.NO_PLACE ? List.of() : List.of(place), 0),
-                atLeast ? Formula.Relation.AT_LEAST : Formula.Relation.LESS,
-                new Formula.Sum(List.of(), tokens));
+                && (transition.takes().size() > 1 || !transition.guard().isEmpty());
     }
 }

@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import org.reachline.model.Configuration;
 import org.reachline.model.Instance;
+import org.reachline.model.TokenCondition;
 import org.reachline.model.Transition;
 import org.reachline.model.canonical.Hashes;
 import org.reachline.model.task.Task;
@@ -51,9 +52,9 @@ final class ModuleHashes {
             long sources = 0;
             for (int number : instances.get(index).transitions()) {
                 Transition transition = configuration.transitions().get(number);
-                sources += transition.tests().stream()
-                        .filter(test -> test.place() != Transition.Test.NO_PLACE)
-                        .mapToLong(test -> byPlace[test.place()])
+                sources += transition
+                        .testedPlaces()
+                        .mapToLong(place -> byPlace[place])
                         .sum();
                 sources += transition.triggers().stream()
                         .flatMap(List::stream)
@@ -105,15 +106,29 @@ final class ModuleHashes {
         for (Transition.Put put : transition.puts()) {
             arcs += Hashes.of(requireNonNull(places.get(put.place())), put.weight());
         }
-        for (Transition.Test test : transition.tests()) {
-            Long own = places.get(test.place());
-            arcs += own == null
-                    ? (test.atLeast() ? 1 : Hashes.of(1))
-                    : Hashes.of(own, test.threshold(), test.atLeast() ? 1 : 0);
+        for (TokenCondition part : transition.guard()) {
+            arcs += of(part, places);
         }
         return Hashes.of(
                 arcs,
                 transition.triggers().size(),
                 (transition.needsAllTriggers() ? 1 : 0) + (transition.anytime() ? 2 : 0));
+    }
+
+    private static long of(TokenCondition condition, Map<Integer, Long> places) {
+        return switch (condition) {
+            case Transition.Test test -> {
+                Long own = places.get(test.place());
+                yield own == null
+                        ? (test.atLeast() ? 1 : Hashes.of(1))
+                        : Hashes.of(own, test.threshold(), test.atLeast() ? 1 : 0);
+            }
+            case TokenCondition.Junction junction ->
+                Hashes.of(
+                        junction.needsAll() ? 1 : 0,
+                        junction.operands().stream()
+                                .mapToLong(operand -> of(operand, places))
+                                .sum());
+        };
     }
 }

@@ -164,7 +164,12 @@ final class ComponentLayouts {
                         event.drivers().stream()
                                 .map(driver -> ofTransition[driver])
                                 .distinct();
-                    case Input.Condition condition -> Stream.of(ofPlace[condition.place()]);
+                    case Input.Condition condition ->
+                        condition
+                                .value()
+                                .places()
+                                .mapToObj(place -> ofPlace[place])
+                                .distinct();
                 })
                 .forEach(source -> signals.add(new int[] {source, family})));
         return new Hypergraph.Layer(present.keySet(), signals);

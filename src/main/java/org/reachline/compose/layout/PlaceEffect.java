@@ -12,7 +12,7 @@ public record PlaceEffect(int place, long least, long below, long change) {
         Map<Integer, PlaceEffect> effects = new TreeMap<>();
         transition.takes().forEach(take -> add(effects, take.place(), take.weight(), Long.MAX_VALUE, -take.weight()));
         transition.puts().forEach(put -> add(effects, put.place(), 0, Long.MAX_VALUE, put.weight()));
-        for (Transition.Test test : transition.tests()) {
+        for (Transition.Test test : transition.requiredTests()) {
             if (test.place() != Transition.Test.NO_PLACE) {
                 add(
                         effects,

@@ -10,7 +10,6 @@ import org.reachline.model.Configuration;
 import org.reachline.model.Model;
 import org.reachline.model.Rules;
 import org.reachline.model.Switch;
-import org.reachline.model.Transition;
 import org.reachline.semantics.space.SpaceLimitException;
 
 /**
@@ -64,13 +63,15 @@ final class PlaceLayouts {
         orders.add(ofUnits.arrange(HEURISTICS.get(heuristicsUsed++).order().apply(ofUnits)));
     }
 
-    /** Whether a model is one configuration with places, and without time, events, anytime transitions or concurrent firing. */
+    /** Whether a model is one configuration with places, and without time, events, anytime transitions, choices in guards or concurrent firing. */
     static boolean suit(Model model) {
         Configuration net = model.configurations().getFirst();
         return model.configurations().size() == 1
                 && model.rules().firing() == Rules.Firing.SINGLE
                 && !net.places().isEmpty()
-                && net.transitions().stream().allMatch(Transition::fallsDue)
+                && net.transitions().stream()
+                        .allMatch(transition ->
+                                transition.fallsDue() && transition.choices().isEmpty())
                 && Arrays.stream(net.clockStops()).allMatch(stop -> stop == 0);
     }
 

@@ -10,8 +10,7 @@ public record PlaceTransition(int index, List<PlaceEffect> effects) {
     /** Returns the transitions but for those that a test without a place disables for good. */
     static List<PlaceTransition> of(Configuration net) {
         return IntStream.range(0, net.transitions().size())
-                .filter(index -> net.transitions().get(index).tests().stream()
-                        .allMatch(test -> test.place() != Transition.Test.NO_PLACE || test.holds(new int[0])))
+                .filter(index -> net.transitions().get(index).passesIf(Transition.Test::mayEverHold))
                 .mapToObj(index -> new PlaceTransition(
                         index, PlaceEffect.of(net.transitions().get(index))))
                 .toList();

@@ -22,9 +22,8 @@ record TokenCeiling(long tokens) {
         long weight = 1;
         for (Configuration net : model.configurations()) {
             for (Transition transition : net.transitions()) {
-                for (Transition.Test test : transition.tests()) {
-                    threshold = Math.max(threshold, test.threshold());
-                }
+                threshold =
+                        transition.tests().mapToLong(Transition.Test::threshold).reduce(threshold, Math::max);
                 for (Transition.Take take : transition.takes()) {
                     threshold = Math.max(threshold, take.weight());
                 }

@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.reachline.model.TokenCondition;
 import org.reachline.model.Transition;
 import org.reachline.semantics.space.ComponentAction;
 import org.reachline.semantics.space.Input;
@@ -22,17 +23,22 @@ import org.reachline.semantics.space.Literal;
  * event input has on one level fires, and whether a tested place has enough tokens. It states each local move as a constraint on them.
  */
 final class CrossingSignals {
+    /** Stands for the value of a condition that no transition reads here. */
+    private static final int NOT_READ = -1;
+
     private final LevelWiring wiring;
     private final Constraints constraints;
     private final BitSet transitions;
     private final Map<List<Integer>, Integer> drivers = new HashMap<>();
-    private final Map<Input.Condition, Integer> conditions = new HashMap<>();
+    private final Map<Transition.Test, Integer> conditions = new HashMap<>();
     private final List<Integer> lastLevels = new ArrayList<>();
     private final Map<Integer, List<Shown>> shown = new HashMap<>();
 
     private final ListMultimap<Integer, Integer> raisedBy = ArrayListMultimap.create();
     private final ListMultimap<Integer, Integer> eventsOfLevel = ArrayListMultimap.create();
     private final Map<Input.Event, Integer> events = new HashMap<>();
+
+    private final Map<TokenCondition, Integer> values = new HashMap<>();
 
     private record Shown(int localPlace, int threshold, int signal) {}
 
@@ -101,17 +107,43 @@ final class CrossingSignals {
             int holds;
             switch (wiring.levels().get(level).component().inputs().get(literal.input())) {
                 case Input.Event event -> holds = events.computeIfAbsent(event, this::occurs);
-                case Input.Condition condition -> {
-                    Integer signal = conditions.get(condition);
-                    if (signal == null) {
+                case Input.Condition(TokenCondition condition) -> {
+                    holds = values.computeIfAbsent(condition, this::valueOf);
+                    if (holds == NOT_READ) {
                         return Constraints.FALSE;
                     }
-                    holds = constraints.signal(signal, true);
                 }
             }
             all = constraints.and(all, literal.holds() ? holds : constraints.not(holds));
         }
         return all;
+    }
+
+    private int valueOf(TokenCondition condition) {
+        return switch (condition) {
+            case Transition.Test test
+            when test.place() == Transition.Test.NO_PLACE -> test.mayEverHold() ? Constraints.TRUE : Constraints.FALSE;
+            case Transition.Test test -> {
+                Integer signal = conditions.get(hasTokens(test));
+                yield signal == null ? NOT_READ : constraints.signal(signal, test.atLeast());
+            }
+            case TokenCondition.Junction junction -> {
+                int value = junction.needsAll() ? Constraints.TRUE : Constraints.FALSE;
+                for (TokenCondition operand : junction.operands()) {
+                    int next = valueOf(operand);
+                    if (next == NOT_READ) {
+                        yield NOT_READ;
+                    }
+                    value = junction.needsAll() ? constraints.and(value, next) : constraints.or(value, next);
+                }
+                yield value;
+            }
+        };
+    }
+
+    /** A test and its opposite share one signal. */
+    private static Transition.Test hasTokens(Transition.Test test) {
+        return test.atLeast() ? test : test.negated();
     }
 
     private int occurs(Input.Event event) {
@@ -139,24 +171,28 @@ final class CrossingSignals {
         int reader = wiring.levelOfTransition(transition);
         for (List<Integer> trigger : wiring.transition(transition).neededTriggers()) {
             for (List<Integer> group : byLevel(trigger)) {
-                register(drivers, group, wiring.levelOfTransition(group.getFirst()), reader);
+                int owner = wiring.levelOfTransition(group.getFirst());
+                if (owner != reader) {
+                    register(drivers, group, owner, reader);
+                }
             }
         }
-        for (Transition.Test test : wiring.transition(transition).tests()) {
-            if (test.place() != Transition.Test.NO_PLACE) {
-                Input.Condition condition = new Input.Condition(test.place(), test.threshold());
-                register(conditions, condition, wiring.levelOfPlace(test.place()), reader);
+        for (TokenCondition part : wiring.transition(transition).guard()) {
+            // A choice that reads another level is one input, so its tests of the reader's own level are signals too.
+            if (part.places().anyMatch(place -> wiring.levelOfPlace(place) != reader)) {
+                part.tests()
+                        .filter(test -> test.place() != Transition.Test.NO_PLACE)
+                        .forEach(test ->
+                                register(conditions, hasTokens(test), wiring.levelOfPlace(test.place()), reader));
             }
         }
     }
 
     private <T> void register(Map<T, Integer> signals, T source, int owner, int reader) {
-        if (owner != reader) {
-            int signal = signals.computeIfAbsent(source, _ -> {
-                lastLevels.add(owner);
-                return lastLevels.size() - 1;
-            });
-            lastLevels.set(signal, Math.max(lastLevels.get(signal), reader));
-        }
+        int signal = signals.computeIfAbsent(source, _ -> {
+            lastLevels.add(owner);
+            return lastLevels.size() - 1;
+        });
+        lastLevels.set(signal, Math.max(lastLevels.get(signal), reader));
     }
 }

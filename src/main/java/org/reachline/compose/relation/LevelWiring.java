@@ -121,9 +121,7 @@ final class LevelWiring {
         BitSet support = new BitSet();
         transitions.stream().forEach(transition -> {
             support.set(levelOfTransition[transition]);
-            transition(transition).tests().stream()
-                    .filter(test -> test.place() != Transition.Test.NO_PLACE)
-                    .forEach(test -> support.set(levelOfPlace[test.place()]));
+            transition(transition).testedPlaces().forEach(place -> support.set(levelOfPlace[place]));
         });
         return support;
     }

@@ -2,6 +2,8 @@ package org.reachline.explore.witness;
 
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.stream.LongStream;
+import org.reachline.model.TokenCondition;
 import org.reachline.model.Transition;
 import org.reachline.states.symbolic.marking.Fields;
 import org.reachline.states.symbolic.marking.MarkingCodec;
@@ -30,8 +32,9 @@ final class Thresholds {
         for (int configuration = 0; configuration < codec.nets().size(); configuration++) {
             for (Transition transition :
                     codec.nets().get(configuration).configuration().transitions()) {
-                if (transition.takes().stream().anyMatch(take -> take.weight() >= MANY_TOKENS)
-                        || transition.tests().stream().anyMatch(test -> test.threshold() >= MANY_TOKENS)) {
+                boolean waitsForMany = transition.takes().stream().anyMatch(take -> take.weight() >= MANY_TOKENS)
+                        || transition.tests().anyMatch(test -> test.threshold() >= MANY_TOKENS);
+                if (waitsForMany && transition.passesIf(Transition.Test::mayEverHold)) {
                     aims.add(new Aim(configuration, transition));
                 }
             }
@@ -67,13 +70,24 @@ final class Thresholds {
         for (Transition.Take take : aim.transition().takes()) {
             shortfall += Math.max(0, take.weight() - fields.tokens(key, 0, take.place()));
         }
-        for (Transition.Test test : aim.transition().tests()) {
-            if (test.place() != Transition.Test.NO_PLACE) {
-                long lack = (long) test.threshold() - fields.tokens(key, 0, test.place());
-                shortfall += Math.max(0, test.atLeast() ? lack : 1 - lack);
-            }
+        for (TokenCondition part : aim.transition().guard()) {
+            shortfall += shortfall(part, fields, key);
         }
         reached |= shortfall == 0;
         return (int) Math.min(shortfall, Integer.MAX_VALUE / 2);
+    }
+
+    private static long shortfall(TokenCondition condition, Fields fields, int[] key) {
+        return switch (condition) {
+            case Transition.Test test when test.place() == Transition.Test.NO_PLACE -> test.mayEverHold() ? 0 : USELESS;
+            case Transition.Test test -> {
+                long lack = (long) test.threshold() - fields.tokens(key, 0, test.place());
+                yield Math.max(0, test.atLeast() ? lack : 1 - lack);
+            }
+            case TokenCondition.Junction junction -> {
+                LongStream parts = junction.operands().stream().mapToLong(operand -> shortfall(operand, fields, key));
+                yield junction.needsAll() ? parts.sum() : parts.min().orElseThrow();
+            }
+        };
     }
 }

@@ -11,6 +11,7 @@ import java.util.stream.IntStream;
 import org.reachline.model.Configuration;
 import org.reachline.model.Formula;
 import org.reachline.model.Instance;
+import org.reachline.model.TokenCondition;
 import org.reachline.model.Transition;
 import org.reachline.model.canonical.TaskOrder.NetOrder;
 
@@ -124,13 +125,23 @@ final class NetGraph {
         for (Transition.Put put : transition.puts()) {
             graph.addEdge(vertex, places[put.place()], Role.PUT.hash(put.weight()));
         }
-        for (Transition.Test test : transition.tests()) {
-            int tested = test.place() == Transition.Test.NO_PLACE ? root : places[test.place()];
-            graph.addEdge(vertex, tested, Role.TEST.hash(test.atLeast() ? test.threshold() : ~test.threshold()));
-        }
+        transition.guard().forEach(part -> addCondition(vertex, part));
         for (List<Integer> drivers : transition.triggers()) {
             int trigger = addPart(vertex, Role.TRIGGER.hash());
             drivers.forEach(driver -> graph.addEdge(trigger, transitions[driver], Role.SOURCE.hash()));
+        }
+    }
+
+    private void addCondition(int parent, TokenCondition condition) {
+        switch (condition) {
+            case Transition.Test test -> {
+                int tested = test.place() == Transition.Test.NO_PLACE ? root : places[test.place()];
+                graph.addEdge(parent, tested, Role.TEST.hash(test.atLeast() ? test.threshold() : ~test.threshold()));
+            }
+            case TokenCondition.Junction junction -> {
+                int vertex = addPart(parent, (junction.needsAll() ? Role.AND : Role.OR).hash());
+                junction.operands().forEach(operand -> addCondition(vertex, operand));
+            }
         }
     }
 

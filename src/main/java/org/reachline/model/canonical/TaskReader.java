@@ -17,6 +17,7 @@ import org.reachline.model.Model;
 import org.reachline.model.Place;
 import org.reachline.model.Rules;
 import org.reachline.model.Switch;
+import org.reachline.model.TokenCondition;
 import org.reachline.model.Transition;
 import org.reachline.model.task.Task;
 import org.reachline.platform.store.NumberReader;
@@ -78,12 +79,18 @@ final class TaskReader {
                 Placeholder.TRANSITION.of(configuration, transitions++),
                 in.readList(() -> new Transition.Take(in.readInt(), in.readInt(), in.readLong(), readLatest())),
                 in.readList(() -> new Transition.Put(in.readInt(), in.readInt())),
-                in.readList(
-                        () -> new Transition.Test(readIndexOr(Transition.Test.NO_PLACE), in.readInt(), in.readFlag())),
+                in.readList(this::readCondition),
                 in.readList(this::readIndexes),
                 in.readFlag(),
                 in.readFlag(),
                 Location.NONE);
+    }
+
+    private TokenCondition readCondition() {
+        int start = in.readInt();
+        return start == 0
+                ? new TokenCondition.Junction(in.readFlag(), in.readList(this::readCondition))
+                : new Transition.Test(start == 1 ? Transition.Test.NO_PLACE : start - 2, in.readInt(), in.readFlag());
     }
 
     private Instance readInstance() {

@@ -10,6 +10,7 @@ import org.reachline.model.Invariant;
 import org.reachline.model.Model;
 import org.reachline.model.Rules;
 import org.reachline.model.Switch;
+import org.reachline.model.TokenCondition;
 import org.reachline.model.Transition;
 import org.reachline.model.canonical.TaskOrder.NetOrder;
 import org.reachline.model.task.Task;
@@ -21,7 +22,7 @@ final class TaskWriter {
      * Changes whenever the bytes of a task or their meaning do, and whenever a wrong answer is corrected: results and
      * checkpoints are kept under these bytes.
      */
-    static final int FORMAT_VERSION = 4;
+    static final int FORMAT_VERSION = 5;
 
     static final int NOT = 0;
     static final int AND = 1;
@@ -95,18 +96,25 @@ final class TaskWriter {
                 .writeUnordered(
                         transition.puts(),
                         (put, part) -> part.write(places.canonical(put.place())).write(put.weight()))
-                .writeUnordered(
-                        transition.tests(),
-                        (test, part) -> part.write(
-                                        test.place() == Transition.Test.NO_PLACE
-                                                ? 0
-                                                : places.canonical(test.place()) + 1)
-                                .write(test.threshold())
-                                .write(test.atLeast()))
+                .writeUnordered(transition.guard(), (condition, part) -> writeCondition(condition, places, part))
                 .writeUnordered(
                         transition.triggers(), (drivers, part) -> part.writeList(sorted(drivers, order.transitions())))
                 .write(needsAllOfSeveral(transition))
                 .write(transition.anytime());
+    }
+
+    /** A junction starts with 0, a test without a place with 1, and any other test with 2 more than its place. */
+    private static void writeCondition(TokenCondition condition, Permutation places, NumberWriter out) {
+        switch (condition) {
+            case Transition.Test test ->
+                out.write(test.place() == Transition.Test.NO_PLACE ? 1 : places.canonical(test.place()) + 2)
+                        .write(test.threshold())
+                        .write(test.atLeast());
+            case TokenCondition.Junction junction ->
+                out.write(0)
+                        .write(junction.needsAll())
+                        .writeUnordered(junction.operands(), (operand, part) -> writeCondition(operand, places, part));
+        }
     }
 
     private static void writeSwitch(Switch change, TaskOrder order, NumberWriter out) {

@@ -98,7 +98,7 @@ public record TimeScale(long unit) {
                 transition.name(),
                 takes,
                 transition.puts(),
-                transition.tests(),
+                transition.guard(),
                 transition.triggers(),
                 transition.needsAllTriggers(),
                 transition.anytime(),

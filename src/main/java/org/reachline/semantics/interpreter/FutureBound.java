@@ -56,7 +56,7 @@ public final class FutureBound {
                     && transition.takes().stream()
                             .allMatch(take ->
                                     most[take.place()] >= take.weight() && earliest[take.place()] <= take.latest())
-                    && transition.tests().stream().allMatch(test -> test.holds(fewest) || test.holds(most));
+                    && transition.passesIf(test -> test.holds(fewest) || test.holds(most));
         }
 
         boolean allow(Formula formula, boolean value) {

@@ -66,7 +66,7 @@ record InstantCone(BitSet transitions, BitSet knownPlaces) {
     private static boolean mayEnable(Transition transition, State state, BitSet touched) {
         return transition.takes().stream()
                         .allMatch(take -> take.isOpen(state) || (touched.get(take.place()) && take.earliest() == 0))
-                && transition.tests().stream().allMatch(test -> test.mayHold(state.marking(), touched));
+                && transition.passesIf(test -> test.mayHold(state.marking(), touched));
     }
 
     private static InstantCone around(int seed, Configuration net, BitSet mayFire, SearchBudget budget) {
@@ -80,10 +80,7 @@ record InstantCone(BitSet transitions, BitSet knownPlaces) {
             for (int index : members.stream().toArray()) {
                 Transition member = all.get(index);
                 member.touchedPlaces().forEach(places::set);
-                member.tests().stream()
-                        .mapToInt(Transition.Test::place)
-                        .filter(place -> place != Transition.Test.NO_PLACE)
-                        .forEach(places::set);
+                member.testedPlaces().forEach(places::set);
                 member.triggers().stream()
                         .flatMap(List::stream)
                         .filter(mayFire::get)

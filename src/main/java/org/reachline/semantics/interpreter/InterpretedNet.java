@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.reachline.model.Configuration;
 import org.reachline.model.State;
+import org.reachline.model.TokenCondition;
 import org.reachline.model.Transition;
 import org.reachline.platform.failure.NoVerdictException;
 
@@ -19,7 +20,7 @@ final class InterpretedNet {
 
     // By transition. Arrays are several times quicker than lists until the code is compiled.
     private final Transition.Take[][] takes;
-    private final Transition.Test[][] tests;
+    private final TokenCondition[][] guards;
     private final int[][] followers;
 
     InterpretedNet(Configuration configuration) {
@@ -27,11 +28,11 @@ final class InterpretedNet {
         clockStops = configuration.clockStops();
         int count = configuration.transitions().size();
         takes = new Transition.Take[count][];
-        tests = new Transition.Test[count][];
+        guards = new TokenCondition[count][];
         ListMultimap<Integer, Integer> byDriver = ArrayListMultimap.create();
         for (int index = 0; index < count; index++) {
             takes[index] = transition(index).takes().toArray(new Transition.Take[0]);
-            tests[index] = transition(index).tests().toArray(new Transition.Test[0]);
+            guards[index] = transition(index).guard().toArray(new TokenCondition[0]);
             for (List<Integer> drivers : transition(index).triggers()) {
                 for (int driver : drivers) {
                     byDriver.put(driver, index);
@@ -56,8 +57,8 @@ final class InterpretedNet {
         return takes[transition];
     }
 
-    Transition.Test[] tests(int transition) {
-        return tests[transition];
+    TokenCondition[] guard(int transition) {
+        return guards[transition];
     }
 
     Transition transition(int index) {

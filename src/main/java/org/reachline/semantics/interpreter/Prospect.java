@@ -60,6 +60,6 @@ record Prospect(State state, BitSet unknown) {
                 return false;
             }
         }
-        return transition.tests().stream().allMatch(test -> test.mayHold(state.marking(), unknown));
+        return transition.passesIf(test -> test.mayHold(state.marking(), unknown));
     }
 }

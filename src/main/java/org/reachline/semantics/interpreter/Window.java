@@ -3,6 +3,7 @@ package org.reachline.semantics.interpreter;
 import java.util.List;
 import org.reachline.model.Rules;
 import org.reachline.model.State;
+import org.reachline.model.TokenCondition;
 import org.reachline.model.Transition;
 
 /** The waits, from {@code opens} to {@code closes} inclusive, after which a transition is feasible alone. */
@@ -24,8 +25,8 @@ record Window(long opens, long closes) {
                 closes = Math.min(closes, take.latest() - clock);
             }
         }
-        for (Transition.Test test : net.tests(transition)) {
-            if (!test.holds(state.marking())) {
+        for (TokenCondition part : net.guard(transition)) {
+            if (!part.holds(state.marking())) {
                 return NONE;
             }
         }

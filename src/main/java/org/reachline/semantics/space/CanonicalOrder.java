@@ -3,6 +3,7 @@ package org.reachline.semantics.space;
 import java.util.Comparator;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.reachline.model.TokenCondition;
 import org.reachline.model.Transition;
 import org.reachline.model.canonical.LabelledGraph;
 import org.reachline.semantics.space.LocalTransition.Trigger;
@@ -22,7 +23,8 @@ final class CanonicalOrder {
         PUT,
         TEST,
         CONDITION,
-        DRIVER
+        DRIVER,
+        JUNCTION
     }
 
     private static final long MIXER = 0x9E3779B97F4A7C15L;
@@ -65,10 +67,7 @@ final class CanonicalOrder {
         for (Transition.Put put : transition.puts()) {
             graph.addEdge(vertex, put.place(), label(Tag.PUT, put.weight()));
         }
-        for (Transition.Test test : transition.tests()) {
-            int place = test.place() == Transition.Test.NO_PLACE ? noPlace : test.place();
-            graph.addEdge(place, vertex, label(Tag.TEST, test.threshold(), test.atLeast() ? 1 : 0));
-        }
+        transition.tests().forEach(test -> connect(vertex, test));
         for (Literal condition : transition.conditions()) {
             graph.addEdge(firstInput + condition.input(), vertex, label(Tag.CONDITION, condition.holds() ? 1 : 0));
         }
@@ -78,6 +77,20 @@ final class CanonicalOrder {
             trigger.drivers().forEach(driver -> graph.addEdge(firstTransition + driver, junction, label(Tag.DRIVER)));
             if (trigger.input() != Trigger.NO_INPUT) {
                 graph.addEdge(firstInput + trigger.input(), junction, label(Tag.DRIVER));
+            }
+        }
+    }
+
+    private void connect(int reader, TokenCondition condition) {
+        switch (condition) {
+            case Transition.Test test -> {
+                int place = test.place() == Transition.Test.NO_PLACE ? noPlace : test.place();
+                graph.addEdge(place, reader, label(Tag.TEST, test.threshold(), test.atLeast() ? 1 : 0));
+            }
+            case TokenCondition.Junction junction -> {
+                int vertex = graph.addVertex(label(Tag.JUNCTION, junction.needsAll() ? 1 : 0));
+                graph.addEdge(vertex, reader, label(Tag.JUNCTION));
+                junction.operands().forEach(operand -> connect(vertex, operand));
             }
         }
     }

@@ -2,19 +2,20 @@ package org.reachline.semantics.space;
 
 import java.util.List;
 import org.reachline.model.State;
+import org.reachline.model.TokenCondition;
 import org.reachline.model.Transition;
 
 /**
  * A transition in its component's own indexes.
  *
- * @param tests of the component's own places
- * @param conditions the tests of other places
+ * @param tests the parts of its guard that read only the component's own places
+ * @param conditions the other parts
  * @param triggers must all be present: names joined by {@code or} form one trigger. Empty when spontaneous.
  */
 record LocalTransition(
         List<Transition.Take> takes,
         List<Transition.Put> puts,
-        List<Transition.Test> tests,
+        List<TokenCondition> tests,
         List<Literal> conditions,
         List<Trigger> triggers,
         boolean anytime) {
@@ -39,7 +40,7 @@ record LocalTransition(
                 return false;
             }
         }
-        for (Transition.Test test : tests) {
+        for (TokenCondition test : tests) {
             if (!test.holds(state.marking())) {
                 return false;
             }

@@ -2,6 +2,8 @@ package org.reachline.semantics.space;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.ImmutableList;
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Maps;
 import java.util.Comparator;
 import java.util.List;
@@ -11,6 +13,7 @@ import java.util.TreeSet;
 import org.reachline.model.Configuration;
 import org.reachline.model.Location;
 import org.reachline.model.Rules;
+import org.reachline.model.TokenCondition;
 import org.reachline.model.Transition;
 import org.reachline.semantics.space.LocalTransition.Trigger;
 
@@ -67,17 +70,45 @@ final class NetCutter {
                 .thenComparingInt(Transition.Test::threshold)
                 .thenComparing(Transition.Test::atLeast));
         Set<Literal> conditions = new TreeSet<>(Literal.ORDER);
-        for (Transition.Test test : transition.tests()) {
+        for (Transition.Test test : transition.requiredTests()) {
             if (test.place() == Transition.Test.NO_PLACE) {
                 tests.add(test);
             } else if (localPlaces.containsKey(test.place())) {
                 tests.add(new Transition.Test(own(test.place()), test.threshold(), test.atLeast()));
             } else {
-                conditions.add(new Literal(input(new Input.Condition(test.place(), test.threshold())), test.atLeast()));
+                Input hasTokens = new Input.Condition(test.atLeast() ? test : test.negated());
+                conditions.add(new Literal(input(hasTokens), test.atLeast()));
+            }
+        }
+        Set<TokenCondition> choices = new TreeSet<>(Comparator.comparing(TokenCondition::toString));
+        for (TokenCondition choice : transition.choices()) {
+            if (choice.places().allMatch(localPlaces::containsKey)) {
+                choices.add(sorted(choice.renumbered(this::own)));
+            } else {
+                conditions.add(new Literal(input(new Input.Condition(sorted(choice))), true));
             }
         }
         return new LocalTransition(
-                takes, puts, List.copyOf(tests), List.copyOf(conditions), triggers(transition), transition.anytime());
+                takes,
+                puts,
+                ImmutableList.copyOf(Iterables.concat(tests, choices)),
+                List.copyOf(conditions),
+                triggers(transition),
+                transition.anytime());
+    }
+
+    /** Returns a form that does not depend on the order in which its operands were written. */
+    private static TokenCondition sorted(TokenCondition condition) {
+        return condition instanceof TokenCondition.Junction junction
+                ? new TokenCondition.Junction(
+                        junction.needsAll(),
+                        junction.operands().stream()
+                                .map(NetCutter::sorted)
+                                .map(operand -> Map.entry(operand.toString(), operand))
+                                .sorted(Map.Entry.comparingByKey())
+                                .map(Map.Entry::getValue)
+                                .toList())
+                : condition;
     }
 
     private List<Trigger> triggers(Transition transition) {

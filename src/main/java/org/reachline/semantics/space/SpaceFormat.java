@@ -13,12 +13,17 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.reachline.model.State;
+import org.reachline.model.TokenCondition;
+import org.reachline.model.Transition;
 
 /** The stored form of a space and of its key. Written by hand since it is read on the way to every first answer. */
 final class SpaceFormat {
     private static final byte[] KIND_AND_VERSION = "space 2\n".getBytes(StandardCharsets.US_ASCII);
     private static final List<ComponentAction.Kind> KINDS =
             List.of(ComponentAction.Kind.START, ComponentAction.Kind.REACT, ComponentAction.Kind.WAIT);
+
+    /** Stands where a test has its place, and is no place. */
+    private static final int JUNCTION = Integer.MIN_VALUE;
 
     private SpaceFormat() {}
 
@@ -68,17 +73,28 @@ final class SpaceFormat {
             out.writeInt(put.place());
             out.writeInt(put.weight());
         });
-        writeList(out, transition.tests(), test -> {
-            out.writeInt(test.place());
-            out.writeInt(test.threshold());
-            out.writeBoolean(test.atLeast());
-        });
+        writeList(out, transition.tests(), test -> writeCondition(out, test));
         out.writeBoolean(transition.anytime());
         writeLiterals(out, transition.conditions());
         writeList(out, transition.triggers(), trigger -> {
             writeList(out, trigger.drivers(), out::writeInt);
             out.writeInt(trigger.input());
         });
+    }
+
+    private static void writeCondition(ByteArrayDataOutput out, TokenCondition condition) {
+        switch (condition) {
+            case Transition.Test test -> {
+                out.writeInt(test.place());
+                out.writeInt(test.threshold());
+                out.writeBoolean(test.atLeast());
+            }
+            case TokenCondition.Junction junction -> {
+                out.writeInt(JUNCTION);
+                out.writeBoolean(junction.needsAll());
+                writeList(out, junction.operands(), operand -> writeCondition(out, operand));
+            }
+        }
     }
 
     /** Lists only the marked places, since all others have a clock of 0. */

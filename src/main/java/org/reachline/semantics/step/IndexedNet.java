@@ -2,12 +2,14 @@ package org.reachline.semantics.step;
 
 import com.google.common.primitives.Ints;
 import java.util.ArrayDeque;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Deque;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.reachline.model.Configuration;
 import org.reachline.model.Rules;
+import org.reachline.model.TokenCondition;
 import org.reachline.model.Transition;
 import org.reachline.model.Transition.Take;
 import org.reachline.model.ordering.Orders;
@@ -24,6 +26,7 @@ public final class IndexedNet {
     private final Arcs[] arcs;
     private final boolean[] lingering;
     private final boolean[] anytime;
+    private final boolean hasChoices;
     private final Precedence forcing;
     private final int[] causalOrder;
     private final int[] causalRanks;
@@ -36,6 +39,7 @@ public final class IndexedNet {
             Take[] timedTakes,
             Transition.Put[] puts,
             Transition.Test[] tests,
+            TokenCondition.Junction[] choices,
             int[][] triggers,
             boolean needsAll) {
         static Arcs of(Transition transition) {
@@ -49,7 +53,8 @@ public final class IndexedNet {
                             .filter(take -> take.earliest() > 0 || take.hasDeadline())
                             .toArray(Take[]::new),
                     transition.puts().toArray(new Transition.Put[0]),
-                    transition.tests().toArray(new Transition.Test[0]),
+                    transition.requiredTests().toArray(new Transition.Test[0]),
+                    transition.choices().toArray(new TokenCondition.Junction[0]),
                     triggers,
                     transition.needsAllTriggers());
         }
@@ -57,6 +62,11 @@ public final class IndexedNet {
         boolean testsHold(int[] marking) {
             for (Transition.Test test : tests) {
                 if (!test.holds(marking)) {
+                    return false;
+                }
+            }
+            for (TokenCondition.Junction choice : choices) {
+                if (!choice.holds(marking)) {
                     return false;
                 }
             }
@@ -69,6 +79,7 @@ public final class IndexedNet {
         this.rules = rules;
         stops = configuration.clockStops();
         arcs = configuration.transitions().stream().map(Arcs::of).toArray(Arcs[]::new);
+        hasChoices = Arrays.stream(arcs).anyMatch(own -> own.choices().length > 0);
         lingering = new boolean[arcs.length];
         anytime = new boolean[arcs.length];
         for (int index = 0; index < arcs.length; index++) {
@@ -124,9 +135,9 @@ public final class IndexedNet {
         return spontaneous;
     }
 
-    /** Whether it is a place/transition net: each step is one transition, and no time passes. */
+    /** Whether it is a place/transition net: each step is one transition, no guard has a choice, and no time passes. */
     public boolean plain() {
-        return timedPlaces.length == 0 && spontaneous.length == arcs.length && !concurrent();
+        return timedPlaces.length == 0 && spontaneous.length == arcs.length && !concurrent() && !hasChoices;
     }
 
     /** Whether a step may start with several spontaneous transitions. */
@@ -136,12 +147,7 @@ public final class IndexedNet {
 
     /** Whether a transition passes its tests of unconnected conditions, which never change. */
     public boolean mayPassTests(int transition) {
-        for (Transition.Test test : arcs[transition].tests()) {
-            if (test.place() == Transition.Test.NO_PLACE && !test.holds(new int[0])) {
-                return false;
-            }
-        }
-        return true;
+        return transition(transition).passesIf(Transition.Test::mayEverHold);
     }
 
     /** Returns the arcs of a transition that have an interval. */

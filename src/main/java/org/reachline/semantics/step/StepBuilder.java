@@ -5,6 +5,7 @@ import java.util.BitSet;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import org.reachline.model.TokenCondition;
 import org.reachline.model.Transition;
 import org.reachline.model.Transition.Take;
 import org.reachline.platform.concurrent.Interruption;
@@ -89,15 +90,25 @@ final class StepBuilder {
     }
 
     boolean passesTests(int transition) {
-        for (Transition.Test test : net.arcs(transition).tests()) {
-            if (reads != null && test.place() != Transition.Test.NO_PLACE) {
-                reads.compared(test.place(), test.threshold());
+        IndexedNet.Arcs arcs = net.arcs(transition);
+        for (Transition.Test test : arcs.tests()) {
+            if (!passes(test)) {
+                return false;
             }
-            if (!test.holds(marking)) {
+        }
+        for (TokenCondition.Junction choice : arcs.choices()) {
+            if (!choice.holdsIf(this::passes)) {
                 return false;
             }
         }
         return true;
+    }
+
+    private boolean passes(Transition.Test test) {
+        if (reads != null && test.place() != Transition.Test.NO_PLACE) {
+            reads.compared(test.place(), test.threshold());
+        }
+        return test.holds(marking);
     }
 
     void push(int transition) {

@@ -60,7 +60,7 @@ public final class InstantTransitions {
 
     private boolean isEager(Transition transition) {
         return transition.fallsDue()
-                && transition.tests().isEmpty()
+                && transition.guard().isEmpty()
                 && transition.takes().size() <= 1
                 && transition.takes().stream().allMatch(take -> take.weight() == 1 && !mayWait(take));
     }

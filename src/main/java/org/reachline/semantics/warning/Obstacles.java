@@ -8,6 +8,7 @@ import java.util.stream.Stream;
 import org.reachline.model.Configuration;
 import org.reachline.model.Instance;
 import org.reachline.model.State;
+import org.reachline.model.TokenCondition;
 import org.reachline.model.Transition;
 
 /** Puts into words what keeps transitions from firing in one state. */
@@ -48,15 +49,26 @@ record Obstacles(Configuration configuration, State state) {
                 .anyMatch(transition -> transition.fallsDue()
                         && !isHopeless(transition)
                         && transition.takes().stream().allMatch(this::hasTokens)
-                        && transition.tests().stream().allMatch(test -> test.holds(state.marking())));
+                        && transition.passesIf(test -> test.holds(state.marking())));
     }
 
     /** Returns the places whose tests fail, for the transitions that {@link #of} explains. */
     Stream<Integer> awaitedPlaces(Instance instance) {
         return nearest(instance).stream()
-                .flatMap(transition -> transition.tests().stream())
-                .filter(test -> !test.holds(state.marking()))
+                .flatMap(transition -> transition.guard().stream())
+                .flatMap(this::failingTests)
                 .map(Transition.Test::place);
+    }
+
+    /** Returns the tests that make a condition fail. */
+    private Stream<Transition.Test> failingTests(TokenCondition condition) {
+        return condition.holds(state.marking())
+                ? Stream.empty()
+                : switch (condition) {
+                    case Transition.Test test -> Stream.of(test);
+                    case TokenCondition.Junction junction ->
+                        junction.operands().stream().flatMap(this::failingTests);
+                };
     }
 
     /** Returns the drivers of the transitions that {@link #of} explains. */
@@ -72,8 +84,7 @@ record Obstacles(Configuration configuration, State state) {
                 : !transition.spontaneous() && transition.triggers().stream().allMatch(List::isEmpty);
         return unreachableEvent
                 || transition.takes().stream().anyMatch(take -> state.clocks()[take.place()] > take.latest())
-                || transition.tests().stream()
-                        .anyMatch(test -> test.place() == Transition.Test.NO_PLACE && !test.holds(state.marking()));
+                || !transition.passesIf(Transition.Test::mayEverHold);
     }
 
     private List<Transition> nearest(Instance instance) {
@@ -97,10 +108,7 @@ record Obstacles(Configuration configuration, State state) {
                 needs.add(tokensIn(take.weight(), take.place()));
             }
         }
-        transition.tests().stream()
-                .filter(test -> !test.holds(state.marking()))
-                .map(this::condition)
-                .forEach(needs::add);
+        needs.addAll(unmet(transition.guard()));
         if (!transition.spontaneous()) {
             needs.add(transition.triggers().stream()
                     .map(this::event)
@@ -130,6 +138,22 @@ record Obstacles(Configuration configuration, State state) {
         return transition.anytime()
                 ? "is anytime, and does not set the line moving"
                 : "needs time to pass, which an urgent switch prevents";
+    }
+
+    /** Puts those of some conditions into words that fail. */
+    private List<String> unmet(List<TokenCondition> conditions) {
+        return conditions.stream()
+                .filter(condition -> !condition.holds(state.marking()))
+                .map(condition -> switch (condition) {
+                    case Transition.Test test -> condition(test);
+                    case TokenCondition.Junction junction -> {
+                        List<String> parts = unmet(junction.operands());
+                        yield parts.size() == 1
+                                ? parts.getFirst()
+                                : "(" + Phrases.list(parts, junction.needsAll() ? "and" : "or") + ")";
+                    }
+                })
+                .toList();
     }
 
     private String condition(Transition.Test test) {

@@ -101,7 +101,7 @@ public final class TimeLockProof {
     private void splitByConstantPlaces() {
         SetMultimap<Integer, Integer> thresholds = LinkedHashMultimap.create();
         members()
-                .flatMap(member -> member.tests().stream())
+                .flatMap(Transition::tests)
                 .forEach(test -> thresholds.putAll(
                         test.place(), List.of(0, test.place() == Transition.Test.NO_PLACE ? 0 : test.threshold())));
         members()
@@ -110,9 +110,8 @@ public final class TimeLockProof {
                 .forEach(thresholds::removeAll);
         Multimaps.asMap(thresholds)
                 .forEach((place, numbers) -> split(numbers.stream()
-                        .<Predicate<Transition>>map(tokens -> transition -> transition.tests().stream()
-                                .allMatch(test ->
-                                        test.place() != place || (tokens >= test.threshold()) == test.atLeast()))
+                        .<Predicate<Transition>>map(tokens -> transition ->
+                                transition.passesIf(test -> test.place() != place || test.holdsWith(tokens)))
                         .toList()));
     }
 
@@ -156,16 +155,11 @@ public final class TimeLockProof {
 
     /** Whether a transition may fire while a machine's token stays in some of its places. */
     private static boolean fits(Transition transition, Set<Integer> machine, Set<Integer> part) {
-        for (Transition.Test test : transition.tests()) {
-            boolean holdsIfEmpty = (0 >= test.threshold()) == test.atLeast();
-            boolean holdsIfMarked = (1 >= test.threshold()) == test.atLeast();
-            boolean mayHold =
-                    part.contains(test.place()) ? holdsIfMarked || (holdsIfEmpty && part.size() > 1) : holdsIfEmpty;
-            if (!mayHold && machine.contains(test.place())) {
-                return false;
-            }
-        }
-        return transition.touchedPlaces().allMatch(place -> part.contains(place) || !machine.contains(place));
+        Predicate<Transition.Test> mayHold = test -> part.contains(test.place())
+                ? test.holdsWith(1) || (test.holdsWith(0) && part.size() > 1)
+                : test.holdsWith(0) || !machine.contains(test.place());
+        return transition.passesIf(mayHold)
+                && transition.touchedPlaces().allMatch(place -> part.contains(place) || !machine.contains(place));
     }
 
     /** Keeps what can repeat in one of some cases, which between them cover every loop. */

@@ -91,7 +91,8 @@ public final class Ceilings {
         for (Transition transition : nets.get(configuration).configuration().transitions()) {
             transition.takes().forEach(take -> add(first + take.place(), take.weight()));
             transition.puts().forEach(put -> add(first + put.place(), put.weight()));
-            transition.tests().stream()
+            transition
+                    .tests()
                     .filter(test -> test.place() != Transition.Test.NO_PLACE)
                     .forEach(test -> add(first + test.place(), test.threshold()));
         }

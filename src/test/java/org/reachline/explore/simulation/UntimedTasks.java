@@ -47,7 +47,7 @@ final class UntimedTasks {
                         .map(take -> new Transition.Take(take.place(), take.weight(), 0, Transition.Take.INFINITY))
                         .toList(),
                 transition.puts(),
-                transition.tests(),
+                transition.guard(),
                 transition.triggers(),
                 transition.needsAllTriggers(),
                 false,

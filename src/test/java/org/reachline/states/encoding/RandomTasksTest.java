@@ -13,6 +13,7 @@ import org.reachline.states.encoding.field.FieldGraphs;
 import org.reachline.states.encoding.part.PartGraphs;
 import org.reachline.states.encoding.probe.Probe;
 import org.reachline.states.graph.StateGraph;
+import org.reachline.testing.DenseModels;
 import org.reachline.testing.PlainExplorer;
 import org.reachline.testing.RandomModels;
 
@@ -62,6 +63,26 @@ class RandomTasksTest {
             }
         }
         assertThat(tabled).isGreaterThan(SEEDS / 2);
+    }
+
+    @Test
+    void bothAgreeWhereGuardsHaveChoices() {
+        int tabled = 0;
+        for (int seed = 0; seed < 8 * SEEDS; seed += 2) {
+            Task task = DenseModels.sampleWithChoices(seed).task();
+            if (PackedGraphs.canPack(task)) {
+                Nets nets = new Nets(task);
+                GraphSearch.run(task, new FieldGraphs(nets).compact(widths(task, 0)), seed)
+                        .assertAgreesWithInterpreter(task, "fields, seed " + seed);
+                Optional<PartGraphs.Found> found = new PartGraphs(nets, Store.NONE).find(widths(task, 0));
+                if (found.isPresent()) {
+                    tabled++;
+                    GraphSearch.run(task, found.get().graph(), seed)
+                            .assertAgreesWithInterpreter(task, "tables, seed " + seed);
+                }
+            }
+        }
+        assertThat(tabled).isGreaterThan(SEEDS / 4);
     }
 
     @Test

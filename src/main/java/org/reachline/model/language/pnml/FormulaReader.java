@@ -11,7 +11,6 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import javax.xml.stream.XMLStreamException;
 import org.reachline.model.Claim;
 import org.reachline.model.Configuration;
@@ -157,19 +156,8 @@ public final class FormulaReader {
 
     private Formula enabled(Element element) {
         Transition transition = named(element, "transition", transitions);
-        budget.spend(1 + transition.takes().size() + transition.tests().size(), element.location());
-        return new Formula.And(Stream.concat(
-                        transition.takes().stream().map(take -> compare(take.place(), true, take.weight())),
-                        transition.tests().stream()
-                                .map(test -> compare(test.place(), test.atLeast(), test.threshold())))
-                .toList());
-    }
-
-    private static Formula compare(int place, boolean atLeast, int tokens) {
-        return new Formula.Comparison(
-                new Formula.Sum(List.of(place), 0),
-                atLeast ? Formula.Relation.AT_LEAST : Formula.Relation.LESS,
-                new Formula.Sum(List.of(), tokens));
+        budget.spend(1 + transition.takes().size() + transition.guard().size(), element.location());
+        return transition.enabling();
     }
 
     private Formula.Sum sum(Element element) {

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.reachline.model.Location;
+import org.reachline.model.TokenCondition;
 import org.reachline.model.Transition;
 import org.reachline.model.language.diagnostic.ModelException;
 
@@ -73,7 +74,7 @@ final class TransitionNode {
 
     /** A capacity becomes a test: the marking after firing must fit. */
     Transition build(List<PlaceNode> places) {
-        List<Transition.Test> allTests = new ArrayList<>(tests);
+        List<TokenCondition> allTests = new ArrayList<>(tests);
         puts.forEach((place, weight) -> {
             int capacity = places.get(place).capacity();
             int gain = weight - takes.getOrDefault(place, 0);

@@ -19,7 +19,14 @@ record ExpressionParser(Tokens tokens) {
             ">", Formula.Relation.GREATER);
 
     Expression formula() {
-        return disjunction(0);
+        return implication(0);
+    }
+
+    private Expression implication(int depth) {
+        Expression premise = disjunction(depth);
+        return tokens.accept("implies")
+                ? new Expression.Or(List.of(new Expression.Not(premise), implication(depth + 1)))
+                : premise;
     }
 
     private Expression disjunction(int depth) {
@@ -38,7 +45,7 @@ record ExpressionParser(Tokens tokens) {
             return new Expression.Not(unary(depth + 1));
         }
         if (tokens.accept("(")) {
-            Expression inner = disjunction(depth + 1);
+            Expression inner = implication(depth + 1);
             tokens.expect(")");
             return inner;
         }

@@ -1,6 +1,7 @@
 package org.reachline.model.language.syntax;
 
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A declaration inside a module or configuration. */
@@ -32,8 +33,8 @@ public sealed interface Member {
     /** Occurs when any of its sources does. */
     record EventOutput(Name name, List<Reference> sources) implements Output {}
 
-    /** Has the value of its test. */
-    record ConditionOutput(Name name, Test test) implements Output {}
+    /** Has the value of its condition. */
+    record ConditionOutput(Name name, Condition value) implements Output {}
 
     /** A place with its initial tokens. */
     record Place(Name name, Operand tokens) implements Named {}
@@ -43,7 +44,7 @@ public sealed interface Member {
             Name name,
             List<Arc> takes,
             List<Arc> puts,
-            List<Test> tests,
+            Condition guard,
             List<Name> triggers,
             boolean needsAllTriggers,
             boolean anytime)
@@ -79,6 +80,29 @@ public sealed interface Member {
             Operand earliest,
             @Nullable Operand latest) {}
 
+    /** A guard, or the value of a condition output. */
+    sealed interface Condition {
+        default Stream<Test> tests() {
+            return switch (this) {
+                case Test test -> Stream.of(test);
+                case Junction junction -> junction.parts().stream().flatMap(Condition::tests);
+            };
+        }
+    }
+
+    /** Parts joined by {@code and} or by {@code or}. None of them is joined by the same word. */
+    record Junction(boolean needsAll, List<Condition> parts) implements Condition {
+        static Junction of(boolean needsAll, List<Condition> parts) {
+            return new Junction(
+                    needsAll,
+                    parts.stream()
+                            .flatMap(part -> part instanceof Junction inner && inner.needsAll == needsAll
+                                    ? inner.parts.stream()
+                                    : Stream.of(part))
+                            .toList());
+        }
+    }
+
     /** {@code subject >= threshold}, or its opposite. The threshold is null where none is written. */
-    record Test(Reference subject, @Nullable Operand threshold, boolean positive) {}
+    record Test(Reference subject, @Nullable Operand threshold, boolean positive) implements Condition {}
 }

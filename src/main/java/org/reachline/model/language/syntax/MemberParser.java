@@ -54,7 +54,7 @@ record MemberParser(Tokens tokens) {
     private Member output() {
         return switch (signal()) {
             case EVENT -> new Member.EventOutput(nameBefore("="), tokens.separated("or", tokens::reference));
-            case CONDITION -> new Member.ConditionOutput(nameBefore("="), new TransitionParser(tokens).test());
+            case CONDITION -> new Member.ConditionOutput(nameBefore("="), new GuardParser(tokens).guard());
         };
     }
 

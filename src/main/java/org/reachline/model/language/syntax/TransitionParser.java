@@ -2,7 +2,6 @@ package org.reachline.model.language.syntax;
 
 import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.Stream;
 import org.reachline.model.language.diagnostic.ModelException;
 
 /** Parses a transition, with its arcs and tests. */
@@ -13,17 +12,14 @@ record TransitionParser(Tokens tokens) {
         List<Member.Arc> takes = arcs(true);
         tokens.expect("->");
         List<Member.Arc> puts = arcs(false);
-        List<Member.Test> tests = tokens.accept("when") ? tokens.separated("and", this::test) : List.of();
-        if (tokens.at("or")) {
-            throw new ModelException(
-                    tokens.location(), "tests are joined only by 'and'; for 'or', write two transitions");
-        }
+        Member.Condition guard =
+                tokens.accept("when") ? new GuardParser(tokens).guard() : new Member.Junction(true, List.of());
         if (anytime && tokens.at("on")) {
             throw new ModelException(
                     tokens.location(), "an 'anytime' transition is spontaneous, so it cannot have 'on'");
         }
         if (!tokens.accept("on")) {
-            return new Member.Transition(name, takes, puts, tests, List.of(), false, anytime);
+            return new Member.Transition(name, takes, puts, guard, List.of(), false, anytime);
         }
         List<Name> triggers = new ArrayList<>(List.of(tokens.name()));
         boolean needsAll = tokens.at("and");
@@ -36,20 +32,7 @@ record TransitionParser(Tokens tokens) {
         if (tokens.at("when")) {
             throw new ModelException(tokens.location(), "'when' must come before 'on'");
         }
-        return new Member.Transition(name, takes, puts, tests, triggers, needsAll, false);
-    }
-
-    Member.Test test() {
-        boolean positive = !tokens.accept("not");
-        Reference subject = tokens.reference();
-        if (positive && (tokens.at(">=") || tokens.at("<"))) {
-            boolean atLeast = tokens.take().is(">=");
-            return new Member.Test(subject, new NumberParser(tokens).number(), atLeast);
-        }
-        if (Stream.of(">=", "<", ">", "<=", "==", "!=", "=").anyMatch(tokens::at)) {
-            throw new ModelException(tokens.location(), "a test is written 'p', 'not p', 'p >= k' or 'p < k'");
-        }
-        return new Member.Test(subject, null, positive);
+        return new Member.Transition(name, takes, puts, guard, triggers, needsAll, false);
     }
 
     private List<Member.Arc> arcs(boolean timed) {

@@ -55,7 +55,7 @@ final class BlockChecker {
     private void transition(Member.Transition transition) {
         arcs(transition.takes());
         arcs(transition.puts());
-        transition.tests().forEach(resolver::test);
+        transition.guard().tests().forEach(resolver::test);
         transition.triggers().forEach(trigger -> resolver.event(new Reference(List.of(trigger))));
     }
 
@@ -78,7 +78,7 @@ final class BlockChecker {
     private void output(Member.Output output) {
         switch (output) {
             case Member.EventOutput event -> event.sources().forEach(resolver::event);
-            case Member.ConditionOutput condition -> resolver.test(condition.test());
+            case Member.ConditionOutput condition -> condition.value().tests().forEach(resolver::test);
         }
     }
 

@@ -64,7 +64,8 @@ public record Definitions(Map<Title, Definition> blocks, Definition outside) {
                     transition.takes().stream().map(take -> take.weight() + " * " + place.apply(take.place()));
             Stream<String> puts =
                     transition.puts().stream().map(put -> put.weight() + " * " + place.apply(put.place()));
-            Stream<String> tests = transition.tests().stream()
+            Stream<String> tests = transition
+                    .tests()
                     .map(test -> " when " + place.apply(test.place()) + (test.atLeast() ? " >= " : " < ")
                             + test.threshold());
             statements.put(

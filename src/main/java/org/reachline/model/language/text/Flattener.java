@@ -44,7 +44,7 @@ final class Flattener {
             transitions.add(transition(scope, transition));
         }
         for (Member.Invariant invariant : scope.block.invariants.values()) {
-            Formula formula = new Formulas(scope).flatten(invariant.formula());
+            Formula formula = new Formulas(scope, signals::output).flatten(invariant.formula());
             invariants.add(new Invariant(
                     scope.prefix + invariant.name().text(),
                     formula,
@@ -59,7 +59,7 @@ final class Flattener {
                 transform(
                         declared.puts(),
                         arc -> new Transition.Put(scope.place(arc.place()), scope.value(arc.weight()))),
-                transform(declared.tests(), test -> signals.test(scope, test)),
+                signals.condition(scope, declared.guard()).conjuncts(),
                 transform(declared.triggers(), name -> signals.drivers(scope, new Reference(List.of(name)))),
                 declared.needsAllTriggers(),
                 declared.anytime(),

@@ -2,34 +2,51 @@ package org.reachline.model.language.text;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
+import java.util.function.BiFunction;
 import java.util.function.Function;
 import org.reachline.model.Formula;
 import org.reachline.model.language.syntax.Expression;
+import org.reachline.model.language.syntax.Name;
 import org.reachline.model.language.syntax.Operand;
 import org.reachline.model.language.syntax.Reference;
 
-/** Resolves the paths and parameters of checked formulas that stand in one scope. */
-record Formulas(InstanceScope scope) {
+/**
+ * Resolves the paths and parameters of checked formulas that stand in one scope.
+ *
+ * @param outputs gives the value of an instance's condition output
+ */
+record Formulas(InstanceScope scope, BiFunction<InstanceScope, Name, Formula> outputs) {
     Formula flatten(Expression expression) {
-        return flatten(expression, this::sum);
+        return flatten(expression, this::sum, this::output);
     }
 
-    static Formula flatten(Expression expression, Function<List<Operand>, Formula.Sum> sum) {
+    /** A path alone means a place, unless {@code output} has a value for it. */
+    static Formula flatten(
+            Expression expression,
+            Function<List<Operand>, Formula.Sum> sum,
+            Function<Reference, Optional<Formula>> output) {
+        Function<Expression, Formula> inner = part -> flatten(part, sum, output);
         return switch (expression) {
-            case Expression.Not not -> new Formula.Not(flatten(not.operand(), sum));
+            case Expression.Not not -> new Formula.Not(inner.apply(not.operand()));
             case Expression.And and ->
-                new Formula.And(
-                        and.parts().stream().map(part -> flatten(part, sum)).toList());
+                new Formula.And(and.parts().stream().map(inner).toList());
             case Expression.Or or ->
-                new Formula.Or(
-                        or.parts().stream().map(part -> flatten(part, sum)).toList());
-            case Expression.Marked marked ->
-                new Formula.Comparison(
-                        sum.apply(List.of(marked.place())), Formula.Relation.AT_LEAST, new Formula.Sum(List.of(), 1));
+                new Formula.Or(or.parts().stream().map(inner).toList());
+            case Expression.Marked(Reference path) ->
+                output.apply(path)
+                        .orElseGet(() -> new Formula.Comparison(
+                                sum.apply(List.of(path)), Formula.Relation.AT_LEAST, new Formula.Sum(List.of(), 1)));
             case Expression.Comparison comparison ->
                 new Formula.Comparison(
                         sum.apply(comparison.left()), comparison.relation(), sum.apply(comparison.right()));
         };
+    }
+
+    private Optional<Formula> output(Reference path) {
+        return scope.owner(path)
+                .filter(instance -> !instance.block.places.has(path.last()))
+                .map(instance -> outputs.apply(instance, path.last()));
     }
 
     private Formula.Sum sum(List<Operand> operands) {

@@ -2,6 +2,7 @@ package org.reachline.model.language.text;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
 import org.reachline.model.language.diagnostic.LimitedTotal;
 import org.reachline.model.language.syntax.Member;
@@ -91,11 +92,19 @@ final class InstanceScope {
     }
 
     int place(Reference path) {
+        return owner(path).orElseThrow().place(path.last());
+    }
+
+    /** Returns the instance that all but the last name of a path lead down to, if there is one. */
+    Optional<InstanceScope> owner(Reference path) {
         InstanceScope scope = this;
-        for (int index = 0; index < path.parts().size() - 1; index++) {
-            scope = scope.child(path.parts().get(index));
+        for (Name instance : path.parts().subList(0, path.parts().size() - 1)) {
+            if (!scope.block.instances.has(instance)) {
+                return Optional.empty();
+            }
+            scope = scope.child(instance);
         }
-        return scope.place(path.last());
+        return Optional.of(scope);
     }
 
     int transition(Name transition) {

@@ -61,6 +61,10 @@ final class MemberBlock {
         namespace.declare(member.name(), member);
     }
 
+    boolean hasConditionOutput(Name output) {
+        return outputs.has(output) && outputs.get(output) instanceof Member.ConditionOutput;
+    }
+
     /** Returns the value of a number in an instance of this block. A parameter hides a constant of its name. */
     int value(Operand number, List<Integer> arguments) {
         return number instanceof Numeral literal
@@ -88,9 +92,7 @@ final class MemberBlock {
             elements += elementsIn(transition.takes())
                     + elementsIn(transition.puts())
                     + transition.triggers().size();
-            for (Member.Test test : transition.tests()) {
-                elements += 1 + termsIn(test.threshold());
-            }
+            elements += elementsIn(transition.guard());
         }
         for (Member.Place place : places.values()) {
             elements += termsIn(place.tokens());
@@ -98,8 +100,7 @@ final class MemberBlock {
         for (Member.Output output : outputs.values()) {
             elements += switch (output) {
                 case Member.EventOutput event -> event.sources().size();
-                case Member.ConditionOutput condition ->
-                    termsIn(condition.test().threshold());
+                case Member.ConditionOutput condition -> elementsIn(condition.value()) - 1;
             };
         }
         for (Member.Instance instance : instances.values()) {
@@ -129,6 +130,13 @@ final class MemberBlock {
             elements += 1 + termsIn(arc.weight()) + termsIn(arc.earliest()) + termsIn(arc.latest());
         }
         return elements;
+    }
+
+    private static long elementsIn(Member.Condition condition) {
+        return condition
+                .tests()
+                .mapToLong(test -> 1 + termsIn(test.threshold()))
+                .sum();
     }
 
     private static long termsIn(@Nullable Operand number) {

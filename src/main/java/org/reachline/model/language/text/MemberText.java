@@ -50,7 +50,7 @@ final class MemberText {
             case Member.EventOutput output ->
                 Map.entry("output event " + output.name().text(), " = " + sorted(output.sources(), this::path, " or "));
             case Member.ConditionOutput output ->
-                Map.entry("output condition " + output.name().text(), " = " + test(output.test()));
+                Map.entry("output condition " + output.name().text(), " = " + condition(output.value()));
             case Member.Place place ->
                 Map.entry("place " + local(place.name()), unless(" = 0", " = " + number(place.tokens())));
             case Member.Transition transition ->
@@ -108,7 +108,7 @@ final class MemberText {
         return (transition.anytime() ? " (anytime)" : "")
                 + (" : " + sorted(transition.takes(), this::arc, " + ")).stripTrailing()
                 + (" -> " + sorted(transition.puts(), this::arc, " + ")).stripTrailing()
-                + unless(" when ", " when " + sorted(transition.tests(), this::test, " and "))
+                + unless(" when ", " when " + condition(transition.guard()))
                 + unless(
                         " on ",
                         " on "
@@ -123,6 +123,17 @@ final class MemberText {
         return unless("1 * ", number(arc.weight()) + " * ")
                 + local(arc.place())
                 + unless("[0, inf]", "[" + number(arc.earliest()) + ", " + latest + "]");
+    }
+
+    private String condition(Member.Condition condition) {
+        return switch (condition) {
+            case Member.Test test -> test(test);
+            case Member.Junction(boolean needsAll, List<Member.Condition> parts) ->
+                sorted(
+                        parts,
+                        part -> part instanceof Member.Junction ? "(" + condition(part) + ")" : condition(part),
+                        needsAll ? " and " : " or ");
+        };
     }
 
     private String test(Member.Test test) {

@@ -30,6 +30,10 @@ public final class ModelBuilder {
     private final List<Declaration.Allow> allows = new ArrayList<>();
     private final List<Declaration.Deny> denials = new ArrayList<>();
     private final List<OpenInput> openInputs = new ArrayList<>();
+
+    /** For each configuration. */
+    private final List<Signals> wirings = new ArrayList<>();
+
     private final LimitedTotal budget = new LimitedTotal(Limit.ELEMENTS);
 
     public void add(Declaration declaration) {
@@ -62,17 +66,18 @@ public final class ModelBuilder {
             Signals signals = new Signals(root, budget);
             openInputs.addAll(signals.openInputs(nets.size()));
             roots.declare(block.name, root);
+            wirings.add(signals);
             nets.add(new Flattener(root, signals).flatten());
         }
         List<Switch> changes = switches.values().stream()
-                .map(new Switches(modules, roots, budget)::flatten)
+                .map(new Switches(modules, roots, wirings, budget)::flatten)
                 .toList();
         return new Model(nets, changes, rules, settings.initial(blocks));
     }
 
     /** Returns the model's own properties, or if there is a query, only that. */
     public List<Property> properties(Model model, @Nullable String query) {
-        PropertyResolver resolver = new PropertyResolver(model, constants);
+        PropertyResolver resolver = new PropertyResolver(model, constants, wirings);
         List<Property> own = properties.values().stream().map(resolver::resolve).toList();
         return query == null ? own : List.of(resolver.query(query));
     }

@@ -39,12 +39,12 @@ final class NumberChecker {
         for (Member.Transition transition : block.transitions.values()) {
             transition.takes().forEach(arc -> check(arc, use, user));
             transition.puts().forEach(arc -> check(arc, use, user));
-            transition.tests().forEach(test -> checkRange(test.threshold(), use));
+            transition.guard().tests().forEach(test -> checkRange(test.threshold(), use));
         }
         block.places.values().forEach(place -> checkRange(place.tokens(), use));
         for (Member.Output output : block.outputs.values()) {
             if (output instanceof Member.ConditionOutput condition) {
-                checkRange(condition.test().threshold(), use);
+                condition.value().tests().forEach(test -> checkRange(test.threshold(), use));
             }
         }
         for (Member.Instance instance : block.instances.values()) {

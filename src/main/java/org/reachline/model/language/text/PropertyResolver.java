@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -40,17 +41,22 @@ public final class PropertyResolver {
 
     private final List<Configuration> configurations;
     private final Constants constants;
+
+    /** For each configuration, or empty if the model has none. */
+    private final List<Signals> signals;
+
     private final LimitedTotal budget = new LimitedTotal(Limit.ELEMENTS);
 
     /** For each configuration, the indexes of its places by their paths. */
     private final Supplier<List<Map<String, Integer>>> places = Suppliers.memoize(this::indexPlaces);
 
-    /** For a model without constants. */
+    /** For a model without constants or signals. */
     public PropertyResolver(Model model) {
-        this(model, new Constants());
+        this(model, new Constants(), List.of());
     }
 
-    PropertyResolver(Model model, Constants constants) {
+    PropertyResolver(Model model, Constants constants, List<Signals> signals) {
+        this.signals = signals;
         configurations = model.configurations();
         this.constants = constants;
     }
@@ -138,12 +144,30 @@ public final class PropertyResolver {
             if (operand instanceof Reference path
                     && (test instanceof Expression.Marked || !isConstant(path))
                     && places.get().stream().noneMatch(own -> own.containsKey(path.text()))) {
+                boolean isOutput =
+                        signals.stream().anyMatch(wiring -> wiring.output(path).isPresent());
+                if (isOutput && test instanceof Expression.Marked) {
+                    return;
+                }
+                if (isOutput) {
+                    throw path.first()
+                            .error("only places can be added and compared, and '" + path.text()
+                                    + "' is a condition output");
+                }
                 throw unknown(path, "place", places.get().stream().flatMap(own -> own.keySet().stream()));
             }
         });
-        return new StateFormula.Marking(places.get().stream()
-                .map(own -> Formulas.flatten(test, operands -> sum(operands, own)))
+        return new StateFormula.Marking(IntStream.range(0, configurations.size())
+                .mapToObj(index -> Formulas.flatten(
+                        test, operands -> sum(operands, places.get().get(index)), path -> output(path, index)))
                 .toList());
+    }
+
+    /** A place of the same name comes first. */
+    private Optional<Formula> output(Reference path, int configuration) {
+        return signals.isEmpty() || places.get().get(configuration).containsKey(path.text())
+                ? Optional.empty()
+                : signals.get(configuration).output(path);
     }
 
     /** A place that the configuration lacks holds no tokens. */

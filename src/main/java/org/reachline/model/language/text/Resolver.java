@@ -92,7 +92,7 @@ record Resolver(Namespace<MemberBlock> modules, MemberBlock block) {
             case Expression.Not not -> formula(not.operand());
             case Expression.And and -> and.parts().forEach(this::formula);
             case Expression.Or or -> or.parts().forEach(this::formula);
-            case Expression.Marked marked -> path(marked.place().parts());
+            case Expression.Marked marked -> path(marked.place().parts(), true);
             case Expression.Comparison comparison -> comparison.operands().forEach(this::summand);
         }
     }
@@ -102,8 +102,11 @@ record Resolver(Namespace<MemberBlock> modules, MemberBlock block) {
             return;
         }
         if (!path.isLocal()) {
-            path(path.parts());
+            path(path.parts(), false);
         } else if (!block.constants.has(path.first())) {
+            if (!block.locals.has(path.first())) {
+                rejectOutput(block, path.first());
+            }
             local(
                     path.first(),
                     "place or parameter",
@@ -111,15 +114,35 @@ record Resolver(Namespace<MemberBlock> modules, MemberBlock block) {
         }
     }
 
-    private void path(List<Name> parts) {
-        if (parts.size() == 1) {
-            place(parts.getFirst());
-        } else if (parts.size() == 2) {
-            inside(parts.getFirst(), parts.getLast(), "place", module -> module.places);
-        } else {
+    /** A path that stands alone may also end in a condition output. */
+    private void path(List<Name> parts, boolean alone) {
+        if (parts.size() > 2) {
             inside(parts.getFirst(), parts.get(1), "instance", module -> module.instances);
             new Resolver(modules, modules.get(instance(parts.getFirst()).module()))
-                    .path(parts.subList(1, parts.size()));
+                    .path(parts.subList(1, parts.size()), alone);
+            return;
+        }
+        Name last = parts.getLast();
+        MemberBlock owner = parts.size() == 1
+                ? block
+                : modules.get(instance(parts.getFirst()).module());
+        if (owner.places.has(last) || (alone && owner.hasConditionOutput(last))) {
+            return;
+        }
+        rejectOutput(owner, last);
+        if (parts.size() == 1) {
+            place(last);
+        } else {
+            inside(parts.getFirst(), last, "place", module -> module.places);
+        }
+    }
+
+    private static void rejectOutput(MemberBlock owner, Name name) {
+        if (owner.outputs.has(name)) {
+            throw name.error(
+                    owner.hasConditionOutput(name)
+                            ? "only places can be added and compared, and " + name + " is a condition output"
+                            : name + " is an event output, but a formula reads only places and condition outputs");
         }
     }
 

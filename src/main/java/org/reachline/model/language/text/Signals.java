@@ -10,19 +10,24 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
+import org.reachline.model.Formula;
+import org.reachline.model.Location;
+import org.reachline.model.TokenCondition;
 import org.reachline.model.Transition;
+import org.reachline.model.language.diagnostic.Limit;
 import org.reachline.model.language.diagnostic.LimitedTotal;
 import org.reachline.model.language.diagnostic.ModelException;
 import org.reachline.model.language.syntax.Member;
+import org.reachline.model.language.syntax.Name;
 import org.reachline.model.language.syntax.Reference;
 
 /** Follows the outputs and connections of one configuration back to the transitions and places behind them. */
 final class Signals {
-    private static final Transition.Test FALSE = new Transition.Test(Transition.Test.NO_PLACE, 1, true);
 
     private final Map<Port, Definition> definitions = new LinkedHashMap<>();
     private final Map<Port, List<Integer>> drivers = new HashMap<>();
-    private final Map<Port, Transition.Test> conditions = new HashMap<>();
+    private final Map<Port, TokenCondition> conditions = new HashMap<>();
+    private final InstanceScope root;
     private final LimitedTotal budget;
 
     private record Port(InstanceScope scope, String name, boolean input) {
@@ -36,6 +41,7 @@ final class Signals {
 
     /** Throws {@link ModelException} if a signal is defined through itself, whether or not anything reads it. */
     Signals(InstanceScope root, LimitedTotal budget) {
+        this.root = root;
         this.budget = budget;
         root.forEach(this::define);
         DependencyOrder.of(definitions.keySet(), this::portsBehind, this::cycleError)
@@ -50,16 +56,68 @@ final class Signals {
         return found;
     }
 
-    Transition.Test test(InstanceScope scope, Member.Test test) {
-        Transition.Test positive = port(scope, test.subject())
-                .map(conditions::get)
+    /** Returns a guard or an output's value, with the value of each signal that it reads put in. */
+    TokenCondition condition(InstanceScope scope, Member.Condition written) {
+        TokenCondition condition = substitute(scope, written);
+        if (condition instanceof TokenCondition.Junction && written instanceof Member.Junction) {
+            written.tests()
+                    .findFirst()
+                    .ifPresent(first -> Limit.NESTING.check(
+                            depth(condition), first.subject().location()));
+        }
+        return condition;
+    }
+
+    /** Returns the value of an instance's condition output, for a formula that names it. */
+    Formula output(InstanceScope instance, Name output) {
+        return valueOf(new Port(instance, output.text(), false), output.location())
+                .formula();
+    }
+
+    /** Returns the value of the condition output at a full path, if this configuration has one. */
+    Optional<Formula> output(Reference path) {
+        return root.owner(path)
+                .filter(instance -> instance.block.hasConditionOutput(path.last()))
+                .map(instance -> output(instance, path.last()));
+    }
+
+    private TokenCondition substitute(InstanceScope scope, Member.Condition written) {
+        return switch (written) {
+            case Member.Test test -> test(scope, test);
+            case Member.Junction(boolean needsAll, List<Member.Condition> parts) ->
+                TokenCondition.join(
+                        needsAll,
+                        parts.stream().map(part -> substitute(scope, part)).toList());
+        };
+    }
+
+    private TokenCondition test(InstanceScope scope, Member.Test test) {
+        TokenCondition positive = port(scope, test.subject())
+                .map(port -> valueOf(port, test.subject().location()))
                 .orElseGet(() -> new Transition.Test(
                         scope.place(test.subject()),
                         test.threshold() == null ? 1 : scope.value(test.threshold()),
                         true));
-        return test.positive()
-                ? positive
-                : new Transition.Test(positive.place(), positive.threshold(), !positive.atLeast());
+        return test.positive() ? positive : positive.negated();
+    }
+
+    /** Each reader pays for the tests behind a signal, since outputs that read each other can double them each time. */
+    private TokenCondition valueOf(Port port, Location reader) {
+        TokenCondition value = requireNonNull(conditions.get(port));
+        if (value instanceof TokenCondition.Junction) {
+            budget.spend(value.tests().count(), reader);
+        }
+        return value;
+    }
+
+    private static int depth(TokenCondition condition) {
+        return condition instanceof TokenCondition.Junction junction
+                ? 1
+                        + junction.operands().stream()
+                                .mapToInt(Signals::depth)
+                                .max()
+                                .orElse(0)
+                : 0;
     }
 
     List<OpenInput> openInputs(int configuration) {
@@ -82,7 +140,7 @@ final class Signals {
             List<Reference> sources = switch (output) {
                 case Member.EventOutput event -> event.sources();
                 case Member.ConditionOutput condition ->
-                    List.of(condition.test().subject());
+                    condition.value().tests().map(Member.Test::subject).toList();
             };
             definitions.put(new Port(scope, output.name().text(), false), new Definition(scope, output, sources));
         }
@@ -105,11 +163,14 @@ final class Signals {
         InstanceScope scope = definition.scope();
         List<Reference> sources = definition.sources();
         switch (definition.port()) {
-            case Member.ConditionOutput output -> conditions.put(port, test(scope, output.test()));
+            case Member.ConditionOutput output -> conditions.put(port, condition(scope, output.value()));
             case Member.Input input
             when input.signal() == Member.Signal.CONDITION ->
                 conditions.put(
-                        port, sources.isEmpty() ? FALSE : test(scope, new Member.Test(sources.getFirst(), null, true)));
+                        port,
+                        sources.isEmpty()
+                                ? Transition.Test.NEVER
+                                : test(scope, new Member.Test(sources.getFirst(), null, true)));
             default -> {
                 Set<Integer> union = new TreeSet<>();
                 sources.forEach(source -> union.addAll(drivers(scope, source)));

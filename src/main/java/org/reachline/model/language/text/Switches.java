@@ -9,7 +9,11 @@ import org.reachline.model.language.syntax.Declaration;
 import org.reachline.model.language.syntax.Name;
 
 /** Checks and flattens switches, given the tree of every configuration. */
-record Switches(Namespace<MemberBlock> modules, Namespace<InstanceScope> configurations, LimitedTotal budget) {
+record Switches(
+        Namespace<MemberBlock> modules,
+        Namespace<InstanceScope> configurations,
+        List<Signals> signals,
+        LimitedTotal budget) {
     Switch flatten(Declaration.Switch declared) {
         InstanceScope source = configurations.get(declared.source());
         InstanceScope target = configurations.get(declared.target());
@@ -32,7 +36,8 @@ record Switches(Namespace<MemberBlock> modules, Namespace<InstanceScope> configu
                 declared.name().text(),
                 configurations.indexOf(declared.source()),
                 configurations.indexOf(declared.target()),
-                new Formulas(source).flatten(declared.guard()),
+                new Formulas(source, signals.get(configurations.indexOf(declared.source()))::output)
+                        .flatten(declared.guard()),
                 places,
                 declared.keepsAll(),
                 declared.urgent(),

@@ -3,6 +3,7 @@ package org.reachline.model.language.text;
 import com.google.common.collect.Iterables;
 import java.util.ArrayList;
 import java.util.List;
+import org.reachline.model.Formula;
 import org.reachline.model.language.syntax.Member;
 
 /**
@@ -25,15 +26,19 @@ final class UntimedNumbers {
         for (Member.Transition transition : scope.block.transitions.values()) {
             Iterables.concat(transition.takes(), transition.puts())
                     .forEach(arc -> numbers.add((long) scope.value(arc.weight())));
-            transition.tests().forEach(test -> add(scope, test));
+            transition.guard().tests().forEach(test -> add(scope, test));
         }
         Iterables.filter(scope.block.outputs.values(), Member.ConditionOutput.class)
-                .forEach(output -> add(scope, output.test()));
+                .forEach(output -> output.value().tests().forEach(test -> add(scope, test)));
         for (Member.Invariant invariant : scope.block.invariants.values()) {
-            new Formulas(scope).flatten(invariant.formula()).comparisons().forEach(comparison -> {
-                numbers.add(comparison.left().constant());
-                numbers.add(comparison.right().constant());
-            });
+            // The numbers of an output are listed with its own instance.
+            new Formulas(scope, (_, _) -> Formula.always())
+                    .flatten(invariant.formula())
+                    .comparisons()
+                    .forEach(comparison -> {
+                        numbers.add(comparison.left().constant());
+                        numbers.add(comparison.right().constant());
+                    });
         }
     }
 

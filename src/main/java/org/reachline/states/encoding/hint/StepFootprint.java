@@ -54,7 +54,8 @@ public final class StepFootprint {
 
     public StepFootprint(IndexedNet net, int starter) {
         BitSet cascade = net.cascade(starter);
-        alone = cascade.cardinality() == 1;
+        // Whether a choice holds is no matter of one place, so no use of such a transition is exact.
+        alone = cascade.cardinality() == 1 && net.transition(starter).choices().isEmpty();
         for (int index = cascade.nextSetBit(0); index >= 0; index = cascade.nextSetBit(index + 1)) {
             Transition transition = net.transition(index);
             for (Transition.Take take : transition.takes()) {
@@ -63,7 +64,7 @@ public final class StepFootprint {
             for (Transition.Put put : transition.puts()) {
                 add(put.place(), new Use(true, alone, 0, Use.UNLIMITED, put.weight()));
             }
-            for (Transition.Test test : transition.tests()) {
+            for (Transition.Test test : transition.tests().toList()) {
                 if (test.place() != Transition.Test.NO_PLACE) {
                     long least = test.atLeast() ? test.threshold() : 0;
                     long most = test.atLeast() ? Use.UNLIMITED : test.threshold() - 1;

@@ -103,7 +103,8 @@ final class Cutter {
             explicable += net.transition(index).puts().stream()
                     .mapToLong(Transition.Put::weight)
                     .sum();
-            explicable += net.transition(index).tests().stream()
+            explicable += net.transition(index)
+                    .tests()
                     .mapToLong(Transition.Test::threshold)
                     .sum();
         }

@@ -58,6 +58,9 @@ final class PartKernel implements Kernel {
         PartTables.Bank bank = tables.banks()[word];
         long[] masks = enabled[word];
         MaskTable.intersect(bank.enabling(), bank.possible(), block, masks);
+        for (SpanningChoice choice : bank.choices()) {
+            choice.restrict(block, masks);
+        }
         long anywhere = 0;
         for (int index = 0, size = block.size(); index < size; index++) {
             anywhere |= masks[index];

@@ -37,6 +37,7 @@ final class PartTables {
      * @param moving those whose steps may change the state
      * @param lone those with {@link Starter#results}
      * @param contested those that may start several steps at once
+     * @param choices what they need beside {@code enabling}
      * @param skipped for each hint, those that it skips
      */
     record Bank(
@@ -46,6 +47,7 @@ final class PartTables {
             long lone,
             long contested,
             ChunkTable[] enabling,
+            List<SpanningChoice> choices,
             long[] skipped) {}
 
     PartTables(IndexedNet net, PartLayout layout, Ranking ranking, int hintBits) {
@@ -92,6 +94,7 @@ final class PartTables {
     private Bank bank(int firstRank, long[] skipped) {
         long[][] refused = new long[layout.parts().size()][];
         Arrays.setAll(refused, part -> new long[layout.parts().get(part).size()]);
+        List<SpanningChoice> choices = new ArrayList<>();
         long possible = 0;
         long moving = 0;
         long lone = 0;
@@ -105,6 +108,8 @@ final class PartTables {
             moving |= selfLoop ? 0 : bit;
             lone |= starter.lone() ? bit : 0;
             contested |= starter.situations().contested() ? bit : 0;
+            Permit.spanningChoices(net.transition(starter.transition()), layout)
+                    .forEach(choice -> choices.add(new SpanningChoice(bit, choice, layout)));
             Permit.of(net.transition(starter.transition()), layout).forEach((part, permit) -> {
                 List<State> states = layout.parts().get(part).states();
                 for (int state = 0; state < states.size(); state++) {
@@ -112,7 +117,7 @@ final class PartTables {
                 }
             });
         }
-        return new Bank(firstRank, possible, moving, lone, contested, complement(refused), skipped);
+        return new Bank(firstRank, possible, moving, lone, contested, complement(refused), choices, skipped);
     }
 
     /** Returns tables that allow all but the given masks. */

@@ -5,16 +5,20 @@ import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import org.reachline.model.State;
+import org.reachline.model.TokenCondition;
 import org.reachline.model.Transition;
 
 /** What one transition asks of one part, by its arcs and tests there. Immutable. */
 final class Permit {
     private final List<Transition.Take> takes = new ArrayList<>();
-    private final List<Transition.Test> tests = new ArrayList<>();
+    private final List<TokenCondition> tests = new ArrayList<>();
 
     private Permit() {}
 
-    /** Returns the permits that a transition needs to be feasible alone, by the index of their part. */
+    /**
+     * Returns the permits that a transition needs to be feasible alone, by the index of their part. It also needs its
+     * {@link #spanningChoices}.
+     */
     static SortedMap<Integer, Permit> of(Transition transition, PartLayout layout) {
         SortedMap<Integer, Permit> permits = new TreeMap<>();
         for (Transition.Take take : transition.takes()) {
@@ -23,14 +27,24 @@ final class Permit {
                     .add(new Transition.Take(
                             layout.local(take.place()), take.weight(), take.earliest(), take.latest()));
         }
-        for (Transition.Test test : transition.tests()) {
-            if (test.place() != Transition.Test.NO_PLACE) {
-                permits.computeIfAbsent(layout.partOf(test.place()), _ -> new Permit())
-                        .tests
-                        .add(new Transition.Test(layout.local(test.place()), test.threshold(), test.atLeast()));
+        for (TokenCondition condition : transition.guard()) {
+            int[] parts = partsRead(condition, layout);
+            if (parts.length == 1) {
+                permits.computeIfAbsent(parts[0], _ -> new Permit()).tests.add(condition.renumbered(layout::local));
             }
         }
         return permits;
+    }
+
+    /** Returns the choices in a transition's guard that read several parts. */
+    static List<TokenCondition.Junction> spanningChoices(Transition transition, PartLayout layout) {
+        return transition.choices().stream()
+                .filter(choice -> partsRead(choice, layout).length > 1)
+                .toList();
+    }
+
+    private static int[] partsRead(TokenCondition condition, PartLayout layout) {
+        return condition.places().map(layout::partOf).distinct().toArray();
     }
 
     boolean isGranted(State local) {
@@ -39,7 +53,7 @@ final class Permit {
                 return false;
             }
         }
-        for (Transition.Test test : tests) {
+        for (TokenCondition test : tests) {
             if (!test.holds(local.marking())) {
                 return false;
             }

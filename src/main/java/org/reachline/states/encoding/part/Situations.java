@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.ToIntFunction;
 import org.reachline.model.State;
+import org.reachline.model.TokenCondition;
 import org.reachline.model.Transition;
 import org.reachline.semantics.step.IndexedNet;
 import org.reachline.states.encoding.kernel.ChunkTable;
@@ -33,6 +34,13 @@ final class Situations {
         for (int forced : cascade.stream().filter(index -> index != starter).toArray()) {
             Permit.of(net.transition(forced), layout)
                     .forEach((part, permit) -> features.put(part, state -> permit.isGranted(state) ? 1 : 0));
+            Permit.spanningChoices(net.transition(forced), layout).stream()
+                    .flatMap(TokenCondition::tests)
+                    .filter(test -> test.place() != Transition.Test.NO_PLACE)
+                    .forEach(test -> {
+                        TokenCondition local = test.renumbered(layout::local);
+                        features.put(layout.partOf(test.place()), state -> local.holds(state.marking()) ? 1 : 0);
+                    });
         }
         Map<Integer, Long> demands = contestedDemands(net, layout, cascade);
         demands.forEach((place, demand) -> {

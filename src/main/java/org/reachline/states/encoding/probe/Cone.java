@@ -76,7 +76,7 @@ record Cone(IndexedNet net, BitSet places, BitSet transitions) {
                 whole.name(),
                 whole.takes(),
                 whole.puts().stream().filter(put -> places.get(put.place())).toList(),
-                whole.tests(),
+                whole.guard(),
                 whole.triggers(),
                 whole.needsAllTriggers(),
                 whole.anytime(),
@@ -84,10 +84,8 @@ record Cone(IndexedNet net, BitSet places, BitSet transitions) {
     }
 
     private static List<Integer> neededPlaces(Transition transition) {
-        return Stream.concat(
-                        transition.takes().stream().map(Transition.Take::place),
-                        transition.tests().stream().map(Transition.Test::place))
-                .filter(place -> place != Transition.Test.NO_PLACE)
+        return IntStream.concat(transition.takes().stream().mapToInt(Transition.Take::place), transition.testedPlaces())
+                .boxed()
                 .toList();
     }
 

@@ -104,11 +104,10 @@ final class Pumps {
             }
         }
         for (Transition transition : transitions) {
-            for (Transition.Test test : transition.tests()) {
-                if (test.place() != Transition.Test.NO_PLACE) {
-                    limits[test.place()] = Math.max(limits[test.place()], test.threshold());
-                }
-            }
+            transition
+                    .tests()
+                    .filter(test -> test.place() != Transition.Test.NO_PLACE)
+                    .forEach(test -> limits[test.place()] = Math.max(limits[test.place()], test.threshold()));
         }
         for (int index : nets.switchesFrom(configuration)) {
             if (nets.switchAt(index).target() != Switch.OUTSIDE

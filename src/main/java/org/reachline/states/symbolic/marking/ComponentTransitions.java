@@ -4,7 +4,7 @@ import java.util.List;
 
 /**
  * The transitions of one configuration on the places of one {@link PlaceComponent}, which are named by their indexes in it.
- * Signals, clocks and tests of other places are left out, so it can do all that those places can, and perhaps more.
+ * Signals, clocks, choices and tests of other places are left out, so it can do all that those places can, and perhaps more.
  *
  * @param concurrent whether a step may have several spontaneous transitions
  */

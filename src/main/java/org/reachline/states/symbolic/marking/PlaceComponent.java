@@ -106,7 +106,7 @@ record PlaceComponent(Map<Integer, int[]> places, LocalStates states) {
                 puts.add(new ComponentTransitions.Arc(indexes.getOrDefault(put.place(), -1), put.weight()));
             }
             List<ComponentTransitions.Test> tests = new ArrayList<>();
-            for (Transition.Test test : transition.tests()) {
+            for (Transition.Test test : transition.requiredTests()) {
                 Integer own = indexes.get(test.place());
                 if (own != null) {
                     tests.add(new ComponentTransitions.Test(own, test.threshold(), test.atLeast()));

@@ -158,9 +158,8 @@ public final class PlaceOrder {
                 IntStream driven = transition.triggers().stream()
                         .flatMap(List::stream)
                         .flatMapToInt(driver -> changed(net.transition(driver)));
-                IntStream tested = transition.tests().stream().mapToInt(Transition.Test::place);
+                IntStream tested = transition.testedPlaces();
                 int[] group = IntStream.concat(changed(transition), IntStream.concat(driven, tested))
-                        .filter(place -> place != Transition.Test.NO_PLACE)
                         .map(place -> instanceOfClass[classOf(configuration, place)])
                         .distinct()
                         .toArray();

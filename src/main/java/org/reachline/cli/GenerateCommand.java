@@ -100,25 +100,39 @@ final class GenerateCommand {
     @Command(name = "night", description = "Write yesterday's model, a night of revisions and their manifest.")
     void night(
             @Option(
+                            names = "--plant",
+                            paramLabel = "PLANT",
+                            defaultValue = "lines",
+                            description = "lines (the default): 26 lines. modes: one line in 40 modes.")
+                    Generator.Plant plant,
+            @Option(names = "--no-properties", description = "Write the nets alone.") boolean noProperties,
+            @Option(
                             names = "--largest",
                             paramLabel = "N",
                             defaultValue = "1e8",
                             converter = CountConverter.class,
-                            description = "Estimated states of the largest line. Default: 1e8; a full night has 2e9.")
+                            description =
+                                    "Estimated states of the largest line or mode. Default: 1e8; a full night has 2e9.")
                     long largest,
             @Option(names = "--revisions", paramLabel = "N", defaultValue = "300", description = "Default: 300.")
                     int revisions,
             @Mixin Seed seed,
             @Mixin Output output)
             throws IOException {
-        NightManifest manifest = Generator.night(largest, revisions, seed.value, output.folder);
-        note(
-                "%d revisions of %d lines, which have about %.2g states",
-                revisions,
-                manifest.lines().size(),
-                manifest.lines().stream()
-                        .mapToDouble(NightManifest.Entry::states)
-                        .sum());
+        NightManifest manifest = Generator.night(plant, largest, !noProperties, revisions, seed.value, output.folder);
+        if (plant == Generator.Plant.MODES) {
+            note(
+                    "%d revisions of one line, whose largest mode has about %.2g states",
+                    revisions, (double) manifest.largest());
+        } else {
+            note(
+                    "%d revisions of %d lines, which have about %.2g states",
+                    revisions,
+                    manifest.lines().size(),
+                    manifest.lines().stream()
+                            .mapToDouble(NightManifest.Entry::states)
+                            .sum());
+        }
         manifest.revisions()
                 .forEach(revision ->
                         print(output.folder.resolve(revision.folder()).resolve(NightManifest.MAIN)));

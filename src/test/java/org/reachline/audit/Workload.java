@@ -37,7 +37,8 @@ record Workload(Path folder, Map<String, JsonNode> answers) {
 
     static Workload generate(Command reachline, Path folder, Size size, long seed)
             throws IOException, InterruptedException {
-        Command generate = reachline.with("generate", "night", "--seed", seed, "--revisions", size.revisions());
+        Command generate =
+                reachline.with("generate", "night", "--no-properties", "--seed", seed, "--revisions", size.revisions());
         generate.run("--largest", size.nightStates(), "-o", folder.resolve("night"));
         generate.run("--largest", size.largeStates(), "-o", folder.resolve("large"));
         reachline.run(

@@ -10,6 +10,7 @@ import org.reachline.tools.generate.family.Family;
 import org.reachline.tools.generate.line.Line;
 import org.reachline.tools.generate.line.LineText;
 import org.reachline.tools.generate.line.ResourceText;
+import org.reachline.tools.generate.modes.ModeNightWriter;
 import org.reachline.tools.generate.night.NightManifest;
 import org.reachline.tools.generate.night.NightWriter;
 
@@ -20,6 +21,14 @@ public final class Generator {
     private static final int MOST_REVISIONS = 999;
     private static final int MOST_LEVELS = 1_000_000_000;
     private static final int LEVELS_PER_PART = 9;
+
+    /** What a night's model describes. */
+    public enum Plant {
+        /** Many lines of a few configurations each. */
+        LINES,
+        /** One line in 40 modes, which switches that keep its parts join. */
+        MODES
+    }
 
     private Generator() {}
 
@@ -32,12 +41,17 @@ public final class Generator {
         return writeModel(LineText.alone(line), folder);
     }
 
-    /** Writes yesterday's model, whose largest line has about {@code largest} states, and its revisions. */
-    public static NightManifest night(long largest, int revisions, long seed, Path folder) throws IOException {
+    /** Writes yesterday's model, whose largest line or mode has about {@code largest} states, and its revisions. */
+    public static NightManifest night(
+            Plant plant, long largest, boolean withProperties, int revisions, long seed, Path folder)
+            throws IOException {
         checkArgument(largest <= MOST_STATES, "a line has at most 1e12 states");
         checkArgument(revisions >= 1 && revisions <= MOST_REVISIONS, "a night has 1 to %s revisions", MOST_REVISIONS);
         requireEmpty(folder);
-        return new NightWriter(seed, largest).write(revisions, folder);
+        return switch (plant) {
+            case LINES -> new NightWriter(seed, largest, withProperties).write(revisions, folder);
+            case MODES -> new ModeNightWriter(seed, largest, withProperties).write(revisions, folder);
+        };
     }
 
     /** Writes a narrow model that is about {@code levels} edges deep, and returns the file to check. */

@@ -42,7 +42,7 @@ final class BenchTest {
 
     @Test
     void aWarmNightAndOneOfItsClassesAreCheckedAgainstTheSavedRunWithoutReuse() throws IOException {
-        Generator.night(20_000, 2, 1, folder);
+        Generator.night(Generator.Plant.LINES, 20_000, true, 2, 1, folder);
 
         assertThat(night(Start.NO_REUSE, List.of())).endsWith("0 right, 0 wrong, 2 unchecked, 0 missing");
         assertThat(night(Start.WARM, List.of()))
@@ -69,6 +69,19 @@ final class BenchTest {
                 """);
 
         assertThat(night(Start.COLD, List.of())).endsWith("0 right, 2 wrong, 0 unchecked, 0 missing");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"true, 2 right", "false, 1 wrong"})
+    void theVerdictsOnPropertiesAreComparedToo(boolean holds, String outcome) throws IOException {
+        String model = Models.PUSHER + "\nproperty wears_out : EF ctl.worn\n";
+        writeNight(model, model, model);
+        Files.writeString(folder.resolve("answers.jsonl"), """
+                {"model": "r001/main.tnces", "states": 8, "deadlock": true, "properties": [{"name": "wears_out", "holds": %s}]}
+                {"model": "r002/main.tnces", "states": 8, "deadlock": true}
+                """.formatted(holds));
+
+        assertThat(night(Start.COLD, List.of())).contains(outcome);
     }
 
     @Test

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.within;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -17,6 +18,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.reachline.check.PropertyResult;
 import org.reachline.check.Result;
@@ -24,6 +26,7 @@ import org.reachline.cluster.local.LocalChecker;
 import org.reachline.model.State;
 import org.reachline.model.language.ModelReader;
 import org.reachline.model.language.Sources;
+import org.reachline.model.language.diagnostic.ModelException;
 import org.reachline.model.task.CheckOptions;
 import org.reachline.semantics.interpreter.Interpreter;
 import org.reachline.tools.generate.family.LineClass;
@@ -40,7 +43,7 @@ final class GeneratorTest {
     @ParameterizedTest
     @ValueSource(longs = {1, 2, 3})
     void everyRevisionIsAValidModelThatDiffersFromItsParent(long seed) throws IOException {
-        NightManifest manifest = Generator.night(LARGEST, REVISIONS, seed, folder);
+        NightManifest manifest = Generator.night(Generator.Plant.LINES, LARGEST, true, REVISIONS, seed, folder);
 
         assertThat(NightManifest.find(folder)).contains(manifest);
         for (NightManifest.Revision revision : manifest.revisions()) {
@@ -55,9 +58,11 @@ final class GeneratorTest {
 
     @Test
     void aNightHasEveryKindOfEditAndAFewLinesThatGrowAHundredfold() throws IOException {
-        NightManifest manifest = Generator.night(LARGEST, 300, 1, folder);
+        NightManifest manifest = Generator.night(Generator.Plant.LINES, LARGEST, true, 300, 1, folder);
 
-        assertThat(manifest.revisions()).map(NightManifest.Revision::edit).contains(EditKind.values());
+        assertThat(manifest.revisions())
+                .map(NightManifest.Revision::edit)
+                .hasSameElementsAs(EnumSet.complementOf(EnumSet.of(EditKind.LOGIC, EditKind.TYPING_ERROR)));
         Map<String, Long> yesterday = manifest.lines().stream()
                 .collect(Collectors.toMap(NightManifest.Entry::name, NightManifest.Entry::states));
         assertThat(manifest.revisions())
@@ -69,25 +74,56 @@ final class GeneratorTest {
 
     @ParameterizedTest
     @ValueSource(longs = {1, 2, 3})
-    void yesterdaysModelHasEveryBuiltInProperty(long seed) throws IOException {
-        Path night = folder.resolve("night");
-        Generator.night(20_000, 1, seed, night);
-        Sources yesterday = Sources.collect(night.resolve(NightManifest.YESTERDAY, NightManifest.MAIN));
+    void yesterdaysLinesMeetTheirPropertiesAndTheBuiltInOnes(long seed) throws IOException {
+        assertThat(yesterday(Generator.Plant.LINES, 20_000, seed).properties())
+                .hasSizeGreaterThan(100)
+                .allMatch(PropertyResult::holds);
+    }
 
+    @Test
+    void yesterdaysLineOfModesHasItsCountsAndMeetsItsProperties() throws IOException {
+        Result.Complete result = yesterday(Generator.Plant.MODES, 3_000, 1);
+
+        assertThat(result.states()).isEqualTo(23_793);
+        assertThat(result.properties()).hasSizeGreaterThan(28).allMatch(PropertyResult::holds);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"3000, true", "1000000000, true", "100000, false"})
+    void onlyTheRevisionsOfModesWithATypingErrorAreInvalid(long largest, boolean withProperties) throws IOException {
+        NightManifest manifest = Generator.night(Generator.Plant.MODES, largest, withProperties, 150, largest, folder);
+
+        for (NightManifest.Revision revision : manifest.revisions()) {
+            Path files = folder.resolve(revision.folder());
+            if (revision.edit() == EditKind.TYPING_ERROR) {
+                assertThatThrownBy(() -> ModelReader.read(files.resolve(NightManifest.MAIN)))
+                        .isInstanceOf(ModelException.class);
+            } else {
+                assertThat(ModelReader.parse(Sources.collect(files.resolve(NightManifest.MAIN)))
+                                .properties()
+                                .isEmpty())
+                        .isEqualTo(!withProperties);
+            }
+        }
+        assertThat(manifest.revisions())
+                .map(NightManifest.Revision::edit)
+                .contains(EditKind.LOGIC, EditKind.TYPING_ERROR);
+    }
+
+    private Result.Complete yesterday(Generator.Plant plant, long largest, long seed) throws IOException {
+        Path night = folder.resolve("night");
+        Generator.night(plant, largest, true, 1, seed, night);
+        Sources yesterday = Sources.collect(night.resolve(NightManifest.YESTERDAY, NightManifest.MAIN));
         try (LocalChecker checker = new LocalChecker(folder.resolve("data"), 2, 1 << 28)) {
-            assertThat(checker.check("m", () -> ModelReader.parse(yesterday), CheckOptions.DEFAULT)
-                            .result()
-                            .join())
-                    .isInstanceOfSatisfying(
-                            Result.Complete.class,
-                            result ->
-                                    assertThat(result.properties()).isNotEmpty().allMatch(PropertyResult::holds));
+            return (Result.Complete) checker.check("m", () -> ModelReader.parse(yesterday), CheckOptions.DEFAULT)
+                    .result()
+                    .join();
         }
     }
 
     @Test
     void theFilesOfTheClassesShareOutAllLines() throws IOException {
-        Generator.night(LARGEST, 1, 1, folder);
+        Generator.night(Generator.Plant.LINES, LARGEST, true, 1, 1, folder);
 
         int configurations = 0;
         for (LineClass lineClass : LineClass.values()) {
@@ -99,9 +135,9 @@ final class GeneratorTest {
 
     @Test
     void theSeedAloneDecidesTheFiles() throws IOException {
-        Generator.night(1_000_000, 5, 7, folder.resolve("first"));
-        Generator.night(1_000_000, 5, 7, folder.resolve("again"));
-        Generator.night(1_000_000, 5, 8, folder.resolve("other"));
+        Generator.night(Generator.Plant.LINES, 1_000_000, true, 5, 7, folder.resolve("first"));
+        Generator.night(Generator.Plant.LINES, 1_000_000, true, 5, 7, folder.resolve("again"));
+        Generator.night(Generator.Plant.LINES, 1_000_000, true, 5, 8, folder.resolve("other"));
 
         assertThat(contents(folder.resolve("first")))
                 .isEqualTo(contents(folder.resolve("again")))

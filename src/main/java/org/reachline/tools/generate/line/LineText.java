@@ -20,11 +20,16 @@ public final class LineText {
 
     /** Returns the line's own modules, its configurations and the switches between them. */
     public static String of(Line line) {
+        return Modules.text(line.modules()) + configurations(line);
+    }
+
+    /** Returns the line's configurations and the switches between them. */
+    public static String configurations(Line line) {
         List<String> declarations = new ArrayList<>();
         line.instances().forEach(instance -> declarations.add(instance.text()));
         line.connections().forEach(connection -> declarations.add(connection.text()));
         declarations.addAll(line.invariants());
-        StringBuilder text = new StringBuilder(Modules.text(line.modules()));
+        StringBuilder text = new StringBuilder();
         text.append("configuration ").append(line.name()).append(ModuleText.block(declarations));
         line.cycles().forEach(cycle -> text.append(cycle(line.name(), cycle)));
         return text.toString();

@@ -67,7 +67,9 @@ final class Engineer {
             case COMMENT -> modules.comment();
             case MISTAKE -> random.nextBoolean() ? modules.forgetGuard() : line.forgetConnection();
             case EXTENSION -> extend(copy.plan().extended());
+            case REQUIREMENT -> LineRequirements.edit(copy, random);
             case REVERT -> revert();
+            case LOGIC, TYPING_ERROR -> Optional.empty();
         };
     }
 

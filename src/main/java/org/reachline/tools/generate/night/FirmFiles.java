@@ -7,6 +7,8 @@ import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.reachline.tools.generate.family.LineClass;
+import org.reachline.tools.generate.line.Equipment;
+import org.reachline.tools.generate.line.Line;
 import org.reachline.tools.generate.line.LineText;
 import org.reachline.tools.generate.line.Modules;
 
@@ -25,7 +27,8 @@ final class FirmFiles {
         for (WorkingCopy copy : lines) {
             Files.writeString(
                     folder.resolve("lines", copy.line().name() + ".tnces"),
-                    "import \"../library.tnces\"\n\n" + LineText.of(copy.line()));
+                    "import \"../library.tnces\"\n\n" + Modules.text(copy.line().modules())
+                            + named(copy, LineText.configurations(copy.line())));
         }
         Files.writeString(folder.resolve(NightManifest.MAIN), main(lines.stream()));
         for (LineClass lineClass : LineClass.values()) {
@@ -36,13 +39,39 @@ final class FirmFiles {
     }
 
     private static String main(Stream<WorkingCopy> lines) {
-        return lines.map(copy -> """
-
-                        import "lines/%1$s.tnces"
-                        switch start_%1$s : Standby -> %1$s
-                        switch stop_%1$s : %1$s -> Standby when %2$s
-                        """.formatted(
-                                copy.line().name(), copy.line().operation().handover()))
+        return lines.map(FirmFiles::entry)
                 .collect(Collectors.joining("", "configuration Standby {}\ninitial Standby\n", ""));
+    }
+
+    /** Returns what the file to check says of one line. */
+    private static String entry(WorkingCopy copy) {
+        Line line = copy.line();
+        StringBuilder text = new StringBuilder(
+                """
+
+                import "lines/%1$s.tnces"
+                switch start_%1$s : Standby -> %1$s
+                switch stop_%1$s : %1$s -> Standby when %2$s
+                """.formatted(line.name(), named(copy, line.operation().handover())));
+        if (copy.plan().hasProperties()) {
+            // Else the firm would end with a line that has jammed or run empty, and no station would be live.
+            line.configurationNames().stream()
+                    .skip(copy.plan().canLockUp() ? 0 : 1)
+                    .forEach(mode -> text.append("switch clear_%1$s : %1$s -> Standby\n".formatted(mode)));
+        }
+        copy.requirements()
+                .forEach(requirement ->
+                        text.append(named(copy, requirement.text())).append('\n'));
+        return text.toString();
+    }
+
+    /** A property speaks of all lines at once. So where there are any, each instance has its line's name in front. */
+    private static String named(WorkingCopy copy, String text) {
+        if (!copy.plan().hasProperties()) {
+            return text;
+        }
+        String instances = copy.line().instances().stream().map(Equipment::name).collect(Collectors.joining("|"));
+        return text.replaceAll(
+                "(?<![.\\w])(?:" + instances + ")\\b", copy.line().name() + "_$0");
     }
 }

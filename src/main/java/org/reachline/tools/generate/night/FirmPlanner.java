@@ -46,7 +46,7 @@ final class FirmPlanner {
     private FirmPlanner() {}
 
     /** Returns the lines, largest first. */
-    static List<LinePlan> plan(double largest, Random random) {
+    static List<LinePlan> plan(double largest, boolean withProperties, Random random) {
         List<Family> all = new ArrayList<>();
         MIX.forEach((family, count) -> all.addAll(Collections.nCopies(count, family)));
         List<Family> families = Draws.shuffled(all, random);
@@ -66,7 +66,8 @@ final class FirmPlanner {
                         families.get(rank),
                         largest / ((rank + 1) * (rank + 1)),
                         degrading.contains(rank),
-                        runningOut.contains(rank)))
+                        runningOut.contains(rank),
+                        withProperties))
                 .toList();
     }
 }

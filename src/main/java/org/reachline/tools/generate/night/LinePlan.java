@@ -4,7 +4,7 @@ import org.reachline.tools.generate.family.Family;
 import org.reachline.tools.generate.line.Line;
 
 /** One of a night's lines, before it is designed. {@code states} is the estimate for all its configurations. */
-record LinePlan(String name, Family family, double states, boolean degrades, boolean runsOut) {
+record LinePlan(String name, Family family, double states, boolean degrades, boolean runsOut, boolean hasProperties) {
     /** A line that can change its mode in mid-production has about this many times the states of one that cannot. */
     private static final int GROWTH_BY_MODES = 3;
 
@@ -16,7 +16,12 @@ record LinePlan(String name, Family family, double states, boolean degrades, boo
         return runsOut ? line.withRunOutMode() : line;
     }
 
+    /** Tells whether the line can come to a stop in its first configuration, as vehicles do that block each other. */
+    boolean canLockUp() {
+        return family == Family.AGV;
+    }
+
     LinePlan extended() {
-        return new LinePlan(name, family, GROWTH_BY_EXTENSION * states, degrades, runsOut);
+        return new LinePlan(name, family, GROWTH_BY_EXTENSION * states, degrades, runsOut, hasProperties);
     }
 }

@@ -6,13 +6,19 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Locale;
 import java.util.Optional;
 import org.reachline.tools.generate.family.Family;
 import org.reachline.tools.generate.family.LineClass;
 
-/** What a generated night holds. Every number of states in it is an estimate. */
+/** What a generated night holds. Every number of states in it is an estimate. A night of one line lists no lines. */
 public record NightManifest(int version, long seed, long largest, List<Entry> lines, List<Revision> revisions) {
-    public static final int VERSION = 2;
+    public static final int VERSION = 3;
+
+    /** Later versions only add kinds of edits. */
+    private static final int OLDEST_READABLE = 2;
+
+    public static final int ENGINEERS = 120;
     public static final String FILE = "manifest.json";
 
     /** The folder of the model that the revisions start from. */
@@ -47,16 +53,23 @@ public record NightManifest(int version, long seed, long largest, List<Entry> li
             String description,
             List<Entry> changed) {}
 
+    /** Returns the folder of a revision, whose numbers start at 1. */
+    public static String folderOf(int revision) {
+        return String.format(Locale.ROOT, "r%03d", revision);
+    }
+
     /** Returns the file that holds the lines of just one class. */
     public static String mainOf(LineClass lineClass) {
         return "only-" + lineClass.label() + ".tnces";
     }
 
-    /** Reads a night's manifest, if it has one of this version. */
+    /** Reads a night's manifest, if it has one of a version that this release knows. */
     public static Optional<NightManifest> find(Path night) throws IOException {
         Path file = night.resolve(FILE);
-        return Files.exists(file)
-                        && JSON.readTree(file.toFile()).path("version").asInt() == VERSION
+        int version = Files.exists(file)
+                ? JSON.readTree(file.toFile()).path("version").asInt()
+                : 0;
+        return version >= OLDEST_READABLE && version <= VERSION
                 ? Optional.of(JSON.readValue(file.toFile(), NightManifest.class))
                 : Optional.empty();
     }
@@ -69,7 +82,7 @@ public record NightManifest(int version, long seed, long largest, List<Entry> li
                 .findFirst();
     }
 
-    void write(Path night) throws IOException {
+    public void write(Path night) throws IOException {
         JSON.writerWithDefaultPrettyPrinter().writeValue(night.resolve(FILE).toFile(), this);
     }
 }

@@ -16,7 +16,7 @@ record CheckRun(List<Job> jobs, Usage usage) {
     /** A verdict, and the seconds from the start of the command until it was printed. */
     record Answered(ComparedAnswer answer, JobWork work, double printedSeconds) implements Job {}
 
-    /** Any status but {@code complete}. */
+    /** Any status but {@code complete}, or a result that leaves something undecided. */
     record Unanswered(String status, String error) implements Job {
         boolean isInvalid() {
             return status.equals(INVALID);
@@ -28,6 +28,11 @@ record CheckRun(List<Job> jobs, Usage usage) {
         for (TimedRun.Printed line : run.output()) {
             JsonNode result = ComparedAnswer.JSON.readTree(line.text());
             String status = result.path("status").asText();
+            if (!result.path("undecided").isEmpty()) {
+                jobs.add(new Unanswered(
+                        "undecided", String.join(", ", result.get("undecided").findValuesAsText("name"))));
+                continue;
+            }
             jobs.add(
                     status.equals("complete")
                             ? new Answered(

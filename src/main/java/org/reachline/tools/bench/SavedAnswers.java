@@ -22,7 +22,8 @@ import org.jspecify.annotations.Nullable;
  * the file is never replaced. Not thread-safe.
  */
 public final class SavedAnswers {
-    private static final int VERSION = 1;
+    /** Version 1 has no properties. */
+    private static final int VERSION = 2;
 
     private final Map<String, ComparedAnswer> byModel = new HashMap<>();
     private final Set<String> invalid = new HashSet<>();
@@ -47,7 +48,8 @@ public final class SavedAnswers {
                 .<JsonNode>readValues(Files.readAllBytes(file))
                 .readAll();
         for (JsonNode saved : all) {
-            checkArgument(saved.path("version").asInt(VERSION) == VERSION, "%s is not of version %s", file, VERSION);
+            checkArgument(
+                    saved.path("version").asInt(VERSION) <= VERSION, "%s is of a later version than %s", file, VERSION);
             if (saved.hasNonNull("states")) {
                 answers.byModel.putIfAbsent(
                         saved.path("model").asText(), ComparedAnswer.JSON.treeToValue(saved, ComparedAnswer.class));

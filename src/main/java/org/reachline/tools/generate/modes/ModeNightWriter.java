@@ -87,10 +87,12 @@ public final class ModeNightWriter {
         Version parent = copies.getOrDefault(engineer, yesterday);
         EditKind kind = Draws.weighted(edits, random);
         LineDesign design = parent.design().copy();
-        Optional<String> description;
-        while ((description = new DesignEditor(design, yesterday.design(), random).make(kind)).isEmpty()) {
+        DesignEditor editor = new DesignEditor(design, yesterday.design(), random);
+        Optional<String> description = editor.make(kind);
+        while (description.isEmpty()) {
             // An engineer who has renamed everything has nothing left of that kind to do.
             kind = kind == EditKind.RENAME ? EditKind.COMMENT : kind;
+            description = editor.make(kind);
         }
         if (kind.isBuiltUpon()) {
             copies.put(engineer, new Version(folder, design));

@@ -14,11 +14,13 @@ import org.reachline.catalog.disk.CatalogFolder;
 import org.reachline.catalog.disk.FenceFile;
 import org.reachline.catalog.guard.Floor;
 import org.reachline.catalog.guard.Survey;
+import org.reachline.catalog.leftover.LeftoverCopies;
 import org.reachline.catalog.protocol.Group;
 import org.reachline.catalog.protocol.Listing;
 import org.reachline.catalog.protocol.Roster;
 import org.reachline.catalog.raft.MemberTuning;
 import org.reachline.catalog.raft.Replica;
+import org.reachline.cluster.schedule.Lead;
 import org.reachline.platform.transport.Peer;
 import org.reachline.platform.transport.Topic;
 import org.reachline.platform.transport.Transport;
@@ -34,9 +36,11 @@ public final class CatalogMember implements Catalog, AutoCloseable {
 
     private final ReplicaSupervisor keeper;
     private final CatalogRequestHandler reception;
+    private final LeftoverCopies leftovers;
     private @Nullable BatchingLead lead;
 
-    private CatalogMember(ReplicaSupervisor keeper) {
+    private CatalogMember(ReplicaSupervisor keeper, LeftoverCopies leftovers) {
+        this.leftovers = leftovers;
         this.keeper = keeper;
         reception = new CatalogRequestHandler(keeper, this::lead);
     }
@@ -83,10 +87,15 @@ public final class CatalogMember implements Catalog, AutoCloseable {
                 new Fences(transport, new FenceFile(root)),
                 tuning,
                 replica -> new Surveyor(transport, replica, listing, admission));
-        CatalogMember member = new CatalogMember(keeper);
+        CatalogMember member = new CatalogMember(
+                keeper, new SetAsideCopies(transport.self(), new CatalogFolder(root), listing, keeper::replica));
         keeper.start();
         transport.serve(Topic.CATALOG, member.reception::answer);
         return member;
+    }
+
+    public LeftoverCopies leftovers() {
+        return leftovers;
     }
 
     /** Tells whether this node holds a copy of the catalog. */

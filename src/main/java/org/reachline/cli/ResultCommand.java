@@ -5,7 +5,9 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 import org.reachline.cli.checking.JobWatcher;
+import org.reachline.cli.checking.Ticket;
 import org.reachline.cli.option.ConnectionOption;
 import org.reachline.cli.option.JobSelection;
 import org.reachline.cli.output.Reporting;
@@ -31,6 +33,12 @@ final class ResultCommand implements Callable<Integer> {
     @Option(names = "--wait", description = "Wait until the jobs have ended.")
     private boolean wait;
 
+    @Option(
+            names = "--other-ending",
+            paramLabel = "N",
+            description = "Print the Nth ending that a job had in another copy of the catalog.")
+    private @Nullable Integer otherEnding;
+
     @Mixin
     private ConnectionOption connection;
 
@@ -44,14 +52,20 @@ final class ResultCommand implements Callable<Integer> {
                 JobWatcher watcher = new JobWatcher(client)) {
             List<String> jobs =
                     selection.resolveChecks(ids, client, spec.commandLine().getErr());
-            return reporting.report(
-                    spec.commandLine(),
-                    () -> wait
-                            ? jobs.stream()
-                                    .map(CompletableFuture::completedFuture)
-                                    .map(watcher::await)
-                                    .toList()
-                            : watcher.peek(jobs));
+            return reporting.report(spec.commandLine(), () -> tickets(jobs, watcher));
         }
+    }
+
+    private List<Ticket> tickets(List<String> jobs, JobWatcher watcher) {
+        if (otherEnding != null) {
+            int number = otherEnding;
+            return jobs.stream().map(job -> watcher.otherEnding(job, number)).toList();
+        }
+        return wait
+                ? jobs.stream()
+                        .map(CompletableFuture::completedFuture)
+                        .map(watcher::await)
+                        .toList()
+                : watcher.peek(jobs);
     }
 }

@@ -1,6 +1,9 @@
 package org.reachline.cluster;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.List;
+import java.util.Objects;
+import org.reachline.catalog.leftover.Leftover;
 import org.reachline.model.task.Progress;
 import org.reachline.platform.transport.Peer;
 
@@ -9,6 +12,7 @@ import org.reachline.platform.transport.Peer;
  *
  * @param catalog the names of the catalog's members, up or down
  * @param progress the sum over the running tasks
+ * @param leftovers the unused copies of the catalog that nodes still hold
  */
 public record ClusterStatus(
         String leader,
@@ -16,7 +20,12 @@ public record ClusterStatus(
         List<NodeStatus> nodes,
         List<LostNode> lost,
         Backlog backlog,
-        Progress progress) {
+        Progress progress,
+        @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Leftover> leftovers) {
+    public ClusterStatus {
+        leftovers = Objects.requireNonNullElse(leftovers, List.of());
+    }
+
     /** A node and its load. Short tasks may share a thread, which still counts as one. */
     public record NodeStatus(
             Peer peer,

@@ -18,6 +18,7 @@ import org.reachline.model.task.Progress;
  * @param findings those that the verdicts do not show: failed properties, or all that a job found before it ended early
  * @param undecided what a complete job has left undecided, named as findings are; a query has its entry whatever its status
  * @param error the start of the result's
+ * @param otherEndings how it ended in other copies of the catalog, which have since been merged
  */
 public record JobSummary(
         String job,
@@ -31,9 +32,11 @@ public record JobSummary(
         List<String> findings,
         @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> undecided,
         @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable RevisionComparison against,
-        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String error) {
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String error,
+        @JsonInclude(JsonInclude.Include.NON_EMPTY) List<OtherEnding> otherEndings) {
     public JobSummary {
         undecided = Objects.requireNonNullElse(undecided, List.of());
+        otherEndings = Objects.requireNonNullElse(otherEndings, List.of());
     }
 
     /** Whether the job is a query, and so no check of its model. It need not have its answer. */
@@ -43,4 +46,6 @@ public record JobSummary(
 
     /** What was found in one configuration. A planned end does not count as a {@code deadlock}. */
     public record Verdict(String name, BigInteger states, boolean deadlock, List<String> violated) {}
+
+    public record OtherEnding(Status status, long endedMillis) {}
 }

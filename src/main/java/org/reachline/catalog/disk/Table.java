@@ -11,8 +11,10 @@ import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.reachline.catalog.protocol.Position;
+import org.reachline.platform.store.Checksum;
 
 /**
  * The catalog's keys and values as of one position in the log. The keys and the latest values are on the heap, and all
@@ -51,11 +53,20 @@ public final class Table {
 
     /** Returns the keys with a prefix, and the size of each one's value. */
     public synchronized SortedMap<String, Integer> sizes(String prefix) {
-        SortedMap<String, Integer> found = new TreeMap<>();
-        entries.tailMap(prefix).entrySet().stream()
-                .takeWhile(entry -> entry.getKey().startsWith(prefix))
-                .forEach(entry -> found.put(entry.getKey(), entry.getValue().length()));
-        return found;
+        return describe(prefix, Value::length);
+    }
+
+    /** Returns the keys with a prefix, and the {@link #fingerprint} of each one's value. Reads no file. */
+    public synchronized SortedMap<String, Long> fingerprints(String prefix) {
+        return describe(prefix, value -> switch (value) {
+            case Value.OnHeap(byte[] bytes) -> fingerprint(bytes);
+            case Value.InFile place -> fingerprint(place.length(), place.checksum());
+        });
+    }
+
+    /** Returns a value's length and checksum in one number. */
+    public static long fingerprint(byte[] value) {
+        return fingerprint(value.length, Checksum.of(value));
     }
 
     public synchronized SortedMap<String, byte[]> scan(String prefix) throws IOException {
@@ -117,6 +128,18 @@ public final class Table {
 
     synchronized void noteSnapshot() {
         freedBytes = 0;
+    }
+
+    private static long fingerprint(int length, int checksum) {
+        return (long) length << Integer.SIZE | Integer.toUnsignedLong(checksum);
+    }
+
+    private <T> SortedMap<String, T> describe(String prefix, Function<Value, T> description) {
+        SortedMap<String, T> found = new TreeMap<>();
+        entries.tailMap(prefix).entrySet().stream()
+                .takeWhile(entry -> entry.getKey().startsWith(prefix))
+                .forEach(entry -> found.put(entry.getKey(), description.apply(entry.getValue())));
+        return found;
     }
 
     private void moveToNewFile(Collection<Long> emptied) throws IOException {

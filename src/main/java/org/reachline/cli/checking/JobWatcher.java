@@ -70,6 +70,14 @@ public final class JobWatcher implements AutoCloseable {
                 .toList();
     }
 
+    /** Gets one of the endings that a job has had in other copies of the catalog. */
+    public Ticket otherEnding(String job, int number) {
+        return new Ticket(
+                CompletableFuture.completedFuture(client.otherEnding(job, number)),
+                () -> Progress.NONE,
+                () -> model(job));
+    }
+
     /** Gets a job's final result, once its id is known. */
     public Ticket await(CompletableFuture<String> job) {
         AtomicReference<Progress> progress = new AtomicReference<>(Progress.NONE);

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.LongUnaryOperator;
+import org.reachline.catalog.leftover.Leftover;
 import org.reachline.check.Status;
 import org.reachline.check.report.AgainstText;
 import org.reachline.check.report.TextTable;
@@ -43,11 +44,21 @@ public final class StatusReport {
         if (time.totalMillis() > 0) {
             lines.add("Time:  " + shares(time));
         }
+        status.leftovers().forEach(leftover -> lines.add(leftover(leftover)));
         if (!jobs.isEmpty()) {
             lines.add("");
             lines.addAll(jobs(jobs));
         }
         return String.join("\n", lines);
+    }
+
+    private static String leftover(Leftover leftover) {
+        String state = switch (leftover.state()) {
+            case WAITING -> "waits to be merged";
+            case STUCK -> "is not merged yet: " + leftover.cause();
+            case KEPT -> "is kept: " + leftover.cause();
+        };
+        return "Leftover: the copy of the catalog in %s on %s %s".formatted(leftover.folder(), leftover.node(), state);
     }
 
     private static String shares(OwnerTime time) {
@@ -99,10 +110,16 @@ public final class StatusReport {
                     job.model(),
                     job.owner(),
                     DATE.format(Instant.ofEpochMilli(job.submittedMillis())),
-                    job.status().word() + phase(job.progress()) + verdict(job),
+                    job.status().word() + phase(job.progress()) + verdict(job) + otherEndings(job),
                     Wording.number(states));
         }
         return table.lines();
+    }
+
+    private static String otherEndings(JobSummary job) {
+        return job.otherEndings().isEmpty()
+                ? ""
+                : ", and " + Wording.count(job.otherEndings().size(), "other ending");
     }
 
     private static String phase(Progress progress) {

@@ -14,7 +14,11 @@ import org.reachline.cluster.protocol.Packed;
  */
 public record EndRecord(Status status, long endedMillis, long endedUptimeMillis, Packed verdicts, int bytes) {
     /** The part that stays on the leader's heap. */
-    public record Brief(Status status, long endedUptimeMillis, int bytes) {}
+    public record Brief(Status status, long endedUptimeMillis, int bytes) {
+        Brief endedAt(long uptimeMillis) {
+            return new Brief(status, uptimeMillis, bytes);
+        }
+    }
 
     Brief brief() {
         return new Brief(status, endedUptimeMillis, bytes);

@@ -1,17 +1,28 @@
 package org.reachline.cluster.jobs;
 
 import static java.util.Objects.requireNonNull;
+import static org.reachline.cluster.jobs.JobKeys.END;
+import static org.reachline.cluster.jobs.JobKeys.JOB;
+import static org.reachline.cluster.jobs.JobKeys.PLACED_END;
+import static org.reachline.cluster.jobs.JobKeys.PLACED_JOB;
+import static org.reachline.cluster.jobs.JobKeys.RESULT;
 
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.Lists;
+import com.google.common.collect.Multimap;
 import java.time.Duration;
-import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collection;
 import java.util.Comparator;
-import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.PriorityQueue;
+import java.util.Queue;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -40,10 +51,6 @@ import org.slf4j.LoggerFactory;
  */
 public final class JobLedger {
     private static final Logger LOG = LoggerFactory.getLogger(JobLedger.class);
-    private static final String JOB = "job/";
-    private static final String END = "end/";
-    private static final String RESULT = "result/";
-
     private static final int MOST_FORGOTTEN_AT_ONCE = 100;
 
     private record OwnersKey(String owner, String key) {}
@@ -55,11 +62,17 @@ public final class JobLedger {
     private final SourceParts parts;
     private final UptimeClock uptime;
     private final LinkedHashMap<String, LedgerEntry> entries = new LinkedHashMap<>();
-    private final Map<OwnersKey, LedgerEntry> byKey = new HashMap<>();
-    private final Deque<LedgerEntry> ended = new ArrayDeque<>();
+
+    /** A key has several jobs only if it was used in two copies of the catalog that have since been merged. */
+    private final Multimap<OwnersKey, LedgerEntry> byKey = ArrayListMultimap.create(0, 1);
+
+    private final Queue<LedgerEntry> ended = new PriorityQueue<>(
+            Comparator.comparingLong(entry -> entry.ended().join().endedUptimeMillis()));
+    private final OtherEndings others;
     private final ReleasedResults released =
             new ReleasedResults(this::storedResult, job -> spec(job).sources().holdQuery());
     private Consumer<String> onEnd = _ -> {};
+    private Consumer<LedgerEntry> onAdoption = _ -> {};
     private long nextSequence;
 
     public JobLedger(Catalog.Lead lead, ClusterEnvironment environment, LedgerLimits limits) {
@@ -68,20 +81,18 @@ public final class JobLedger {
         admission = new JobAdmission(lead, limits, footprint);
         parts = new SourceParts(lead, footprint);
         uptime = new UptimeClock(lead, environment);
+        others = new OtherEndings(lead, footprint);
         lead.sizes(JOB).keySet().stream()
                 .map(key -> inherit(Records.get(lead, key)))
                 .sorted(Comparator.comparingLong(JobRecord::sequence))
                 .forEach(job -> enter(job).accepted().complete(null));
-        lead.sizes(END).keySet().stream()
-                .map(key -> requireNonNull(entries.get(key.substring(END.length()))))
-                .map(entry -> Map.entry(
-                        entry,
-                        Records.read(storedEnd(entry.job()), EndRecord.class).brief()))
-                .sorted(Comparator.comparingLong(end -> end.getValue().endedUptimeMillis()))
-                .forEach(end -> {
-                    uptime.notBefore(end.getValue().endedUptimeMillis());
-                    close(end.getKey(), end.getValue());
-                });
+        for (String key : lead.sizes(END).keySet()) {
+            String id = JobKeys.jobOf(key);
+            EndRecord.Brief end = Placement.applied(
+                    Records.read(Records.get(lead, key), EndRecord.class).brief(), lead.get(PLACED_END + id));
+            uptime.notBefore(end.endedUptimeMillis());
+            close(requireNonNull(entries.get(id)), end);
+        }
     }
 
     /**
@@ -89,16 +100,14 @@ public final class JobLedger {
      * there is no room for it, and {@link MissingPartsException} if it leaves out a part that is not stored.
      */
     public LedgerEntry submit(JobSpec spec) {
-        LedgerEntry known = byKey.get(new OwnersKey(spec.owner(), spec.key()));
-        if (known != null) {
-            JobRecord job = known.job();
-            String fingerprint =
-                    job.fingerprint().isEmpty() ? spec(job).sources().fingerprint() : job.fingerprint();
-            if (!fingerprint.equals(spec.sources().fingerprint())
-                    || !job.options().equals(spec.options())) {
-                throw new ConflictException("this key was already used for a different job, " + job.id());
-            }
-            return known;
+        Collection<LedgerEntry> known = byKey.get(new OwnersKey(spec.owner(), spec.key()));
+        if (!known.isEmpty()) {
+            return Optional.ofNullable(entries.get(spec.id()))
+                    .or(() -> known.stream()
+                            .filter(entry -> repeats(spec, entry.job()))
+                            .findFirst())
+                    .orElseThrow(() -> new ConflictException("this key was already used for a different job, "
+                            + known.iterator().next().job().id()));
         }
         admission.requireRoom(spec);
         PackedSources.requireFits(parts.wholeSize(spec.sources().parts()));
@@ -121,6 +130,43 @@ public final class JobLedger {
         LedgerEntry entry = enter(job);
         write(puts, Set.of(), () -> entry.accepted().complete(null));
         return entry;
+    }
+
+    /**
+     * Takes a job of a leftover copy, or the endings that it adds to a job here, in one write and past all limits. A job
+     * that is open takes the first ending. Throws {@link MissingPartsException}, or {@link ConflictException} if its id is
+     * another check's, and then changes nothing.
+     */
+    void adopt(LeftoverJob found) {
+        String id = found.stored().job().id();
+        Map<String, byte[]> puts = new HashMap<>();
+        LedgerEntry entry = entries.containsKey(id) ? requireSameCheck(found) : enter(found, puts);
+        List<EndRecord.Brief> taken = new ArrayList<>();
+        for (LeftoverJob.Ending ending : found.endings()) {
+            if (entry.claimEnding()) {
+                long endedUptimeMillis = uptime.nowMillis() - ending.ageMillis();
+                puts.put(END + id, ending.end());
+                puts.put(RESULT + id, ending.result());
+                puts.put(PLACED_END + id, Records.write(endedUptimeMillis));
+                taken.add(ending.brief().endedAt(endedUptimeMillis));
+            } else if (!Arrays.equals(ending.end(), lead.get(END + id).orElse(null))) {
+                others.add(id, ending, puts);
+            }
+        }
+        if (!puts.isEmpty()) {
+            write(puts, Set.of(), () -> {
+                boolean isNew = entry.accepted().complete(null);
+                taken.forEach(end -> close(entry, end));
+                if (isNew) {
+                    onAdoption.accept(entry);
+                }
+            });
+        }
+    }
+
+    /** Sets who is told of each job of a leftover copy that has become durable here. */
+    public void whenAnyIsAdopted(Consumer<LedgerEntry> listener) {
+        onAdoption = listener;
     }
 
     /** Tells whether a submission's owner has used its key. */
@@ -191,6 +237,19 @@ public final class JobLedger {
         return mayHideDoubts(job, record) ? released.amended(job, result) : result;
     }
 
+    /** Reads how a job has ended in other copies of the catalog, by date. */
+    public List<EndRecord> otherEndRecords(JobRecord job) {
+        return Lists.transform(others.of(job.id()), other -> Records.read(other.end(), EndRecord.class));
+    }
+
+    /** Reads the {@link Result} of one of the {@link #otherEndRecords}. */
+    public Optional<Packed> otherResult(JobRecord job, int index) {
+        return others.of(job.id()).stream()
+                .skip(index)
+                .findFirst()
+                .map(other -> Records.read(Records.get(lead, other.resultKey()), Packed.class));
+    }
+
     /** Returns a test that is true once a reply that begins now should read no more jobs, since they have been slow to read. */
     public BooleanSupplier readingAllowance() {
         return released.allowance();
@@ -204,9 +263,9 @@ public final class JobLedger {
         }
         Set<String> deletes = new HashSet<>();
         for (int count = 0;
-                count < MOST_FORGOTTEN_AT_ONCE && !ended.isEmpty() && expired(ended.getFirst(), retention);
+                count < MOST_FORGOTTEN_AT_ONCE && !ended.isEmpty() && expired(ended.element(), retention);
                 count++) {
-            forget(ended.removeFirst(), deletes);
+            forget(ended.remove(), deletes);
         }
         if (!deletes.isEmpty()) {
             write(Map.of(), deletes, () -> {});
@@ -235,19 +294,46 @@ public final class JobLedger {
         byte[] record = Records.get(lead, JOB + job.id());
         entries.remove(job.id());
         released.forget(job);
-        byKey.remove(new OwnersKey(job.owner(), job.key()));
+        byKey.remove(new OwnersKey(job.owner(), job.key()), entry);
+        others.forget(job.id(), deletes);
         footprint.removeJob(job, (long) record.length + entry.ended().join().bytes());
         parts.release(StoredJob.read(record).digests(), deletes);
-        deletes.addAll(List.of(JOB + job.id(), END + job.id(), RESULT + job.id()));
+        Stream.of(JOB, PLACED_JOB, END, PLACED_END, RESULT).forEach(prefix -> deletes.add(prefix + job.id()));
     }
 
     private JobRecord inherit(byte[] record) {
         StoredJob stored = StoredJob.read(record);
-        JobRecord job = stored.job();
+        JobRecord job = Placement.applied(
+                stored.job(), lead.get(PLACED_JOB + stored.job().id()));
         parts.retain(stored.digests());
         footprint.addJob(job, record.length);
         uptime.notBefore(job.submittedUptimeMillis());
         return job;
+    }
+
+    private boolean repeats(JobSpec spec, JobRecord job) {
+        String fingerprint = job.fingerprint().isEmpty() ? spec(job).sources().fingerprint() : job.fingerprint();
+        return fingerprint.equals(spec.sources().fingerprint()) && job.options().equals(spec.options());
+    }
+
+    private LedgerEntry requireSameCheck(LeftoverJob found) {
+        String id = found.stored().job().id();
+        if (lead.get(JOB + id)
+                .filter(own -> !StoredJob.read(own).checksSameAs(found.stored()))
+                .isPresent()) {
+            throw new ConflictException("the catalog has a job of other files under this id");
+        }
+        return requireNonNull(entries.get(id));
+    }
+
+    private LedgerEntry enter(LeftoverJob found, Map<String, byte[]> puts) {
+        parts.adopt(found.stored().digests(), found.parts(), puts);
+        Placement place = new Placement(nextSequence, uptime.nowMillis() - found.ageMillis());
+        JobRecord job = found.stored().job().placed(place);
+        puts.put(JOB + job.id(), found.record());
+        puts.put(PLACED_JOB + job.id(), Records.write(place));
+        footprint.addJob(job, found.record().length);
+        return enter(job);
     }
 
     private LedgerEntry enter(JobRecord job) {
@@ -261,10 +347,10 @@ public final class JobLedger {
 
     private void close(LedgerEntry entry, EndRecord.Brief end) {
         var _ = entry.claimEnding();
-        ended.addLast(entry);
         footprint.addResult(end.bytes());
         admission.closed(entry.job());
         entry.ended().complete(end);
+        ended.add(entry);
         onEnd.accept(entry.job().id());
     }
 

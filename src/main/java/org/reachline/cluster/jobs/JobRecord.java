@@ -26,4 +26,18 @@ public record JobRecord(
         return new JobRecord(
                 id, key, owner, model, options, "", sequence, submittedMillis, submittedUptimeMillis, query);
     }
+
+    JobRecord placed(Placement place) {
+        return new JobRecord(
+                id,
+                key,
+                owner,
+                model,
+                options,
+                fingerprint,
+                place.sequence(),
+                submittedMillis,
+                place.submittedUptimeMillis(),
+                query);
+    }
 }

@@ -1,5 +1,6 @@
 package org.reachline.cluster.jobs;
 
+import com.google.common.collect.Maps;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
@@ -63,11 +64,30 @@ public final class RetentionLedger {
         }
         Stored next = revise(stored == null ? first(names) : stored, names);
         if (!next.equals(stored)) {
-            report(next);
-            stored = next;
-            var _ = lead.write(Map.of(KEY, Records.write(next)), Set.of());
+            store(next);
         }
         return Optional.of(Duration.ofMillis(next.keptMillis()));
+    }
+
+    /** Has every member stand for at least the retention of a leftover copy, whose jobs were promised that. */
+    void lengthenTo(Duration promised) {
+        long leastMillis = promised.toMillis();
+        if (stored == null) {
+            // Jobs without a stored retention are of an earlier release, and may have been promised the default.
+            boolean hasJobs = !lead.sizes(JobKeys.JOB).isEmpty();
+            store(new Stored(hasJobs ? Math.max(leastMillis, defaultMillis) : leastMillis, Map.of()));
+        } else if (stored.keptMillis() < leastMillis) {
+            store(new Stored(
+                    leastMillis,
+                    Map.copyOf(Maps.transformValues(
+                            stored.members(), stand -> new Stand(stand.givenMillis(), leastMillis)))));
+        }
+    }
+
+    private void store(Stored next) {
+        report(next);
+        stored = next;
+        var _ = lead.write(Map.of(KEY, Records.write(next)), Set.of());
     }
 
     private Stored first(List<String> names) {

@@ -16,7 +16,7 @@ import org.reachline.cluster.protocol.SourcePart;
 
 /** The parts of all jobs' sources, each stored once under its digest for as long as a job names it. For one thread. */
 final class SourceParts {
-    private static final String PREFIX = "file/";
+    static final String PREFIX = "file/";
 
     private final Catalog.Lead lead;
     private final CatalogFootprint footprint;
@@ -58,11 +58,27 @@ final class SourceParts {
         for (SourcePart part : parts) {
             references.add(part.digest());
             if (!sizes.containsKey(part.digest())) {
-                byte[] value = Records.write(requireNonNull(part.content()));
-                add(part.digest(), value.length);
-                puts.put(PREFIX + part.digest(), value);
+                put(part.digest(), Records.write(requireNonNull(part.content())), puts);
             }
         }
+    }
+
+    /**
+     * Likewise for a job of a leftover copy, whose parts come as they were stored. Throws {@link MissingPartsException},
+     * and changes nothing, if one is neither carried nor stored.
+     */
+    void adopt(List<String> digests, Map<String, byte[]> carried, Map<String, byte[]> puts) {
+        List<String> lacking = digests.stream()
+                .distinct()
+                .filter(digest -> !sizes.containsKey(digest))
+                .toList();
+        List<String> missing =
+                lacking.stream().filter(digest -> !carried.containsKey(digest)).toList();
+        if (!missing.isEmpty()) {
+            throw new MissingPartsException(missing);
+        }
+        references.addAll(digests);
+        lacking.forEach(digest -> put(digest, requireNonNull(carried.get(digest)), puts));
     }
 
     /** Notes the parts of a job that an earlier lead stored. */
@@ -82,6 +98,11 @@ final class SourceParts {
 
     Packed read(String digest) {
         return Records.read(Records.get(lead, PREFIX + digest), Packed.class);
+    }
+
+    private void put(String digest, byte[] value, Map<String, byte[]> puts) {
+        add(digest, value.length);
+        puts.put(PREFIX + digest, value);
     }
 
     private void add(String digest, int size) {

@@ -20,6 +20,11 @@ sealed interface StoredJob {
 
     PackedSources sources(Function<String, Packed> parts);
 
+    /** Tells whether another record under this id is of the same check. Only version 1 has ids that do not say so. */
+    default boolean checksSameAs(StoredJob other) {
+        return true;
+    }
+
     static StoredJob read(byte[] bytes) {
         return switch (Records.version(bytes)) {
             case 1 -> Records.read(bytes, VersionOne.class);
@@ -81,6 +86,15 @@ sealed interface StoredJob {
         @Override
         public JobRecord job() {
             return new JobRecord(id, key, owner, model, options, "", sequence, submittedMillis, 0, false);
+        }
+
+        @Override
+        public boolean checksSameAs(StoredJob other) {
+            return other instanceof VersionOne that
+                    && options.equals(that.options)
+                    && main.equals(that.main)
+                    && files.equals(that.files)
+                    && links.equals(that.links);
         }
 
         @Override

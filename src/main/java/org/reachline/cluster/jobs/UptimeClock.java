@@ -14,7 +14,8 @@ import org.reachline.cluster.protocol.ClusterEnvironment;
  * in short steps, so no jump of either or both adds to it. A new leader goes on from the last reading that was stored.
  */
 final class UptimeClock {
-    private static final String KEY = "clock/uptime";
+    static final String KEY = "clock/uptime";
+
     private static final Duration LONGEST_STEP = Duration.ofSeconds(10);
     private static final long BUSY_PERIOD_MILLIS = 5_000;
     private static final long IDLE_PERIOD_MILLIS = 60_000;

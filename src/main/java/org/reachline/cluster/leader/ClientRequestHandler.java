@@ -11,11 +11,13 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.reachline.catalog.Catalog;
+import org.reachline.catalog.leftover.Leftover;
 import org.reachline.check.Result;
 import org.reachline.check.Status;
 import org.reachline.cluster.ClusterStatus;
 import org.reachline.cluster.ConflictException;
 import org.reachline.cluster.JobQuery;
+import org.reachline.cluster.JobSummary;
 import org.reachline.cluster.RefusedException;
 import org.reachline.cluster.UnavailableException;
 import org.reachline.cluster.UnknownJobException;
@@ -51,6 +53,7 @@ public final class ClientRequestHandler {
 
     private final Scheduler scheduler;
     private final LostNodes lost;
+    private final Supplier<List<Leftover>> leftovers;
 
     /** A leader that takes over does not know which nodes were lost before, and may be about to return. */
     private final long knowsAllNodesAtMillis;
@@ -60,17 +63,25 @@ public final class ClientRequestHandler {
     /** The clients that wait for any of some jobs to end. */
     private final Map<CompletableFuture<Void>, Set<String>> waiting = new LinkedHashMap<>();
 
-    ClientRequestHandler(Lead lead, Catalog.Lead catalog, Scheduler scheduler, LostNodes lost, Runnable onAdmission) {
+    ClientRequestHandler(
+            Lead lead,
+            Catalog.Lead catalog,
+            Scheduler scheduler,
+            LostNodes lost,
+            Supplier<List<Leftover>> leftovers,
+            Runnable onAdmission) {
         this.lead = lead;
         this.ledger = lead.jobs();
         this.catalog = catalog;
 
         this.scheduler = scheduler;
         this.lost = lost;
+        this.leftovers = leftovers;
         knowsAllNodesAtMillis =
                 lead.environment().nowMillis() + (ledger.newest().findAny().isPresent() ? REBOOT.toMillis() : 0);
         this.onAdmission = onAdmission;
         ledger.whenAnyEnds(this::wake);
+        ledger.whenAnyIsAdopted(this::admit);
         ledger.newest().filter(entry -> !entry.ended().isDone()).forEach(this::recordWhenEnded);
     }
 
@@ -81,11 +92,7 @@ public final class ClientRequestHandler {
         }
         LedgerEntry entry = ledger.submit(spec);
         return entry.accepted().thenApply(_ -> {
-            if (scheduler.admit(entry)) {
-                onAdmission.run();
-                lead.meters().counter("reachline.jobs.submitted").increment();
-                recordWhenEnded(entry);
-            }
+            admit(entry);
             return entry.job().id();
         });
     }
@@ -128,6 +135,12 @@ public final class ClientRequestHandler {
                 : confirmed(() -> result(entry(job)));
     }
 
+    /** Completes with the packed {@link Result} of one of a job's other endings, which count from 1. */
+    public CompletableFuture<Packed> otherResult(String job, int number) {
+        return confirmed(() -> ledger.otherResult(entry(job).job(), number - 1)
+                .orElseThrow(() -> new ConflictException("job " + job + " has no other ending " + number)));
+    }
+
     /** Completes with the packed {@link Result} that the job ended with. */
     public CompletableFuture<Packed> cancel(String job) {
         return confirmed(() -> entry(job)).thenCompose(entry -> {
@@ -151,7 +164,16 @@ public final class ClientRequestHandler {
                 scheduler.nodes(),
                 lost.list(),
                 scheduler.backlog(),
-                scheduler.progress()));
+                scheduler.progress(),
+                leftovers.get()));
+    }
+
+    private void admit(LedgerEntry entry) {
+        if (scheduler.admit(entry)) {
+            onAdmission.run();
+            lead.meters().counter("reachline.jobs.submitted").increment();
+            recordWhenEnded(entry);
+        }
     }
 
     private void wake(String job) {
@@ -233,7 +255,10 @@ public final class ClientRequestHandler {
                 job.query(),
                 end == null ? open : end.status(),
                 progress.orElse(Progress.NONE),
-                end);
+                end,
+                ledger.otherEndRecords(job).stream()
+                        .map(other -> new JobSummary.OtherEnding(other.status(), other.endedMillis()))
+                        .toList());
     }
 
     private <T> CompletableFuture<T> confirmed(Supplier<T> read) {

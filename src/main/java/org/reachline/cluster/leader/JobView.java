@@ -22,7 +22,8 @@ public record JobView(
         boolean query,
         Status status,
         Progress progress,
-        @Nullable EndRecord end) {
+        @Nullable EndRecord end,
+        List<JobSummary.OtherEnding> otherEndings) {
     private static final int FIXED_BYTES = 200;
     private static final int MOST_BYTES_A_CHARACTER = 3;
 
@@ -46,6 +47,7 @@ public record JobView(
                 outline.findings(),
                 query && outline.undecided().isEmpty() ? List.of(Undecided.OF_QUERY) : outline.undecided(),
                 outline.against(),
-                outline.error());
+                outline.error(),
+                otherEndings);
     }
 }

@@ -10,11 +10,11 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Supplier;
 import org.reachline.catalog.Catalog;
+import org.reachline.catalog.leftover.Leftover;
 import org.reachline.cluster.jobs.CheckpointLedger;
-import org.reachline.cluster.jobs.JobLedger;
 import org.reachline.cluster.jobs.JobNotes;
 import org.reachline.cluster.jobs.LeadNumbering;
-import org.reachline.cluster.jobs.LedgerLimits;
+import org.reachline.cluster.jobs.Ledgers;
 import org.reachline.cluster.jobs.NodeLedger;
 import org.reachline.cluster.jobs.RetentionLedger;
 import org.reachline.cluster.protocol.ClusterEnvironment;
@@ -53,16 +53,16 @@ public final class Leader {
             Catalog.Lead catalog,
             Supplier<List<Peer>> catalogMembers,
             ClusterEnvironment environment,
-            LedgerLimits limits,
+            Ledgers ledgers,
+            Supplier<List<Leftover>> leftovers,
             MeterRegistry meters) {
-        JobLedger jobs = new JobLedger(catalog, environment, limits);
         CheckpointLedger checkpoints = new CheckpointLedger(catalog);
         this.lead = new Lead(
                 self,
                 new LeadNumbering(catalog, environment, checkpoints),
                 catalogMembers,
                 environment,
-                jobs,
+                ledgers.jobs(),
                 checkpoints,
                 new JobNotes(catalog),
                 meters);
@@ -70,9 +70,9 @@ public final class Leader {
         NodeLedger nodes = new NodeLedger(catalog);
         this.scheduler = new Scheduler(lead, nodes.read());
         this.lost = new LostNodes(environment, nodes);
-        this.retention = new RetentionLedger(catalog, self, limits.retention());
+        this.retention = ledgers.retention();
         this.sessions = new WorkerSessions(lead, release, scheduler, lost, retention);
-        this.desk = new ClientRequestHandler(lead, catalog, scheduler, lost, () -> changed = true);
+        this.desk = new ClientRequestHandler(lead, catalog, scheduler, lost, leftovers, () -> changed = true);
         this.housekeepingAtMillis = environment.nowMillis();
         Metrics.register(scheduler, meters);
     }

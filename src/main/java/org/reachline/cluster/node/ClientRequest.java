@@ -18,6 +18,8 @@ sealed interface ClientRequest {
 
     record GetUpdates(List<String> jobs, long waitMillis, boolean withProgress) implements ClientRequest {}
 
+    record GetOtherResult(String job, int number) implements ClientRequest {}
+
     record Cancel(String job) implements ClientRequest {}
 
     record ListJobs(JobQuery query) implements ClientRequest {}

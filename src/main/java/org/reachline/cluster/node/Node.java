@@ -22,6 +22,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import org.reachline.catalog.CatalogMember;
+import org.reachline.catalog.leftover.LeftoverExchange;
 import org.reachline.catalog.protocol.Listing;
 import org.reachline.cluster.ClusterFile;
 import org.reachline.cluster.engine.CheckingEngine;
@@ -70,7 +71,13 @@ public final class Node implements AutoCloseable {
         Report.Hello hello =
                 new Report.Hello(self, config.threads(), config.memoryBytes(), Release.version(), retentionMillis);
         worker = new NodeWorker(hello, config.cluster().catalog(), new SecureRandom().nextLong(), engine, loop);
-        Roles roles = new Roles(self, catalog, worker, loop, LedgerLimits.DEFAULT);
+        LeftoverExchange leftovers = own(LeftoverExchange.start(
+                transport,
+                catalog.leftovers(),
+                () -> catalog.leader()
+                        .filter(leader -> !leader.name().equals(self.name()))
+                        .isPresent()));
+        Roles roles = new Roles(self, catalog, leftovers, worker, loop, LedgerLimits.DEFAULT);
         transport.serve(Topic.SCHEDULE, new RequestServer(loop, roles, catalog::caughtUp)::serve);
         jobs = new RemoteJobService(transport, catalog::leader);
         transport.converse(Topic.SCHEDULE, loop.start(roles));

@@ -70,6 +70,11 @@ final class RemoteJobService implements JobService {
     }
 
     @Override
+    public CompletableFuture<EncodedResult> otherResult(String job, int number) {
+        return call(new ClientRequest.GetOtherResult(job, number), Packed.class).thenApply(PackedResult::new);
+    }
+
+    @Override
     public CompletableFuture<EncodedResult> cancel(String job) {
         return call(new ClientRequest.Cancel(job), Packed.class).thenApply(PackedResult::new);
     }

@@ -65,6 +65,7 @@ final class RequestServer {
                         .anyEnded(jobs)
                         .completeOnTimeout(null, waitMillis, TimeUnit.MILLISECONDS)
                         .thenComposeAsync(_ -> atDesk(desk -> desk.updates(jobs, withProgress)), loop);
+            case ClientRequest.GetOtherResult(String job, int number) -> atDesk(desk -> desk.otherResult(job, number));
             case ClientRequest.Cancel(String job) -> atDesk(desk -> desk.cancel(job));
             case ClientRequest.ListJobs(JobQuery query) -> atDesk(desk -> desk.jobs(query));
             case ClientRequest.GetSpec(String job) -> atDesk(desk -> desk.spec(job));

@@ -3,9 +3,13 @@ package org.reachline.cluster.node;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import org.reachline.catalog.Catalog;
 import org.reachline.catalog.UnreadableException;
+import org.reachline.catalog.leftover.Leftovers;
 import org.reachline.cluster.jobs.LedgerLimits;
+import org.reachline.cluster.jobs.Ledgers;
+import org.reachline.cluster.jobs.LeftoverImporter;
 import org.reachline.cluster.leader.Leader;
 import org.reachline.cluster.protocol.ClusterEnvironment;
 import org.reachline.cluster.protocol.Packet;
@@ -25,17 +29,29 @@ final class Roles {
     /** The present term of leadership. */
     record Term(Catalog.Lead lead, Leader leader, PrometheusMeterRegistry meters) {}
 
+    /** A lead that serves nobody yet, since leftover copies may hold jobs that it would deny or run again. */
+    private record Opening(Catalog.Lead lead, Ledgers ledgers, CompletableFuture<Void> merged) {}
+
     private final Peer self;
     private final Catalog catalog;
+    private final Leftovers leftovers;
     private final NodeWorker worker;
     private final ClusterEnvironment environment;
     private final LedgerLimits limits;
     private final Standbys standbys = new Standbys();
+    private Optional<Opening> opening = Optional.empty();
     private Optional<Term> term = Optional.empty();
 
-    Roles(Peer self, Catalog catalog, NodeWorker worker, ClusterEnvironment environment, LedgerLimits limits) {
+    Roles(
+            Peer self,
+            Catalog catalog,
+            Leftovers leftovers,
+            NodeWorker worker,
+            ClusterEnvironment environment,
+            LedgerLimits limits) {
         this.self = self;
         this.catalog = catalog;
+        this.leftovers = leftovers;
         this.worker = worker;
         this.environment = environment;
         this.limits = limits;
@@ -79,8 +95,11 @@ final class Roles {
             term = Optional.empty();
         }
         asLeader(() -> {
-            term = term.or(
-                    () -> catalog.lead().filter(lead -> !lead.ended().isDone()).map(this::begin));
+            opening = opening.filter(begun -> !begun.lead().ended().isDone());
+            if (term.isEmpty() && opening.isEmpty()) {
+                opening = catalog.lead().filter(lead -> !lead.ended().isDone()).map(this::open);
+            }
+            serveIfMerged();
             term.ifPresent(held -> held.leader().tick());
         });
         if (worker.leader().isEmpty()) {
@@ -105,12 +124,32 @@ final class Roles {
         }
     }
 
-    private Term begin(Catalog.Lead lead) {
+    private Opening open(Catalog.Lead lead) {
+        Ledgers ledgers = Ledgers.open(lead, self, environment, limits);
+        CompletableFuture<Void> merged =
+                leftovers.collect(new LeftoverImporter(lead, ledgers, environment), catalog.members(), lead.ended());
+        if (!merged.isDone()) {
+            var _ = merged.thenRun(() -> environment.execute(() -> asLeader(this::serveIfMerged)));
+        }
+        return new Opening(lead, ledgers, merged);
+    }
+
+    private void serveIfMerged() {
+        opening.filter(begun -> begun.merged().isDone()).ifPresent(begun -> {
+            opening = Optional.empty();
+            term = Optional.of(begin(begun.lead(), begun.ledgers()));
+        });
+    }
+
+    private Term begin(Catalog.Lead lead, Ledgers ledgers) {
         LOG.info("Leading in term {}", lead.term());
         standbys.tellAll(new Packet.Referral(self));
         PrometheusMeterRegistry meters = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
         return new Term(
-                lead, new Leader(self, worker.release(), lead, catalog::members, environment, limits, meters), meters);
+                lead,
+                new Leader(
+                        self, worker.release(), lead, catalog::members, environment, ledgers, leftovers::known, meters),
+                meters);
     }
 
     private void refer(Packet.Seek seek, Sender sender) {

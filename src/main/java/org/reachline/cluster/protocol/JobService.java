@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.reachline.check.Result;
 import org.reachline.cluster.ClusterStatus;
+import org.reachline.cluster.ConflictException;
 import org.reachline.cluster.EncodedResult;
 import org.reachline.cluster.JobPage;
 import org.reachline.cluster.JobQuery;
@@ -41,6 +42,9 @@ public interface JobService {
     default CompletableFuture<Result> result(String job, Duration wait) {
         return encodedResult(job, wait).thenApply(EncodedResult::decode);
     }
+
+    /** Returns the result of one of a job's other endings, counted from 1, or fails with {@link ConflictException}. */
+    CompletableFuture<EncodedResult> otherResult(String job, int number);
 
     /** Ends a job, unless it has ended, and completes with its final result. */
     CompletableFuture<EncodedResult> cancel(String job);

@@ -1,5 +1,7 @@
 package org.reachline.cluster.web;
 
+import static com.google.common.base.Preconditions.checkArgument;
+
 import io.javalin.config.RoutesConfig;
 import io.javalin.http.Context;
 import io.javalin.http.Handler;
@@ -48,6 +50,7 @@ final class ApiRoutes {
         routes.post(ROOT + "/jobs", taking(List.of(), this::submit));
         get(routes, ROOT + "/jobs", JobQueries.PARAMETERS, this::list);
         get(routes, JOB, List.of("wait"), this::result);
+        get(routes, JOB + "/other-ending", List.of("number"), this::otherEnding);
         routes.post(JOB + "/cancel", taking(List.of(), this::cancel));
         get(routes, JOB + "/sources", List.of(), this::sources);
         get(routes, JOB + "/timeline", List.of("counterexample", "finding"), this::timeline);
@@ -100,8 +103,17 @@ final class ApiRoutes {
         }
     }
 
+    private void otherEnding(Context context, QueryParameters parameters) throws IOException {
+        int number = parameters.number("number", 1, Integer.MAX_VALUE);
+        checkArgument(number > 0, "number must be 1 or more");
+        send(context, jobs.otherResult(job(context), number).join());
+    }
+
     private void cancel(Context context, QueryParameters none) throws IOException {
-        EncodedResult result = jobs.cancel(job(context)).join();
+        send(context, jobs.cancel(job(context)).join());
+    }
+
+    private void send(Context context, EncodedResult result) throws IOException {
         try (ReplyRoom.Share _ = rooms.results().take(result.size())) {
             Replies.sendResult(context, result);
         }

@@ -101,6 +101,11 @@ public final class ClusterClient implements AutoCloseable {
         return Json.readReply(onJob(JOBS, job, "?wait=" + wait.toSeconds(), null, wait), Result.class);
     }
 
+    /** Returns one of a job's other endings, counted from 1. */
+    public Result otherEnding(String job, int number) {
+        return Json.readReply(onJob(JOBS, job, "/other-ending?number=" + number, null, Duration.ZERO), Result.class);
+    }
+
     public Result cancel(String job) {
         return Json.readReply(onJob(JOBS, job, "/cancel", new byte[0], Duration.ZERO), Result.class);
     }

@@ -171,7 +171,8 @@ final class EarlierCommands {
                 job.findings(),
                 job.undecided(),
                 job.undecided().isEmpty() ? job.against() : null,
-                job.error());
+                job.error(),
+                job.otherEndings());
     }
 
     private static Gist gist(EncodedResult result) {

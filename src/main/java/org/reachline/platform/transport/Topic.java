@@ -6,5 +6,6 @@ public enum Topic {
     SEGMENTS,
     STORE,
     SCHEDULE,
-    CATALOG
+    CATALOG,
+    LEFTOVERS
 }

@@ -33,6 +33,7 @@ class StatusReportTest {
 
     private static String reportOf(Progress progress) {
         ClusterStatus.Backlog backlog = new ClusterStatus.Backlog(0, 0, 0, 0, 0);
-        return StatusReport.of(new ClusterStatus("a", List.of(), List.of(), List.of(), backlog, progress), List.of());
+        return StatusReport.of(
+                new ClusterStatus("a", List.of(), List.of(), List.of(), backlog, progress, List.of()), List.of());
     }
 }

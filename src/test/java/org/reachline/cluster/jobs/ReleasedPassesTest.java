@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -117,7 +118,8 @@ class ReleasedPassesTest {
 
     private static JobSummary summary(JobRecord job, @Nullable EndRecord end) {
         Status status = end == null ? Status.QUEUED : end.status();
-        return new JobView(job.id(), job.model(), job.owner(), 0, job.query(), status, Progress.NONE, end).summary();
+        return new JobView(job.id(), job.model(), job.owner(), 0, job.query(), status, Progress.NONE, end, List.of())
+                .summary();
     }
 
     private static void assertJudged(TestLedger ledger, String model, int exitCode, String... undecided) {

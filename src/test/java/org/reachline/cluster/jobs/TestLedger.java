@@ -2,15 +2,24 @@ package org.reachline.cluster.jobs;
 
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.locks.LockSupport;
 import org.reachline.catalog.Catalog;
 import org.reachline.catalog.CatalogMember;
+import org.reachline.catalog.disk.CatalogFolder;
+import org.reachline.catalog.disk.Changes;
+import org.reachline.catalog.disk.Table;
+import org.reachline.catalog.leftover.LocalPagedTable;
+import org.reachline.catalog.leftover.Merger;
+import org.reachline.catalog.leftover.PagedTable;
 import org.reachline.catalog.protocol.Listing;
 import org.reachline.check.Status;
 import org.reachline.cluster.Submission;
@@ -26,6 +35,7 @@ final class TestLedger implements ClusterEnvironment, AutoCloseable {
 
     final Catalog.Lead lead;
     JobLedger jobs;
+    RetentionLedger retention;
     long monotonicMillis;
     long wallMillis = 1_800_000_000_000L;
 
@@ -33,10 +43,14 @@ final class TestLedger implements ClusterEnvironment, AutoCloseable {
     private final BlockingQueue<Runnable> events = new LinkedBlockingQueue<>();
     private final CatalogMember member;
     private final LedgerLimits limits;
+    private final Path folder;
+    final Peer self;
 
     /** Opens a member's copy. */
     TestLedger(Path folder, Peer self, LedgerLimits limits) throws IOException {
         this.limits = limits;
+        this.folder = folder;
+        this.self = self;
         member = CatalogMember.start(network.join(self), folder, new Listing("certificate", List.of(self)));
         while (member.lead().isEmpty()) {
             LockSupport.parkNanos(10_000_000);
@@ -46,7 +60,7 @@ final class TestLedger implements ClusterEnvironment, AutoCloseable {
     }
 
     static TestLedger form(Path folder, LedgerLimits limits) throws IOException {
-        Peer self = MemoryNetwork.peer("a");
+        Peer self = MemoryNetwork.peer(folder.getFileName().toString());
         CatalogMember.form(folder, new Listing("certificate", List.of(self)));
         return new TestLedger(folder, self, limits);
     }
@@ -54,15 +68,52 @@ final class TestLedger implements ClusterEnvironment, AutoCloseable {
     /** Starts from the catalog alone, as a new leader does. */
     void takeOver() {
         lead.confirm().join();
-        jobs = new JobLedger(lead, this, limits);
+        Ledgers ledgers = Ledgers.open(lead, self, this, limits);
+        jobs = ledgers.jobs();
+        retention = ledgers.retention();
+    }
+
+    /** Returns this catalog as it stands, for another to merge. */
+    PagedTable asLeftover() throws IOException {
+        lead.confirm().join();
+        Table table = new CatalogFolder(folder).emptyTable();
+        table.apply(Changes.encode(lead.scan(""), Set.of()), 0);
+        return new LocalPagedTable(table);
+    }
+
+    /** Returns why the leftover must be kept, if it must. */
+    Optional<String> merge(PagedTable leftover) {
+        Merger importer = new LeftoverImporter(lead, new Ledgers(jobs, retention), this);
+        CompletableFuture<Optional<String>> merged = CompletableFuture.supplyAsync(
+                () -> {
+                    try {
+                        return importer.merge(leftover);
+                    } catch (IOException e) {
+                        throw new UncheckedIOException(e);
+                    }
+                },
+                Thread::startVirtualThread);
+        CompletableFuture<Void> seen = merged.handleAsync((_, _) -> null, this);
+        await(seen);
+        return merged.join();
+    }
+
+    /** Submits a job, and leaves it open. */
+    LedgerEntry open(Submission submission) {
+        LedgerEntry entry = jobs.submit(JobSpec.of(submission));
+        await(entry.accepted());
+        return entry;
+    }
+
+    void end(LedgerEntry entry, Status status, String error) {
+        jobs.abandon(entry, status, error);
+        await(entry.ended());
     }
 
     /** Submits a job and ends it, and returns its id. */
     String finish(Submission submission) {
-        LedgerEntry entry = jobs.submit(JobSpec.of(submission));
-        await(entry.accepted());
-        jobs.abandon(entry, Status.FAILED, "the result of " + submission.model());
-        await(entry.ended());
+        LedgerEntry entry = open(submission);
+        end(entry, Status.FAILED, "the result of " + submission.model());
         return entry.job().id();
     }
 

@@ -11,6 +11,9 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import org.reachline.catalog.Catalog;
+import org.reachline.catalog.leftover.Leftover;
+import org.reachline.catalog.leftover.Leftovers;
+import org.reachline.catalog.leftover.Merger;
 import org.reachline.cluster.schedule.Lead;
 import org.reachline.platform.store.Cbor;
 import org.reachline.platform.transport.Peer;
@@ -20,6 +23,18 @@ import org.reachline.platform.transport.Peer;
  * copy, until it tries to write or some seconds pass. A write that fails may have been applied.
  */
 final class SimulatedCatalog {
+    static final Leftovers NO_LEFTOVERS = new Leftovers() {
+        @Override
+        public CompletableFuture<Void> collect(Merger merger, List<Peer> members, CompletableFuture<?> leadEnded) {
+            return CompletableFuture.completedFuture(null);
+        }
+
+        @Override
+        public List<Leftover> known() {
+            return List.of();
+        }
+    };
+
     final TreeMap<String, byte[]> durable = new TreeMap<>();
     private final SimulatedTime time;
     List<Peer> members;

@@ -126,7 +126,13 @@ final class SimulatedNode {
                     simulation.time.random.nextLong(),
                     new SimulatedEngine(simulation, this),
                     this);
-            roles = new Roles(peer, simulation.catalog.viewOf(peer), worker, this, simulation.limits);
+            roles = new Roles(
+                    peer,
+                    simulation.catalog.viewOf(peer),
+                    SimulatedCatalog.NO_LEFTOVERS,
+                    worker,
+                    this,
+                    simulation.limits);
             after(simulation.time.random.nextLong(TICK_MILLIS), this::tick);
         }
 

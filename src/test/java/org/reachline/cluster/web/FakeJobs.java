@@ -12,6 +12,7 @@ import java.util.function.Function;
 import org.reachline.check.Result;
 import org.reachline.check.Status;
 import org.reachline.cluster.ClusterStatus;
+import org.reachline.cluster.ConflictException;
 import org.reachline.cluster.EncodedResult;
 import org.reachline.cluster.JobPage;
 import org.reachline.cluster.JobQuery;
@@ -96,6 +97,11 @@ final class FakeJobs implements JobService {
     }
 
     @Override
+    public CompletableFuture<EncodedResult> otherResult(String job, int number) {
+        return CompletableFuture.failedFuture(new ConflictException("job " + job + " has no other ending " + number));
+    }
+
+    @Override
     public CompletableFuture<EncodedResult> cancel(String job) {
         results.computeIfPresent(job, (_, pending) -> Result.Unanswered.cancelled(pending.model(), job));
         return encodedResult(job, Duration.ZERO);
@@ -129,7 +135,8 @@ final class FakeJobs implements JobService {
         boolean query =
                 submissions.containsKey(job) && submissions.get(job).sources().holdQuery();
         EndRecord end = new EndRecord(result.status(), 1500, 0, Packed.ofValue(JobOutline.of(result)), 0);
-        return new JobView(job, result.model(), owner, 0, query, result.status(), Progress.NONE, end).summary();
+        return new JobView(job, result.model(), owner, 0, query, result.status(), Progress.NONE, end, List.of())
+                .summary();
     }
 
     @Override
@@ -146,7 +153,8 @@ final class FakeJobs implements JobService {
                 List.of(new ClusterStatus.NodeStatus(NODE, "1.2+abc", 4, 7, 4L << 30, 1L << 30, 9L << 30)),
                 List.of(new ClusterStatus.LostNode(new Peer("killed", "127.0.0.1", 7002, "rack"), 0)),
                 new ClusterStatus.Backlog(0, 0, results.size(), 0, 0),
-                Progress.NONE));
+                Progress.NONE,
+                List.of()));
     }
 
     @Override

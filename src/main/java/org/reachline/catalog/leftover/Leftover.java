@@ -1,0 +1,29 @@
+package org.reachline.catalog.leftover;
+
+import com.fasterxml.jackson.annotation.JsonProperty;
+
+/**
+ * A copy of the catalog that lies unused on a node.
+ *
+ * @param handle names the copy in calls to its holder. It is random, since a folder's name may be used again.
+ * @param cause tells an operator why the copy is still there, and is empty while it is {@link State#WAITING}
+ */
+public record Leftover(String node, String folder, String handle, State state, String cause) {
+    public enum State {
+        /** No leader has come to an end with it yet. */
+        @JsonProperty("waiting")
+        WAITING,
+
+        /** A merge has failed. The leader tries again from time to time, and serves meanwhile. */
+        @JsonProperty("stuck")
+        STUCK,
+
+        /** All that can be merged is in the catalog. It is merged again after its holder's next start. */
+        @JsonProperty("kept")
+        KEPT
+    }
+
+    Leftover as(State newState, String newCause) {
+        return new Leftover(node, folder, handle, newState, newCause);
+    }
+}

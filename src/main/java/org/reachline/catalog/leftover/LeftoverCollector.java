@@ -1,0 +1,93 @@
+package org.reachline.catalog.leftover;
+
+import static java.util.Objects.requireNonNullElse;
+
+import com.google.common.cache.Cache;
+import com.google.common.cache.CacheBuilder;
+import com.google.common.util.concurrent.Uninterruptibles;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import org.reachline.platform.transport.Transport;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Merges the leftovers that are offered during one lead, one after another. For one thread. */
+final class LeftoverCollector {
+    private static final Logger LOG = LoggerFactory.getLogger(LeftoverCollector.class);
+    private static final Duration POLL = Duration.ofMillis(200);
+    private static final Duration RETRY_AFTER = Duration.ofSeconds(10);
+
+    private final Transport transport;
+    private final LeftoverOffers offers;
+    private final Merger merger;
+    private final CompletableFuture<?> leadEnded;
+    private final Cache<String, Leftover> lately =
+            CacheBuilder.newBuilder().expireAfterWrite(RETRY_AFTER).build();
+
+    LeftoverCollector(Transport transport, LeftoverOffers offers, Merger merger, CompletableFuture<?> leadEnded) {
+        this.transport = transport;
+        this.offers = offers;
+        this.merger = merger;
+        this.leadEnded = leadEnded;
+    }
+
+    /** Leaves out those that are stuck, so that one bad disk does not hold up every new leader. */
+    void mergeWaiting() {
+        mergeAll(Set.of(Leftover.State.WAITING));
+    }
+
+    void mergeUntilLeadEnds() {
+        while (stillLeadsAfterPause()) {
+            mergeAll(Set.of(Leftover.State.WAITING, Leftover.State.STUCK));
+        }
+    }
+
+    private void mergeAll(Set<Leftover.State> states) {
+        for (LeftoverCall.Offer offer : offers.all()) {
+            for (Leftover leftover : offer.leftovers()) {
+                if (states.contains(leftover.state())
+                        && lately.getIfPresent(leftover.handle()) == null
+                        && !leadEnded.isDone()) {
+                    merge(new RemoteLeftover(transport, offer.holder(), leftover.handle()), leftover);
+                    lately.put(leftover.handle(), leftover);
+                }
+            }
+        }
+    }
+
+    private void merge(RemoteLeftover remote, Leftover leftover) {
+        if (leftover.state() == Leftover.State.WAITING) {
+            LOG.info("Merging the copy of the catalog that {} has in {}", leftover.node(), leftover.folder());
+        }
+        String handle = leftover.handle();
+        try {
+            tell(
+                    remote,
+                    merger.merge(remote)
+                            .<LeftoverCall<LeftoverCall.Offer>>map(
+                                    cause -> new LeftoverCall.Retain(handle, Leftover.State.KEPT, cause))
+                            .orElse(new LeftoverCall.Release(handle)));
+        } catch (IOException | RuntimeException e) {
+            // A lead that ends fails the merge too. The copy then still waits, and the next leader starts with it.
+            if (stillLeadsAfterPause()) {
+                String cause = requireNonNullElse(e.getMessage(), e.toString());
+                if (!cause.equals(leftover.cause())) {
+                    LOG.warn("Could not merge {} of {}: {}", leftover.folder(), leftover.node(), cause);
+                }
+                tell(remote, new LeftoverCall.Retain(handle, Leftover.State.STUCK, cause));
+            }
+        }
+    }
+
+    /** A holder that does not hear this offers the copy again. */
+    private void tell(RemoteLeftover remote, LeftoverCall<LeftoverCall.Offer> outcome) {
+        var _ = outcome.send(transport, remote.holder(), RETRY_AFTER).thenAccept(offers::note);
+    }
+
+    private boolean stillLeadsAfterPause() {
+        Uninterruptibles.sleepUninterruptibly(POLL);
+        return !leadEnded.isDone();
+    }
+}

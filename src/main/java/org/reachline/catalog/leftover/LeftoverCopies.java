@@ -1,0 +1,23 @@
+package org.reachline.catalog.leftover;
+
+import java.io.IOException;
+import java.util.List;
+import java.util.Set;
+import org.reachline.catalog.disk.Copy;
+import org.reachline.catalog.disk.Table;
+import org.reachline.platform.transport.Peer;
+
+/** The copies on this node's disk that no Raft group uses, and never will. Thread-safe. */
+public interface LeftoverCopies {
+    /** Has every copy that was set aside before this node joined its present group, but for other clusters'. Is quick. */
+    List<Copy> list() throws IOException;
+
+    /** Returns the snapshot with all entries of the log that can be read, committed or not. Writes nothing. */
+    Table open(Copy copy) throws IOException;
+
+    /** Deletes a copy whose contents are all in the catalog, unless it must be kept for another reason. */
+    void release(Copy copy) throws IOException;
+
+    /** Returns the members, and all addresses at which there have been members. */
+    Set<Peer> nodes();
+}

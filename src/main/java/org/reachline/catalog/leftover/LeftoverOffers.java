@@ -1,0 +1,47 @@
+package org.reachline.catalog.leftover;
+
+import com.google.common.cache.Cache;
+import com.google.common.cache.CacheBuilder;
+import com.google.common.collect.Streams;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.reachline.platform.transport.Peer;
+import org.reachline.platform.transport.Transport;
+
+/** The latest offer of each holder that this node has heard lately. Thread-safe. */
+final class LeftoverOffers {
+    static final Duration PERIOD = Duration.ofSeconds(1);
+
+    private final Cache<Peer, LeftoverCall.Offer> offers =
+            CacheBuilder.newBuilder().expireAfterWrite(PERIOD.multipliedBy(5)).build();
+
+    void note(LeftoverCall.Offer offer) {
+        offers.put(offer.holder(), offer);
+    }
+
+    /** Asks nodes for their offers, and waits until each has answered or failed. */
+    void gather(Transport transport, Collection<Peer> nodes, Function<Peer, Duration> timeout) {
+        CompletableFuture.allOf(nodes.stream()
+                        .map(node -> new LeftoverCall.AskForOffer()
+                                .send(transport, node, timeout.apply(node))
+                                .thenAccept(this::note)
+                                .exceptionally(_ -> null))
+                        .toArray(CompletableFuture<?>[]::new))
+                .join();
+    }
+
+    List<LeftoverCall.Offer> all() {
+        // The cache's own stream fails if an offer comes or goes meanwhile.
+        return Streams.stream(offers.asMap().values().iterator())
+                .sorted(Comparator.comparing(offer -> offer.holder().name()))
+                .toList();
+    }
+
+    List<Leftover> leftovers() {
+        return all().stream().flatMap(offer -> offer.leftovers().stream()).toList();
+    }
+}

@@ -1,0 +1,32 @@
+package org.reachline.cluster.jobs;
+
+import com.google.common.base.Splitter;
+
+/** The prefixes of the catalog's keys for a job. Its id follows each. */
+final class JobKeys {
+    /** A {@link StoredJob}. */
+    static final String JOB = "job/";
+
+    /** An {@link EndRecord}, which is written and deleted together with the result. */
+    static final String END = "end/";
+
+    static final String RESULT = "result/";
+
+    /** A {@link Placement}, for a job that came from a leftover copy. */
+    static final String PLACED_JOB = "placed-job/";
+
+    /** For an ending that came from a leftover copy, its time by this catalog's {@link UptimeClock}. */
+    static final String PLACED_END = "placed-end/";
+
+    /** Like {@link #END}, for one of the {@link OtherEndings}. A slash and the record's digest follow the id. */
+    static final String OTHER_END = "other-end/";
+
+    static final String OTHER_RESULT = "other-result/";
+
+    private JobKeys() {}
+
+    /** Returns the id in any of these keys. */
+    static String jobOf(String key) {
+        return Splitter.on('/').splitToList(key).get(1);
+    }
+}

@@ -1,0 +1,279 @@
+package org.reachline.cluster.jobs;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.reachline.catalog.leftover.PagedTable;
+import org.reachline.check.Result;
+import org.reachline.check.Status;
+import org.reachline.cluster.ConflictException;
+import org.reachline.cluster.Submission;
+import org.reachline.cluster.protocol.Packed;
+import org.reachline.model.language.Sources;
+import org.reachline.model.task.CheckOptions;
+import org.reachline.platform.transport.Peer;
+
+/** Two catalogs that went their own ways, of which one is merged into the other. */
+@Timeout(120)
+class LeftoverImporterTest {
+    private static final LedgerLimits LIMITS = LedgerLimits.DEFAULT.withRetention(Duration.ofHours(1));
+
+    @TempDir
+    Path root;
+
+    private TestLedger catalog;
+    private TestLedger other;
+
+    @BeforeEach
+    void form() throws IOException {
+        catalog = TestLedger.form(root.resolve("catalog"), LIMITS);
+        other = TestLedger.form(root.resolve("other"), LIMITS);
+        other.wallMillis += 1_000;
+    }
+
+    @AfterEach
+    void close() {
+        catalog.close();
+        other.close();
+    }
+
+    @Test
+    void jobsArriveByteForByteAndInTheirOrderAfterTheCatalogsOwn() throws IOException {
+        String own = catalog.finish(submission("own", 0));
+        List<String> theirs = IntStream.range(0, 5)
+                .mapToObj(job -> other.finish(submission("key-" + job, job)))
+                .toList();
+
+        assertThat(catalog.merge(other.asLeftover())).isEmpty();
+
+        other.lead
+                .scan("")
+                .forEach((key, value) ->
+                        assertThat(catalog.lead.get(key)).as(key).hasValue(value));
+        for (int leader = 0; leader < 2; leader++, catalog.takeOver()) {
+            List<JobRecord> oldestFirst =
+                    catalog.jobs.newest().map(LedgerEntry::job).toList().reversed();
+            assertThat(oldestFirst).extracting(JobRecord::id).startsWith(own).endsWith(theirs.toArray(String[]::new));
+            assertThat(oldestFirst).extracting(JobRecord::sequence).containsExactly(0L, 1L, 2L, 3L, 4L, 5L);
+            assertThat(catalog.jobs.spec(oldestFirst.getLast()).unpack()).isEqualTo(submission("key-4", 4));
+        }
+    }
+
+    @Test
+    void aLeftoverThatAddsNothingChangesNothing() throws IOException {
+        endInBoth();
+        other.finish(submission("theirs", 2));
+        catalog.merge(other.asLeftover());
+        PagedTable before = catalog.asLeftover();
+
+        assertThat(catalog.merge(other.asLeftover())).isEmpty();
+        assertThat(catalog.merge(before)).isEmpty();
+
+        assertThat(catalog.asLeftover().fingerprints("")).isEqualTo(before.fingerprints(""));
+    }
+
+    @Test
+    void ofTwoEndingsTheCatalogsOwnStaysAndTheOtherIsKept() throws IOException {
+        JobRecord job = endInBoth();
+
+        assertThat(catalog.merge(other.asLeftover())).isEmpty();
+
+        for (int leader = 0; leader < 2; leader++, catalog.takeOver()) {
+            assertThat(errorOf(catalog.jobs.result(job))).isEqualTo("here");
+            assertThat(catalog.jobs.otherEndRecords(job))
+                    .extracting(EndRecord::status)
+                    .containsExactly(Status.FAILED);
+            assertThat(catalog.jobs.otherResult(job, 0).map(LeftoverImporterTest::errorOf))
+                    .hasValue("there");
+            assertThat(catalog.jobs.otherResult(job, 1)).isEmpty();
+        }
+    }
+
+    @Test
+    void bothEndingsSurviveFurtherMerges() throws IOException {
+        JobRecord job = endInBoth();
+        catalog.merge(other.asLeftover());
+
+        other.merge(catalog.asLeftover());
+        assertThat(errorOf(other.jobs.result(job))).isEqualTo("there");
+        assertThat(other.jobs.otherEndRecords(job))
+                .extracting(EndRecord::status)
+                .containsExactly(Status.CANCELLED);
+
+        try (TestLedger third = TestLedger.form(root.resolve("third"), LIMITS)) {
+            third.merge(catalog.asLeftover());
+            assertThat(errorOf(third.jobs.result(job))).isEqualTo("here");
+            assertThat(third.jobs.otherResult(job, 0).map(LeftoverImporterTest::errorOf))
+                    .hasValue("there");
+        }
+    }
+
+    @Test
+    void anOpenJobTakesTheLeftoversEndingEvenACancellation() throws IOException {
+        LedgerEntry entry = catalog.open(submission("key", 1));
+        other.end(other.open(submission("key", 1)), Status.CANCELLED, "there");
+
+        catalog.merge(other.asLeftover());
+
+        assertThat(entry.ended()).isCompleted();
+        assertThat(errorOf(catalog.jobs.result(entry.job()))).isEqualTo("there");
+        assertThat(catalog.jobs.otherEndRecords(entry.job())).isEmpty();
+    }
+
+    @Test
+    void jobsThatAreOpenInTheLeftoverAreRunPastTheLimitsWithoutTheirCheckpoints() throws IOException {
+        List<String> open = Stream.of("a", "b", "c")
+                .map(key -> other.open(submission(key, 1)).job().id())
+                .toList();
+        new JobNotes(other.lead).claim(open.getFirst(), "run");
+        new CheckpointLedger(other.lead)
+                .commit("run", new CheckpointLedger.Mark(1, 1, 1), new byte[1])
+                .join();
+        other.pass(Duration.ofSeconds(20));
+
+        try (TestLedger small =
+                TestLedger.form(root.resolve("small"), new LedgerLimits(1, 1, 1, 1, LIMITS.retention()))) {
+            List<LedgerEntry> toRun = new ArrayList<>();
+            small.jobs.whenAnyIsAdopted(toRun::add);
+            assertThat(small.merge(other.asLeftover())).isEmpty();
+
+            assertThat(toRun).extracting(entry -> entry.job().id()).isEqualTo(open);
+            assertThat(toRun).noneMatch(entry -> entry.ended().isDone());
+            assertThat(small.jobs.ageMillis(toRun.getFirst().job())).isEqualTo(20_000);
+            assertThat(small.lead.sizes("notes/")).isEmpty();
+            assertThat(small.lead.sizes("checkpoints/")).isEmpty();
+        }
+    }
+
+    @Test
+    void aKeyOfTwoJobsFindsEachAndRefusesAThird() throws IOException {
+        String own = catalog.finish(submission("key", 1));
+        String theirs = other.finish(submission("key", 2));
+
+        catalog.merge(other.asLeftover());
+
+        assertThat(catalog.finish(submission("key", 1))).isEqualTo(own);
+        assertThat(catalog.finish(submission("key", 2))).isEqualTo(theirs);
+        assertThatThrownBy(() -> catalog.finish(submission("key", 3))).isInstanceOf(ConflictException.class);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0, 40", "40, 0"})
+    void everyJobKeepsItsAgeWhicheverClockIsAhead(int ownDays, int otherDays) throws IOException {
+        setUptime(catalog, Duration.ofDays(ownDays));
+        setUptime(other, Duration.ofDays(otherDays));
+        String older = other.finish(submission("older", 1));
+        other.pass(Duration.ofMinutes(30));
+        String own = catalog.finish(submission("own", 2));
+        catalog.pass(Duration.ofMinutes(10));
+
+        // The job is passed on twice, so that the second merge must go by what the first has stored.
+        try (TestLedger between = TestLedger.form(root.resolve("between"), LIMITS)) {
+            setUptime(between, Duration.ofDays(7));
+            between.merge(other.asLeftover());
+            catalog.merge(between.asLeftover());
+        }
+        catalog.takeOver();
+
+        catalog.pass(Duration.ofMinutes(28));
+        assertThat(List.of(older, own)).allMatch(catalog::holds);
+        catalog.pass(Duration.ofMinutes(4));
+        assertThat(List.of(older, own)).filteredOn(catalog::holds).containsExactly(own);
+        catalog.pass(Duration.ofMinutes(20));
+        assertThat(catalog.lead.sizes("")).containsOnlyKeys("clock/uptime");
+    }
+
+    @Test
+    void otherEndingsExpireWithTheirJob() throws IOException {
+        endInBoth();
+        catalog.merge(other.asLeftover());
+        catalog.takeOver();
+        catalog.pass(Duration.ofMinutes(62));
+        assertThat(catalog.lead.sizes("")).containsOnlyKeys("clock/uptime");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"2, 90, 90", "90, 2, 90"})
+    void theLongerRetentionCounts(int ownDays, int otherDays, int keptDays) throws IOException {
+        review(catalog, ownDays);
+        review(other, otherDays);
+        catalog.merge(other.asLeftover());
+        catalog.takeOver();
+        assertThat(review(catalog, ownDays)).isEqualTo(Duration.ofDays(keptDays));
+    }
+
+    @Test
+    void aJobThatIsNotWholeKeepsTheLeftoverButNotTheOtherJobs() throws IOException {
+        String broken = other.finish(submission("broken", 1));
+        String whole = other.finish(submission("whole", 2));
+        other.lead.write(Map.of(), Set.of(JobKeys.RESULT + broken)).join();
+
+        assertThat(catalog.merge(other.asLeftover())).get().asString().contains("1 of its jobs", broken);
+
+        assertThat(List.of(broken, whole)).filteredOn(catalog::holds).containsExactly(whole);
+    }
+
+    @Test
+    void anIdOfTheFirstReleaseThatNamesOtherFilesKeepsTheLeftover() throws IOException {
+        writeFirstVersion(catalog, "same", "main", 1);
+        writeFirstVersion(other, "same", "main", 2);
+        assertThat(catalog.merge(other.asLeftover())).isEmpty();
+
+        writeFirstVersion(catalog, "reused", "main", 3);
+        writeFirstVersion(other, "reused", "other", 3);
+        assertThat(catalog.merge(other.asLeftover())).get().asString().contains("reused", "other files");
+    }
+
+    private static void writeFirstVersion(TestLedger ledger, String id, String main, long sequence) {
+        byte[] record = Records.write(new StoredJob.VersionOne(
+                id, id, "ada", "main", CheckOptions.DEFAULT, main, Map.of(), Map.of(), sequence, 0));
+        record[0] = 1;
+        ledger.lead.write(Map.of(JobKeys.JOB + id, record), Set.of()).join();
+        ledger.takeOver();
+    }
+
+    private JobRecord endInBoth() {
+        LedgerEntry entry = catalog.open(submission("both", 1));
+        catalog.end(entry, Status.CANCELLED, "here");
+        other.end(other.open(submission("both", 1)), Status.FAILED, "there");
+        return entry.job();
+    }
+
+    private static void setUptime(TestLedger ledger, Duration uptime) {
+        ledger.lead
+                .write(Map.of(UptimeClock.KEY, Records.write(uptime.toMillis())), Set.of())
+                .join();
+        ledger.takeOver();
+    }
+
+    private static Duration review(TestLedger ledger, int givenDays) {
+        Peer member = ledger.self;
+        ledger.retention.hear(member, Duration.ofDays(givenDays).toMillis());
+        return ledger.retention.review(List.of(member)).orElseThrow();
+    }
+
+    private static String errorOf(Packed result) {
+        return ((Result.Unanswered) result.unpack(Result.class)).error();
+    }
+
+    private static Submission submission(String key, int content) {
+        Sources sources = new Sources("main", Map.of("main", new byte[] {(byte) content}));
+        return new Submission(key, "ada", "main", sources, CheckOptions.DEFAULT);
+    }
+}

@@ -299,8 +299,10 @@ final class MethodRaceTest {
                 }))
                 .hasRootCauseMessage("full");
 
-        // The composition goes on until its states are under 2.5 times those of a typical search.
-        assertThat(reported).startsWith(false, false, false, true).isSorted().hasSize(13);
+        // A typical search finds these states in 65 s. Composition promises something for a tenth of that, which is
+        // three polls, and goes on until it is no longer 2.5 times as fast, which takes ten more.
+        assertThat(reported)
+                .containsExactly(false, false, false, true, true, true, true, true, true, true, true, true, true);
         assertThat(run.outOfRoom()).isCompletedWithValue(full);
     }
 

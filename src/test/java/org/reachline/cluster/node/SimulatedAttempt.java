@@ -133,6 +133,12 @@ final class SimulatedAttempt implements Engine.Coordinator {
         return task.millisOn(cores) * (1 - (double) states / Math.max(1, task.states()));
     }
 
+    /** Returns what it costs a timed line to double its group: a stop, and the work that new owners repeat. */
+    double millisLostByDoubling(int cores) {
+        double doneMillis = task.millisOn(2 * cores) - millisLeftOn(2 * cores);
+        return SimulatedGroup.MEAN_STOP_MILLIS + REPEATED_PART * doneMillis / 2;
+    }
+
     @Override
     public void resize(List<Assignment.Member> members) {
         assertThat(members.getFirst().peer()).isEqualTo(coordinator.node().peer);

@@ -17,6 +17,8 @@ import org.reachline.explore.Assignment;
  * states take on the wire. Until it is over, both the old and the new owner of a state hold it.
  */
 final class SimulatedGroup {
+    static final long MEAN_STOP_MILLIS = 400;
+
     private static final long JOINING_MILLIS = 1_000;
     private static final long WIRE_BYTES_PER_MILLI = 100_000;
 
@@ -93,7 +95,7 @@ final class SimulatedGroup {
                         .orElseThrow();
                 moves++;
                 stoppedUntilMillis = nowMillis
-                        + simulation.time.random.nextLong(300, 500)
+                        + simulation.time.random.nextLong(MEAN_STOP_MILLIS - 100, MEAN_STOP_MILLIS + 100)
                         + (long) (mostMoved * (double) bytes / WIRE_BYTES_PER_MILLI);
                 return parts.keySet().stream()
                         .mapToDouble(life -> Math.max(0, parts.get(life) - partsBeforeMove.getOrDefault(life, 0.0)))

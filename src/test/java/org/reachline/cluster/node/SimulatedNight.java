@@ -145,7 +145,8 @@ final class SimulatedNight {
 
     /**
      * Runs the night, and returns the longest time for which a task with seconds to go could have used twice its cores
-     * while so many were idle. A timed line counts only if they would save a sixth of its time, after 2 s for the move.
+     * while so many were idle. A timed line counts only if they would save a sixth of its time, beyond what the
+     * move costs. No move is allowed more than 2 s.
      */
     double runAndWatchIdleCores() {
         Map<SimulatedAttempt, Long> narrowSinceMillis = new HashMap<>();
@@ -165,7 +166,9 @@ final class SimulatedNight {
                 Progress progress = attempt.progress();
                 double leftMillis = attempt.millisLeftOn(held);
                 boolean gains = attempt.task.scaling() == SimulatedScaling.PLAIN_NET
-                        || leftMillis > 2_000 + 1.2 * attempt.millisLeftOn(2 * held);
+                        || leftMillis
+                                > 1.2 * attempt.millisLeftOn(2 * held)
+                                        + Math.min(2_000, attempt.millisLostByDoubling(held));
                 if (held <= idle && 2 * held <= progress.usefulCores() && leftMillis > 2_000 && gains) {
                     longestMillis = Math.max(
                             longestMillis, nowMillis - narrowSinceMillis.computeIfAbsent(attempt, _ -> nowMillis));

@@ -82,6 +82,6 @@ class SimulatedNightTest {
             assertThat(night.cluster.attempts).anyMatch(attempt -> attempt.resumedStates > 0);
             struck += night.seconds();
         }
-        assertThat(struck).isLessThanOrEqualTo(1.25 * calm);
+        assertThat(struck).isBetween(calm, 1.25 * calm);
     }
 }

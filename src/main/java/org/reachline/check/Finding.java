@@ -30,6 +30,11 @@ public record Finding(
         return new Finding(Counterexample.Kind.PROPERTY, failure.name(), failure.subject(), failure.configuration());
     }
 
+    /** Whether it is the failure of a property that the model states itself. */
+    public boolean isOwnProperty() {
+        return kind == Counterexample.Kind.PROPERTY && Allowance.named(rule).isEmpty();
+    }
+
     /** Returns, for example, {@code deadlock in Slow}, {@code Slow.safe} or {@code no_standstill in Slow}. */
     public String name() {
         return kind == Counterexample.Kind.INVARIANT

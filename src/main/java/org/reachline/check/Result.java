@@ -101,7 +101,7 @@ public sealed interface Result {
         }
 
         /** Returns the names of the configurations that have a state. */
-        Set<String> entered() {
+        public Set<String> entered() {
             return configurations.stream()
                     .filter(one -> one.states().signum() > 0)
                     .map(ConfigurationResult::name)

@@ -1,23 +1,15 @@
 package org.reachline.check;
 
-import static java.util.Objects.requireNonNull;
-
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.annotation.JsonPropertyOrder;
-import com.google.common.collect.HashMultimap;
-import com.google.common.collect.SetMultimap;
-import com.google.common.collect.Sets;
 import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.reachline.model.language.Edits;
-import org.reachline.model.language.ModelReader;
-import org.reachline.model.language.ParsedModel;
-import org.reachline.model.language.Sources;
-import org.reachline.semantics.warning.Rewording;
 import org.reachline.semantics.warning.Warning;
 
 /**
@@ -26,11 +18,13 @@ import org.reachline.semantics.warning.Warning;
  * @param modules see {@link Edits#modules}
  * @param edits see {@link Edits#descriptions}
  * @param fresh the findings that the old model is not known to have
+ * @param known those that the old model has too, in a line that is unchanged
  * @param fixed the old model's findings that the revision is known not to have
- * @param unchecked the old model's findings that the result says nothing about
+ * @param unchecked the old model's findings that the result says nothing about, or that may have a further cause now
  * @param newWarnings the warnings that the old model is not known to have, each with only its new subjects
  * @param weakened where the revision asks less of itself, in words
  * @param undecided what the revision's check has left undecided, named as findings are
+ * @param lineChanged the findings of both whose line has changed. They are also unchecked, or else known by name.
  * @param error says why the old model has no verdict, so that a finding may be older than it looks
  */
 @JsonPropertyOrder({"modules", "edits", "new", "known", "fixed"})
@@ -44,6 +38,7 @@ public record RevisionComparison(
         List<Warning> newWarnings,
         List<String> weakened,
         @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> undecided,
+        @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> lineChanged,
         @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String error) {
     /** Whether the revision has broken anything. */
     public enum Verdict {
@@ -53,12 +48,13 @@ public record RevisionComparison(
         UNSURE
     }
 
-    /** Results that an earlier release stored lack the last four lists. */
+    /** Results that an earlier release stored lack the last five lists. */
     public RevisionComparison {
         unchecked = Objects.requireNonNullElse(unchecked, List.of());
         newWarnings = Objects.requireNonNullElse(newWarnings, List.of());
         weakened = Objects.requireNonNullElse(weakened, List.of());
         undecided = Objects.requireNonNullElse(undecided, List.of());
+        lineChanged = Objects.requireNonNullElse(lineChanged, List.of());
     }
 
     /** Returns what the comparison shows, given the status of its result. */
@@ -77,7 +73,32 @@ public record RevisionComparison(
 
     public RevisionComparison withUndecided(List<String> names) {
         return new RevisionComparison(
-                modules, edits, fresh, known, fixed, unchecked, newWarnings, weakened, names, error);
+                modules, edits, fresh, known, fixed, unchecked, newWarnings, weakened, names, lineChanged, error);
+    }
+
+    /** Takes each finding that the old model has too for known, and so accepts further causes of it. */
+    public RevisionComparison knownByName() {
+        Set<String> accepted = Set.copyOf(lineChanged);
+        return new RevisionComparison(
+                modules,
+                edits,
+                fresh,
+                Stream.concat(known.stream(), accepted.stream())
+                        .distinct()
+                        .sorted()
+                        .toList(),
+                fixed,
+                unchecked.stream().filter(name -> !accepted.contains(name)).toList(),
+                newWarnings,
+                weakened,
+                undecided,
+                lineChanged,
+                error);
+    }
+
+    /** Whether a finding of the revision may be new or have a new cause. */
+    public boolean needsALook(Finding finding) {
+        return isNew(finding) || Collections.binarySearch(unchecked, finding.name()) >= 0;
     }
 
     /** Whether the old model could not be read, so that nothing is known of what it checked. */
@@ -91,79 +112,8 @@ public record RevisionComparison(
                 || (finding.isCalled(finding.rule()) && Collections.binarySearch(fresh, finding.rule()) >= 0);
     }
 
-    /** Whether a result is of a valid model, whose check has ended by itself. */
-    public static boolean appliesTo(Result result) {
-        return result.status() == Status.COMPLETE
-                || result.status() == Status.STOPPED
-                || result.status() == Status.FAILED;
-    }
-
-    /** Adds the comparison to a result that it {@link #appliesTo}. The old model's files are among the sources. */
-    public static Result add(Result result, Result old, Sources sources) {
-        Set<Finding> now = Set.copyOf(Findings.of(result));
-        Set<Finding> before = Set.copyOf(Findings.of(old));
-        Set<Finding> gone = Sets.difference(before, now);
-        ParsedModel revised = ModelReader.parse(sources);
-        Set<Finding> fixed = Set.of();
-        List<String> weakened = List.of();
-        Edits edits = Edits.NONE;
-        if (old.status() != Status.INVALID) {
-            edits = Edits.between(requireNonNull(sources.against()), sources);
-            ParsedModel oldModel = ModelReader.parse(requireNonNull(sources.against()));
-            Weakenings weakenings = Weakenings.between(oldModel, old, revised, result, edits);
-            weakened = weakenings.lines();
-            if (result instanceof Result.Complete complete) {
-                Set<Finding> asked = Sets.difference(gone, weakenings.unasked());
-                fixed = Set.copyOf(Sets.filter(asked, new Coverage(complete, old, revised)::rulesOut));
-            }
-        }
-        RevisionComparison against = new RevisionComparison(
-                edits.modules(),
-                edits.descriptions(),
-                names(Sets.difference(now, before)),
-                names(Sets.intersection(now, before)),
-                names(fixed),
-                names(Sets.difference(gone, fixed)),
-                newAmong(warnings(result), warnings(old), new Rewording(revised)),
-                weakened,
-                result instanceof Result.Complete complete ? complete.undecidedNames() : List.of(),
-                doubtAbout(old, Sets.difference(now, before)));
-        return against.addedTo(result);
-    }
-
-    /** Returns why all of some findings, which the old model's result lacks, may be old all the same. */
-    private static @Nullable String doubtAbout(Result old, Set<Finding> fresh) {
-        if (old instanceof Result.Complete earlier
-                && !fresh.isEmpty()
-                && earlier.undecidedNames().containsAll(names(fresh))) {
-            return "undecided: " + String.join(", ", names(fresh));
-        }
-        return old instanceof Result.Unanswered none ? none.status().word() + ": " + none.error() : null;
-    }
-
-    private static List<String> names(Set<Finding> findings) {
-        return findings.stream().map(Finding::name).sorted().toList();
-    }
-
-    private static List<Warning> warnings(Result result) {
-        return result instanceof Result.Complete complete ? complete.warnings() : List.of();
-    }
-
-    private static List<Warning> newAmong(List<Warning> warnings, List<Warning> old, Rewording rewording) {
-        SetMultimap<Warning.Kind, Warning.Subject> known = HashMultimap.create();
-        old.forEach(warning -> known.putAll(warning.kind(), warning.subjects()));
-        return warnings.stream()
-                .flatMap(warning -> rewording
-                        .about(
-                                warning,
-                                warning.subjects().stream()
-                                        .filter(subject -> !known.containsEntry(warning.kind(), subject))
-                                        .toList())
-                        .stream())
-                .toList();
-    }
-
-    private Result addedTo(Result result) {
+    /** Returns the same result with this comparison. */
+    public Result addedTo(Result result) {
         return switch (result) {
             case Result.Complete it ->
                 new Result.Complete(

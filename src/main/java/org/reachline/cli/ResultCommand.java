@@ -7,6 +7,7 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.reachline.cli.checking.JobWatcher;
+import org.reachline.cli.checking.KnownByName;
 import org.reachline.cli.checking.Ticket;
 import org.reachline.cli.option.ConnectionOption;
 import org.reachline.cli.option.JobSelection;
@@ -43,6 +44,9 @@ final class ResultCommand implements Callable<Integer> {
     private ConnectionOption connection;
 
     @Mixin
+    private KnownByName knownByName;
+
+    @Mixin
     private Reporting reporting;
 
     @Override
@@ -52,7 +56,7 @@ final class ResultCommand implements Callable<Integer> {
                 JobWatcher watcher = new JobWatcher(client)) {
             List<String> jobs =
                     selection.resolveChecks(ids, client, spec.commandLine().getErr());
-            return reporting.report(spec.commandLine(), () -> tickets(jobs, watcher));
+            return reporting.report(spec.commandLine(), () -> tickets(jobs, watcher).stream().map(knownByName::applyTo).toList());
         }
     }
 

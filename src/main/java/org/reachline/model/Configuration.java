@@ -20,6 +20,10 @@ public record Configuration(
         instances = List.copyOf(instances);
     }
 
+    public Configuration withInvariants(List<Invariant> others) {
+        return new Configuration(name, places, transitions, others, instances, location);
+    }
+
     /** Returns, for each place, the value at which its clock stops. */
     public long[] clockStops() {
         long[] stops = new long[places.size()];

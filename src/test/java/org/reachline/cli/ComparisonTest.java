@@ -18,11 +18,11 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.reachline.check.Counterexample;
 import org.reachline.check.Finding;
 import org.reachline.check.Result;
 import org.reachline.check.RevisionComparison;
+import org.reachline.check.comparison.RevisionComparer;
 import org.reachline.check.report.Json;
 import org.reachline.cluster.local.LocalChecker;
 import org.reachline.model.language.ModelReader;
@@ -42,6 +42,12 @@ final class ComparisonTest {
     private static final String BROKEN_IN_B = PARTS + """
             configuration A { instance m : Belt }
             configuration B { instance m : Belt  invariant stays : m.a }
+            switch go : A -> B when m.a
+            """;
+
+    private static final String JAMS_IN_B = PARTS + """
+            configuration A { instance m : Belt }
+            configuration B { instance m : Jam }
             switch go : A -> B when m.a
             """;
 
@@ -69,8 +75,7 @@ final class ComparisonTest {
         "when m.a, when m.a and m.b allow every_target_entered",
         "switch go : A -> B when m.a, ''",
         "invariant stays : m.a, ''",
-        "stays : m.a, stays : m.a or m.b",
-        "B, Renamed"
+        "stays : m.a, stays : m.a or m.b"
     })
     void aFindingThatIsNoLongerLookedForIsUncheckedAndNotFixed(String from, String to) throws IOException {
         String revised = BROKEN_IN_B.replaceAll("\\b" + from + "\\b", to);
@@ -120,7 +125,7 @@ final class ComparisonTest {
                 """;
         String urgent = optional.replace("switch go", "urgent switch go");
 
-        assertThat(compare(optional, urgent, method).known())
+        assertThat(compare(optional, urgent, method).lineChanged())
                 .containsExactly("no_standstill in A", "no_standstill in B");
         assertThat(compare(urgent, optional, method).fresh()).isEmpty();
     }
@@ -236,7 +241,7 @@ final class ComparisonTest {
         String moved = text.formatted("", invariant);
         String mode = "configuration B extends Common { }  switch go : A -> B when m.a";
 
-        check(old, moved, "--new-only").expect(0);
+        check(old, moved, "--new-only").expect(3);
         check(old, old + mode, "--new-only").expect(0);
         assertThat(check(old, moved + mode, "--new-only").expect(3).out()).contains("invariant one is gone in Common");
     }
@@ -253,15 +258,15 @@ final class ComparisonTest {
         String mode = "configuration B extends Root { }  switch go : A -> B when m.a";
         UnaryOperator<String> renamed = model -> model.replace("Root", "Top").replace("Common", "Shared");
 
-        check(old, renamed.apply(old + mode), "--new-only").expect(0);
+        check(old, renamed.apply(old), "--new-only").expect(0);
         assertThat(check(old, renamed.apply(text.formatted("", invariant) + mode), "--new-only")
                         .expect(3)
                         .out())
-                .contains("invariant one is gone in Top");
+                .contains("invariant one is gone in Root and Common");
     }
 
     @Test
-    void aNewModeIsNotHeldToAnInstanceThatLeftItsTemplate() throws IOException {
+    void aTemplateThatLosesAnInstanceLosesItsInvariants() throws IOException {
         String text = PARTS + """
                 module Safe { place a = 1  transition x : a[1, inf] -> a  invariant one : a == 1 }
                 configuration Common { instance m : Safe  %s }
@@ -270,8 +275,9 @@ final class ComparisonTest {
         String instance = "instance n : Safe";
         String mode = "configuration B extends Common { }  switch go : A -> B";
 
-        check(text.formatted(instance, ""), text.formatted("", instance) + mode, "--new-only")
-                .expect(0);
+        assertThat(compare(text.formatted(instance, ""), text.formatted("", instance) + mode)
+                        .weakened())
+                .containsExactly("invariant n.one is gone in Common");
     }
 
     @Test
@@ -294,7 +300,7 @@ final class ComparisonTest {
             assertThat(check(old, text.formatted(weaker, cell), "--new-only")
                             .expect(3)
                             .out())
-                    .contains("invariant one of Press is gone or changed in A");
+                    .contains("invariant one is", " in module Press");
         }
     }
 
@@ -311,8 +317,9 @@ final class ComparisonTest {
                 "Line { instance m : Safe", "Core { instance m : Safe } configuration Line extends Core {");
         String mode = "configuration B extends Line { }  switch go : A -> B";
 
-        check(inModule, inLine + mode, "--new-only").expect(0);
-        check(inLine, (split + mode).replace("Line", "Base"), "--new-only").expect(0);
+        check(inModule, inModule + mode, "--new-only").expect(0);
+        check(inModule, inLine, "--new-only").expect(0);
+        check(inLine, split + mode, "--new-only").expect(0);
     }
 
     @Test
@@ -351,17 +358,14 @@ final class ComparisonTest {
 
         check(old, PRESS.formatted("Stamp", "", moved), "--new-only").expect(0);
         check(old, PRESS.formatted("Stamp", "invariant one : a == 1", "instance n : Stamp"), "--new-only")
-                .expect(0);
+                .expect(3);
         assertThat(check(old, PRESS.formatted("Stamp", "", moved + "instance n : Stamp"), "--new-only")
                         .expect(3)
                         .out())
-                .contains("invariant one of Stamp is gone or changed in A");
+                .contains("invariant one is gone in module Press");
     }
 
     @Test
-    @ExpectedToFail(
-            value = "a module under a new name is known only by its members",
-            withExceptions = AssertionError.class)
     void aNewInstanceIsHeldToWhatItsModuleHadUnderAnotherNameAndWithOtherMembers() throws IOException {
         check(
                         PRESS.formatted("Press", "invariant one : a == 1", ""),
@@ -374,7 +378,6 @@ final class ComparisonTest {
     }
 
     @Test
-    @ExpectedToFail(value = "only a new configuration is held to its base", withExceptions = AssertionError.class)
     void aModeThatIsEnteredForTheFirstTimeIsHeldToItsBase() throws IOException {
         String text = PARTS + """
                 configuration A { instance m : Belt  instance n : Belt  invariant one : n.a <= 1 }
@@ -402,10 +405,9 @@ final class ComparisonTest {
                         .expect(3)
                         .out())
                 .contains("\"unchecked\":[\"safe\"]", "property safe no longer reads press.jam in A");
-        assertThat(check(old, text.formatted("jam", ""), "--new-only", "--json")
-                        .expect(0)
-                        .out())
-                .contains("\"fixed\":[\"safe\"]");
+        assertThat(compare(old, text.formatted("jam", "")).unchecked()).containsExactly("safe");
+        assertThat(compare(old, text.formatted("jam", "instance press : Hand")).fixed())
+                .containsExactly("safe");
     }
 
     @Test
@@ -427,7 +429,6 @@ final class ComparisonTest {
     }
 
     @Test
-    @ExpectedToFail(value = "findings are compared by name", withExceptions = AssertionError.class)
     void aSecondCauseOfAKnownFindingIsNoPass() throws IOException {
         String text = """
                 module Fork { place a = 1, b, c  transition x : a -> b  transition y : a -> c  %s }
@@ -440,19 +441,16 @@ final class ComparisonTest {
     }
 
     @Test
-    @ExpectedToFail(value = "a property is compared by the names in it", withExceptions = AssertionError.class)
     void aNewNameForAPlaceInAPropertyChecksNoLess() throws IOException {
         assertThat(weakenedByRenaming("b")).isEmpty();
     }
 
     @Test
-    @ExpectedToFail(value = "a property is compared by the names in it", withExceptions = AssertionError.class)
     void aNewNameForAnInstanceChecksNoLess() throws IOException {
         assertThat(weakenedByRenaming("m")).isEmpty();
     }
 
     @Test
-    @ExpectedToFail(value = "configurations are matched by name", withExceptions = AssertionError.class)
     void aNewNameForAConfigurationChecksNoLess() throws IOException {
         assertThat(weakenedByRenaming("A")).isEmpty();
     }
@@ -461,6 +459,96 @@ final class ComparisonTest {
         String old =
                 PARTS + "configuration A { instance m : Belt  invariant one : m.a + m.b == 1 } property p : EF m.b";
         return compare(old, old.replaceAll("\\b" + name + "\\b", "other")).weakened();
+    }
+
+    @Test
+    void aFindingWhoseLineHasChangedIsKnownOnlyByName() throws IOException {
+        String slower = JAMS_IN_B.replace("a[1, inf] -> b }", "a[2, inf] -> b }");
+
+        assertThat(check(JAMS_IN_B, slower, "--new-only").expect(3).out())
+                .contains("UNSURE: fails as before, but its line has changed: deadlock in B")
+                .contains("line changed: DEADLOCK", "Deadlock in B")
+                .doesNotContain("known", "not known to be fixed");
+        assertThat(compare(JAMS_IN_B, slower).unchecked()).containsExactly("deadlock in B");
+        check(JAMS_IN_B, slower, "--new-only", "--known-by-name").expect(0);
+        RevisionComparison byName = compare(JAMS_IN_B, slower, "--known-by-name");
+        assertThat(byName.known()).isEqualTo(byName.lineChanged()).containsExactly("deadlock in B");
+        assertThat(byName.unchecked()).isEmpty();
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            ''                       | b[1, inf] -> a | b[2, inf] -> a        | true
+            ''                       | when m.a       | when m.b              | true
+            ''                       | initial A      | timing earliest initial A | false
+            ''                       | when m.a       | when m.a switch back : B -> B when m.a | false
+            property p : AG not in B | b[1, inf] -> a | b[2, inf] -> a        | false
+            """)
+    void anEditOfAnotherLineLeavesAFindingKnown(String property, String from, String to, boolean known)
+            throws IOException {
+        String old = JAMS_IN_B + property;
+
+        check(old, old.replace(from, to), "--new-only").expect(known ? 0 : 3);
+    }
+
+    @Test
+    void anEditOfAnotherLineThatOpensASecondEntryIsAFurtherCause() throws IOException {
+        String text = PARTS + """
+                module Fork { place a = %s, b  transition x : a[1, inf] -> b }
+                configuration A { instance m : Belt }
+                configuration B { instance f : Fork  instance m : Belt  invariant once : f.a }
+                configuration C { instance f : Fork }
+                switch toB : A -> B  switch toC : A -> C when %s
+                switch there : B -> C keep f  switch back : C -> B keep f
+                """;
+
+        assertThat(compare(text.formatted(1, "m.a and m.b"), text.formatted(1, "m.a"))
+                        .lineChanged())
+                .containsExactly("B.once");
+    }
+
+    @Test
+    void aStandstillBehindAWaiverIsAFurtherCause() throws IOException {
+        String text = PARTS + """
+                module Fork { place a = 1, b, c  transition x : a[1, inf] -> b  transition y : a[1, inf] -> c }
+                configuration A { instance m : Fork }
+                configuration B { instance m : %s }
+                module Still { place a }
+                switch again : A -> A when m.b keep all  switch out : A -> B when m.c  switch stay : B -> B
+                allow no_standstill in B
+                """;
+
+        assertThat(compare(text.formatted("Belt"), text.formatted("Still")).lineChanged())
+                .containsExactly("no_standstill in A");
+    }
+
+    @Test
+    void aModuleThatIsNotYetUsedKeepsTheInvariantsOfItsParts() throws IOException {
+        String text = PARTS + """
+                module Store(most) { place items  invariant fits : items <= most }
+                module Cell { instance store : Store(%s) }
+                configuration A { instance m : Belt  %s }
+                """;
+
+        assertThat(compare(text.formatted(1, ""), text.formatted(2, "instance cell : Cell"))
+                        .weakened())
+                .containsExactly("invariant store.fits is changed in module Cell");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            initial A             | initial A                         | 0 | failures="0" errors="0"
+            a[1, inf] -> b }      | a[2, inf] -> b }                  | 3 | failures="0" errors="3"
+            A { instance m : Belt | A { invariant i : m.a instance m : Belt | 1 | failures="2" errors="0"
+            """)
+    void theJUnitFileAgreesWithTheExitCodeOfNewOnly(String from, String to, int exitCode, String counts)
+            throws IOException {
+        String old = JAMS_IN_B + "property p : AG not in B";
+        Path junit = folder.resolve("junit.xml");
+
+        check(old, old.replace(from, to), "--new-only", "--junit=" + junit).expect(exitCode);
+
+        assertThat(Files.readAllLines(junit).get(1)).contains(counts);
     }
 
     @Test
@@ -493,8 +581,22 @@ final class ComparisonTest {
         assertThat(check(ENDLESS, BROKEN_IN_B, "--new-only").expect(3).out())
                 .contains("UNSURE: the old model has no verdict, so these may be old: B.stays")
                 .doesNotContain("NEW");
-        check(ENDLESS, PARTS + "configuration A { instance m : Belt }", "--new-only")
-                .expect(0);
+    }
+
+    @Test
+    void anOldModelWithoutAVerdictIsNamedBesideACleanRevision() throws IOException {
+        Path junit = folder.resolve("junit.xml");
+        String clean = PARTS + "configuration A { instance m : Belt }";
+        Object second = Files.writeString(folder.resolve("second.tnces"), clean);
+
+        String text = check(ENDLESS, clean, "--new-only", "--junit=" + junit, second.toString())
+                .expect(0)
+                .out();
+
+        assertThat(text.lines().filter(line -> line.endsWith(": no new finding, but the old model has NO VERDICT")))
+                .as("each report, and the summary")
+                .hasSize(4);
+        assertThat(junit).content().contains("The old model has no verdict");
     }
 
     @Test
@@ -518,12 +620,13 @@ final class ComparisonTest {
 
     @ParameterizedTest
     @CsvSource({
-        "left.b, right.b, true, invariant safe is changed in A",
-        "left.b, right.stuck, true, invariant safe is changed in A",
+        "left.b, right.b, false, invariant safe is changed in A",
+        "left.b, right.stuck, false, invariant safe is changed in A",
+        "left.b, right.b, true,",
         "left.b, left.b, true,",
         "left.b, left.stuck, false,"
     })
-    void anInvariantThatWatchesAnotherPlaceIsChangedWhateverTheOrder(
+    void anInvariantThatWatchesATwinIsChangedUnlessTheTwinsOnlySwapNames(
             String from, String to, boolean swapped, String remark) throws IOException {
         String text = """
                 module Cell { place a = 1, %1$s  transition t : a[1, inf] -> a }
@@ -607,7 +710,7 @@ final class ComparisonTest {
                             .join())
                     .toList();
 
-            assertThat(RevisionComparison.add(results.getFirst(), results.getLast(), revised)
+            assertThat(RevisionComparer.add(results.getFirst(), results.getLast(), revised)
                             .against()
                             .weakened())
                     .containsExactly("property few is changed");
@@ -646,7 +749,10 @@ final class ComparisonTest {
                 + "} configuration A { instance m : Belt  instance c : Cell } deny never_fires";
 
         assertThat(compare(text, text).fresh()).isEmpty();
-        assertThat(compare(text, text.replace("idle5099", "other")).fresh()).hasSize(1);
+        assertThat(compare(text, text.replace("idle5099", "other")).fresh()).isEmpty();
+        assertThat(compare(text, text.replace("idle5099 : never -> never", "other : never ->"))
+                        .fresh())
+                .hasSize(1);
     }
 
     private RevisionComparison compare(String old, String revised, String... options) throws IOException {

@@ -110,6 +110,7 @@ class MorningTest {
                         List.of(),
                         List.of(),
                         List.of(),
+                        List.of(),
                         null));
     }
 

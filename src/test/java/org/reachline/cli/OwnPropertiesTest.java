@@ -84,7 +84,7 @@ final class OwnPropertiesTest {
                 Models.PUSHER.replace("Cylinder(5)", "Cylinder(4)")
                         + PROPERTIES.replace("property wears : AF ctl.worn", "property stays : AG in Fast"));
 
-        assertThat(check(model, "--against=" + old, "--json").out())
+        assertThat(check(model, "--against=" + old, "--known-by-name", "--json").out())
                 .contains("\"new\":[\"stays\"]", "\"known\":[\"pushes\"]")
                 .contains("\"fixed\":[\"arrives_soon\"]", "\"unchecked\":[\"wears\"]");
     }

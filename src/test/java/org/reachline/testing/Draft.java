@@ -57,6 +57,14 @@ public final class Draft {
         return folder.resolve(MAIN);
     }
 
+    /** Returns the model with further top-level declarations. */
+    public Draft with(List<String> lines) {
+        return new Draft(
+                Stream.concat(sections.stream(), lines.stream().map(Section::new))
+                        .toList(),
+                fileCount);
+    }
+
     /** Returns the same model with every name changed, everything reordered, and declarations moved between files. */
     public Draft restyled(long seed) {
         Dice dice = new Dice(seed);

@@ -15,7 +15,8 @@ final class Edits {
     private static final Pattern LIST = Pattern.compile("(?<=: |-> )[^:>]+ \\+ [^:>]+?(?= ->| when | on |$)");
     private static final Set<String> FIXED_WORDS = Set.of(
             ("module configuration extends initial switch when keep all input output event condition or and not place "
-                            + "transition on inf instance connect remove disconnect invariant firing timing single concurrent windows earliest")
+                            + "transition on inf instance connect remove disconnect invariant firing timing single concurrent windows earliest "
+                            + "property AG EF live leads to within allow in deny deadlock never_fires unconnected_input switch_only")
                     .split(" "));
     private static final List<List<String>> REPLACEMENTS = List.of(
             List.of(" and ", " or "),

@@ -16,7 +16,7 @@ import org.reachline.model.Switch;
 import org.reachline.model.ordering.DisjointSets;
 
 /** A model's configurations in groups: those that switches with {@code keep} join are answered together. Immutable. */
-final class KeepGroups {
+public final class KeepGroups {
     private final Model model;
 
     /** For each configuration, the indexes of the switches from it. */
@@ -26,7 +26,7 @@ final class KeepGroups {
     private final int[] groups;
 
     /** If {@code whole}, every switch joins. */
-    KeepGroups(Model model, boolean whole) {
+    public KeepGroups(Model model, boolean whole) {
         this.model = model;
         switchesFrom = model.switchesBySource();
         DisjointSets joined = new DisjointSets(model.configurations().size());
@@ -40,7 +40,7 @@ final class KeepGroups {
                 .toArray();
     }
 
-    int of(int configuration) {
+    public int of(int configuration) {
         return groups[configuration];
     }
 

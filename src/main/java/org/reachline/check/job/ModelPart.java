@@ -2,7 +2,6 @@ package org.reachline.check.job;
 
 import static java.util.Objects.requireNonNull;
 
-import com.google.common.collect.Streams;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -106,16 +105,8 @@ record ModelPart(Set<Integer> entries, List<Integer> configurations, List<Intege
 
     /** Returns the same model with other invariants in each configuration. */
     static Model withInvariants(Model model, IntFunction<List<Invariant>> invariants) {
-        List<Configuration> nets = Streams.zip(
-                        model.configurations().stream(),
-                        IntStream.range(0, model.configurations().size()).boxed(),
-                        (net, index) -> new Configuration(
-                                net.name(),
-                                net.places(),
-                                net.transitions(),
-                                invariants.apply(index),
-                                net.instances(),
-                                net.location()))
+        List<Configuration> nets = IntStream.range(0, model.configurations().size())
+                .mapToObj(index -> model.configurations().get(index).withInvariants(invariants.apply(index)))
                 .toList();
         return new Model(nets, model.switches(), model.rules(), model.initial());
     }

@@ -14,6 +14,8 @@ import org.reachline.check.Status;
 
 /** Puts into words how a revision compares with an old model. */
 public final class AgainstText {
+    private static final String OLD_WITHOUT_VERDICT = "the old model has NO VERDICT";
+
     private AgainstText() {}
 
     /** Returns a line for the summary of many results, unless this one has nothing new at all. */
@@ -45,6 +47,9 @@ public final class AgainstText {
         if (!against.weakened().isEmpty()) {
             remarks.add("it CHECKS LESS");
         }
+        if (against.error() != null) {
+            remarks.add(OLD_WITHOUT_VERDICT);
+        }
         return remarks.stream().reduce((first, second) -> first + ", and " + second);
     }
 
@@ -55,18 +60,34 @@ public final class AgainstText {
         if (against.hasInvalidOld()) {
             return "the old model is invalid, so nothing is compared";
         }
+        boolean complete = status == Status.COMPLETE;
+        if (complete && against.undecided().isEmpty() && against.unchecked().isEmpty()) {
+            return withoutNewFindings(against);
+        }
+        return whatIsOpen(against, status) + (against.error() == null ? "" : "; " + OLD_WITHOUT_VERDICT);
+    }
+
+    private static String whatIsOpen(RevisionComparison against, Status status) {
         return switch (status) {
             case COMPLETE -> {
                 if (!against.undecided().isEmpty()) {
                     yield "undecided: " + Wording.some(against.undecided());
                 }
-                yield against.unchecked().isEmpty()
-                        ? withoutNewFindings(against)
-                        : "no longer checked: " + Wording.some(against.unchecked());
+                yield notSought(against).isEmpty()
+                        ? "fails as before, but its line has changed: " + Wording.some(against.unchecked())
+                        : "no longer checked: " + Wording.some(notSought(against));
             }
             case STOPPED -> "stopped at a known finding, so the rest is not checked";
             default -> "the check did not finish";
         };
+    }
+
+    /** Returns the unchecked findings that the revision does not show. */
+    private static List<String> notSought(RevisionComparison against) {
+        Set<String> shown = Set.copyOf(against.lineChanged());
+        return against.unchecked().stream()
+                .filter(name -> !shown.contains(name))
+                .toList();
     }
 
     /** Returns what was edited, fixed, left unchecked and weakened, and the new warnings. */
@@ -85,8 +106,12 @@ public final class AgainstText {
         if (!against.fixed().isEmpty()) {
             lines.add("Fixed: " + Wording.some(against.fixed()));
         }
-        if (!against.unchecked().isEmpty()) {
-            lines.add("Unchecked, so not known to be fixed: " + Wording.some(against.unchecked()));
+        if (!notSought(against).isEmpty()) {
+            lines.add("Unchecked, so not known to be fixed: " + Wording.some(notSought(against)));
+        }
+        if (!against.lineChanged().isEmpty()) {
+            lines.add("Failing as before in a changed line, so perhaps for a further cause: "
+                    + Wording.some(against.lineChanged()));
         }
         if (!against.weakened().isEmpty()) {
             lines.add("Checks less:");
@@ -99,22 +124,24 @@ public final class AgainstText {
         return lines;
     }
 
-    /** Returns the word that goes before a finding: is it new, or known? */
+    /** Returns the word that goes before a finding: is it new, in a changed line, or known? */
     static String age(@Nullable RevisionComparison against, Finding finding) {
         if (against == null) {
             return "";
         }
-        String ifNew = against.error() == null ? "NEW: " : "perhaps new: ";
-        return against.isNew(finding) ? ifNew : "known: ";
+        if (against.isNew(finding)) {
+            return against.error() == null ? "NEW: " : "perhaps new: ";
+        }
+        return against.needsALook(finding) ? "line changed: " : "known: ";
     }
 
-    /** Returns the counterexamples of the new findings. Without an old model every finding counts as new. */
+    /** Returns the counterexamples of the findings that are not known. Without an old model none is. */
     static List<Counterexample> newCounterexamples(Result result) {
         RevisionComparison against = result.against();
         Set<Finding> findings = Set.copyOf(Findings.of(result));
         return Findings.counterexamples(result).stream()
                 .filter(one ->
-                        findings.contains(Finding.of(one)) && (against == null || against.isNew(Finding.of(one))))
+                        findings.contains(Finding.of(one)) && (against == null || against.needsALook(Finding.of(one))))
                 .toList();
     }
 }

@@ -2,6 +2,7 @@ package org.reachline.check.report;
 
 import com.ctc.wstx.stax.WstxOutputFactory;
 import com.google.common.base.Suppliers;
+import com.google.common.collect.Lists;
 import com.google.common.collect.Multimaps;
 import com.google.common.collect.Streams;
 import java.io.ByteArrayOutputStream;
@@ -15,6 +16,7 @@ import javax.xml.stream.XMLStreamWriter;
 import org.jspecify.annotations.Nullable;
 import org.reachline.check.ConfigurationResult;
 import org.reachline.check.Counterexample;
+import org.reachline.check.Finding;
 import org.reachline.check.Findings;
 import org.reachline.check.PropertyResult;
 import org.reachline.check.Result;
@@ -44,12 +46,35 @@ public final class JUnitReport {
         SKIPPED
     }
 
-    private record Case(String name, Mark mark, String message, String detail) {}
+    /** @param findings those that make it a failure */
+    private record Case(String name, Mark mark, String message, String detail, List<Finding> findings) {
+        Case(String name, Mark mark, String message, String detail) {
+            this(name, mark, message, detail, List.of());
+        }
+
+        static Case failure(String name, String message, List<Counterexample> found, Supplier<Playback> playback) {
+            return new Case(name, Mark.FAILURE, message, tell(found, playback), Lists.transform(found, Finding::of));
+        }
+
+        /** A known finding is skipped, and one that may be new is an error. */
+        Case countingOnlyNew(RevisionComparison against) {
+            if (mark != Mark.FAILURE
+                    || (against.error() == null && findings.stream().anyMatch(against::isNew))) {
+                return this;
+            }
+            Mark other = findings.stream().anyMatch(against::needsALook) ? Mark.ERROR : Mark.SKIPPED;
+            return new Case(name, other, message, detail, findings);
+        }
+    }
 
     private record Suite(String name, double seconds, List<Case> cases, List<String> output) {}
 
-    /** The model is asked for only if there is a counterexample to tell. */
-    public static JUnitReport of(Result result, Supplier<Model> model) {
+    /**
+     * The model is asked for only if there is a counterexample to tell.
+     *
+     * @param newOnly whether known findings do not count, as in the exit code
+     */
+    public static JUnitReport of(Result result, Supplier<Model> model, boolean newOnly) {
         Supplier<Playback> playback = Suppliers.memoize(() -> new Playback(model.get()));
         Suite suite = switch (result) {
             case Result.Complete complete ->
@@ -66,8 +91,7 @@ public final class JUnitReport {
                         complete.warnings().stream().map(Warning::toString).toList());
             case Result.Stopped stopped -> {
                 Counterexample found = stopped.counterexample();
-                Case only = new Case(
-                        found.configuration(), Mark.FAILURE, Endings.title(found), tell(List.of(found), playback));
+                Case only = Case.failure(found.configuration(), Endings.title(found), List.of(found), playback);
                 yield new Suite(result.model(), stopped.work().seconds(), List.of(only), List.of());
             }
             case Result.Pending _ -> withoutVerdict(result, "no verdict yet", playback);
@@ -76,6 +100,9 @@ public final class JUnitReport {
         RevisionComparison against = result.against();
         if (against != null) {
             List<Case> cases = new ArrayList<>(suite.cases());
+            if (newOnly) {
+                cases.replaceAll(test -> test.countingOnlyNew(against));
+            }
             cases.addFirst(caseOf(against, result, playback));
             List<String> output = new ArrayList<>(AgainstText.details(against));
             output.addAll(suite.output());
@@ -112,8 +139,8 @@ public final class JUnitReport {
         List<Case> cases = new ArrayList<>();
         cases.add(new Case(WHOLE_MODEL, Mark.ERROR, result.status().word() + ": " + cause, cause));
         Multimaps.asMap(Multimaps.index(Findings.counterexamples(result), Counterexample::configuration))
-                .forEach((name, found) -> cases.add(
-                        new Case(name, Mark.FAILURE, Endings.title(found.getFirst()), tell(found, playback))));
+                .forEach((name, found) ->
+                        cases.add(Case.failure(name, Endings.title(found.getFirst()), found, playback)));
         return new Suite(result.model(), 0, cases, List.of());
     }
 
@@ -130,10 +157,10 @@ public final class JUnitReport {
 
     private static Case caseOf(
             ConfigurationResult row, @Nullable RevisionComparison against, Supplier<Playback> playback) {
-        Mark unlessFailed = row.states().signum() == 0 ? Mark.SKIPPED : Mark.PASSED;
-        Mark mark = row.findings().isEmpty() ? unlessFailed : Mark.FAILURE;
-        return new Case(
-                row.name(), mark, VerdictText.of(row, List.of(), List.of(), against), tell(row.findings(), playback));
+        String verdict = VerdictText.of(row, List.of(), List.of(), against);
+        return row.findings().isEmpty()
+                ? new Case(row.name(), row.states().signum() == 0 ? Mark.SKIPPED : Mark.PASSED, verdict, "")
+                : Case.failure(row.name(), verdict, row.findings(), playback);
     }
 
     private static Case caseOf(
@@ -149,7 +176,11 @@ public final class JUnitReport {
                         .toList(),
                 playback);
         return new Case(
-                name, Mark.FAILURE, failures.getFirst(), (String.join("\n", failures) + "\n\n" + paths).strip());
+                name,
+                Mark.FAILURE,
+                failures.getFirst(),
+                (String.join("\n", failures) + "\n\n" + paths).strip(),
+                property.failures().map(Finding::of).toList());
     }
 
     private static Case caseOf(Undecided open) {

@@ -9,7 +9,7 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.reachline.check.Job;
 import org.reachline.check.Result;
-import org.reachline.check.RevisionComparison;
+import org.reachline.check.comparison.RevisionComparer;
 import org.reachline.cli.exit.CommandFailures;
 import org.reachline.cluster.local.LocalChecker;
 import org.reachline.model.language.ModelReader;
@@ -46,8 +46,8 @@ final class LocalChecks implements Checks {
                 : job.result()
                         .thenCombineAsync(
                                 oldResult.get(),
-                                (own, earlier) -> RevisionComparison.appliesTo(own)
-                                        ? RevisionComparison.add(own, earlier, sources.get())
+                                (own, earlier) -> RevisionComparer.appliesTo(own)
+                                        ? RevisionComparer.add(own, earlier, sources.get())
                                         : own);
         return new Ticket(
                 result.exceptionally(failure -> CommandFailures.asResult(name, "", failure)),

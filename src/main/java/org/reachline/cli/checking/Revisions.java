@@ -1,5 +1,7 @@
 package org.reachline.cli.checking;
 
+import static com.google.common.base.Preconditions.checkArgument;
+
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;
@@ -28,11 +30,14 @@ public final class Revisions {
     private @Nullable Path against;
 
     @Mixin
+    private KnownByName knownByName;
+
+    @Mixin
     private FormulaFile formulas;
 
     /** Returns a model's files together with those that every model is to have. */
     public Sources complete(Sources model) {
-        return formulas.addTo(model);
+        return knownByName.addTo(formulas.addTo(model));
     }
 
     public List<Path> files(PrintWriter err) throws IOException {
@@ -42,6 +47,7 @@ public final class Revisions {
     /** Throws {@link ModelException} if the old model is invalid, since no revision could be compared with it. */
     public @Nullable Sources old() {
         if (against == null) {
+            checkArgument(!knownByName.isGiven(), "--known-by-name needs --against");
             return null;
         }
         Sources old = complete(Sources.collect(against));

@@ -48,7 +48,7 @@ public final class EarlierReports {
             try (OutputFile file = new OutputFile(report)) {
                 Result none = new Result.Unanswered(
                         "reachline", "", Status.FAILED, "the command has not reached its end; see its output");
-                file.stream().write(JUnitReport.toXml(List.of(JUnitReport.of(none, Reporting.NO_MODEL))));
+                file.stream().write(JUnitReport.toXml(List.of(JUnitReport.of(none, Reporting.NO_MODEL, false))));
                 file.commit();
             }
         }

@@ -157,7 +157,7 @@ public final class Reporting {
         return new Report(
                 result,
                 json ? Json.write(result) : TextReport.of(result, model) + (oneOfSeveral ? "\n" : ""),
-                junit == null ? Optional.empty() : Optional.of(JUnitReport.of(result, model)));
+                junit == null ? Optional.empty() : Optional.of(JUnitReport.of(result, model, newOnly)));
     }
 
     private static String summary(Multiset<Integer> exitCodes) {

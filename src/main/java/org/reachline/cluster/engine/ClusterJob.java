@@ -9,9 +9,9 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Supplier;
 import org.reachline.check.Result;
-import org.reachline.check.RevisionComparison;
 import org.reachline.check.Status;
 import org.reachline.check.TaskRunner;
+import org.reachline.check.comparison.RevisionComparer;
 import org.reachline.check.job.DriverThreads;
 import org.reachline.check.job.LocalJob;
 import org.reachline.check.plan.SharedRuns;
@@ -62,10 +62,10 @@ final class ClusterJob {
     }
 
     private CompletableFuture<Result> compare(Result own) {
-        Sources old = RevisionComparison.appliesTo(own) ? sources.get().against() : null;
+        Sources old = RevisionComparer.appliesTo(own) ? sources.get().against() : null;
         return old == null
                 ? CompletableFuture.completedFuture(own)
-                : oldResult.get().thenApply(earlier -> RevisionComparison.add(own, earlier, sources.get()));
+                : oldResult.get().thenApply(earlier -> RevisionComparer.add(own, earlier, sources.get()));
     }
 
     private CompletableFuture<Result> checkOld() {

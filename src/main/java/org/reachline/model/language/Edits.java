@@ -4,7 +4,6 @@ import com.google.common.collect.MapDifference;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -14,7 +13,6 @@ import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.stream.Stream;
 import org.reachline.model.language.diagnostic.Excerpts;
-import org.reachline.model.language.diagnostic.ModelException;
 import org.reachline.model.language.text.Definition;
 import org.reachline.model.language.text.Definitions;
 
@@ -25,19 +23,13 @@ import org.reachline.model.language.text.Definitions;
  *     places, transitions or parameters were only renamed is not among them.
  * @param descriptions a line for each statement that differs, up to a limit
  */
-public record Edits(List<String> modules, List<String> descriptions, ModuleInvariants invariants) {
-    public static final Edits NONE = new Edits(List.of(), List.of(), ModuleInvariants.UNCHANGED);
-
+public record Edits(List<String> modules, List<String> descriptions) {
     private static final int MOST_DESCRIPTIONS = 40;
     private static final int LONGEST_DESCRIPTION = 400;
 
-    /** Throws {@link ModelException} if one of the two cannot be read. */
-    public static Edits between(Sources old, Sources revised) {
-        Definitions before = ModelReader.definitions(old);
-        Definitions after = ModelReader.definitions(revised);
+    public static Edits between(Definitions before, Definitions after) {
         SortedSet<String> modules = new TreeSet<>();
         List<String> lines = new ArrayList<>();
-        Map<Definitions.Title, Map<String, String>> allRenames = new HashMap<>();
         for (Definitions.Title title :
                 Sets.union(after.blocks().keySet(), before.blocks().keySet())) {
             Definition was = before.blocks().get(title);
@@ -58,12 +50,11 @@ public record Edits(List<String> modules, List<String> descriptions, ModuleInvar
                     changes = unrenamed;
                 }
             }
-            allRenames.put(title, renames);
             renames.forEach((from, to) -> lines.add(title.name() + ": renamed " + from + " to " + to));
             changes.forEach(change -> lines.add(title.name() + ": " + change));
         }
         lines.addAll(changes(before.outside(), Map.of(), after.outside()));
-        return new Edits(List.copyOf(modules), shortened(lines), ModuleInvariants.between(before, after, allRenames));
+        return new Edits(List.copyOf(modules), shortened(lines));
     }
 
     /** Pairs the names that went with those that came, if they are as many. */

@@ -7,7 +7,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.reachline.model.Location;
 import org.reachline.model.Model;
@@ -49,7 +48,7 @@ public final class ModelReader {
         if (main.length(1) == 0) {
             throw new ModelException(new Location(main.name(), 1, 1), "the file is empty");
         }
-        Questions questions = Objects.requireNonNullElse(sources.questions(), new Questions(null, null));
+        Questions questions = sources.asked();
         String query = questions.query();
         String formulas = questions.formulas();
         if (!main.isXml()) {
@@ -92,7 +91,7 @@ public final class ModelReader {
         }
     }
 
-    static Definitions definitions(Sources sources) {
+    public static Definitions definitions(Sources sources) {
         FileIndex files = new FileIndex(sources);
         SourceFile main = files.main();
         return main.isXml()

@@ -63,12 +63,20 @@ public record Sources(
     public Sources withFormulas(Sources formulas) {
         Map<String, byte[]> all = new HashMap<>(files);
         all.putAll(formulas.files);
-        return new Sources(main, all, links, against, new Questions(formulas.main, null));
+        return new Sources(main, all, links, against, asked().withFormulas(formulas.main));
     }
 
     /** Returns the same model with a query, and compared with no other. */
     public Sources withQuery(String formula) {
-        return new Sources(main, files, links, null, new Questions(null, formula));
+        return new Sources(main, files, links, null, new Questions(null, formula, false));
+    }
+
+    public Questions asked() {
+        return Objects.requireNonNullElse(questions, Questions.NONE);
+    }
+
+    public Sources asking(Questions others) {
+        return new Sources(main, files, links, against, others);
     }
 
     public boolean holdQuery() {

@@ -3,7 +3,7 @@ import { jobAddress, remember } from "./address.js";
 import { get, jobPath } from "./api.js";
 import { count, element } from "./dom.js";
 import { timeline } from "./timeline.js";
-import { age, findingName, isNew, judge, ofWholeModel, propertyFailures, undecidedName } from "./verdicts.js";
+import { age, findingName, judge, ofWholeModel, propertyFailures, undecidedName, urgency } from "./verdicts.js";
 
 // Shows what the address asks for, or says why not. Only an address that asks for nothing gets the first finding.
 export function counterexamples(job, result, asked) {
@@ -47,7 +47,7 @@ export function counterexamples(job, result, asked) {
     if (finding) show(finding);
     else if (row) say(`${row.name}: ${words}, ${count(row.states, "state")}. ${besides(failures, result)}`);
     else say(`This revision has no verdict on a configuration called ${asked.configuration}.`);
-  } else if (findings.size && (!result.against || result.against.new.length)) {
+  } else if (findings.size && [...findings.keys()].some((name) => urgency(name, result.against))) {
     show(options[0].value);
   }
   return element("section", {}, findings.size ? element("h2", {}, "Counterexample ", choice) : "", stage);
@@ -79,6 +79,6 @@ function findingsOf(result) {
     ...traces.filter(Boolean).map((trace) => [findingName(trace), trace]),
     ...propertyFailures(result).map(({ finding, counterexample }) => [finding, counterexample]),
   ];
-  const rank = ([name, trace]) => (isNew(name, result.against) ? 0 : 2) + (trace ? 0 : 1);
+  const rank = ([name, trace]) => -2 * urgency(name, result.against) + (trace ? 0 : 1);
   return new Map(all.sort((a, b) => rank(a) - rank(b)));
 }

@@ -3,8 +3,8 @@ import { jobAddress } from "./address.js";
 import { cancel, get, jobPath } from "./api.js";
 import { counterexamples } from "./counterexamples.js";
 import { count, date, duration, element, list, number, numberCell, redraw, rowHeading, table, tile } from "./dom.js";
-import { doubt } from "./standing.js";
-import { age, findingLinks, isNew, isPending, judge, propertyFailures, undecidedName } from "./verdicts.js";
+import { doubt, notSought } from "./standing.js";
+import { age, findingLinks, isPending, judge, needsALook, propertyFailures, undecidedName } from "./verdicts.js";
 
 const MOST_LINKS = 12;
 
@@ -90,9 +90,10 @@ function comparison(job, result) {
     ["New warnings", against.new_warnings?.length && list(against.new_warnings.map(warning))],
     ["Edited", against.edits.length ? list(against.edits) : !against.error && "nothing that changes the meaning"],
     ["Fixed", against.fixed.join(", ")],
-    ["Unchecked", against.unchecked?.join(", ")],
+    ["Unchecked", notSought(against).join(", ")],
+    ["Line changed", against.line_changed?.length && findingLinks(job, against.line_changed, MOST_LINKS, "violated")],
     ["Known", against.known.length ? `${number(against.known.length)} that the old model has too` : ""],
-    ["Old model", against.error],
+    ["Old model", against.error && `no verdict, ${against.error}`],
   ];
   return element(
     "dl",
@@ -117,7 +118,7 @@ function verdictBadge(job, { kind, words, finding }) {
 function properties(job, result) {
   const failed = (failure) => {
     const { name, finding, configuration } = failure;
-    const kind = isNew(finding, result.against) ? "deadlock" : "known";
+    const kind = needsALook(finding, result.against) ? "deadlock" : "known";
     const words = `${age(finding, result.against)}fails${configuration ? ` in ${configuration}` : ""}`;
     return [rowHeading(name), verdictBadge(job, { kind, words, finding }), warning(failure)];
   };

@@ -2,7 +2,7 @@
 import { jobAddress } from "./address.js";
 import { count, date, duration, element, number, numberCell, rowHeading, table } from "./dom.js";
 import { hasFindings, standing } from "./standing.js";
-import { findingLinks, isNew, isPending, judge, ofWholeModel, VERDICTS } from "./verdicts.js";
+import { findingLinks, isPending, judge, needsALook, ofWholeModel, VERDICTS } from "./verdicts.js";
 
 const MOST_COLUMNS = 60;
 const MOST_OTHER_MARKS = 30;
@@ -79,7 +79,7 @@ function status(job) {
     case "unsure":
       return badge("violated", job.status === "stopped" ? "stopped, unsure" : "unsure");
     case "warned":
-      return badge("violated", "new warnings");
+      return badge("violated", job.against.error ? "no old verdict" : "new warnings");
     case "uncompared":
       return badge("deadlock", job.status === "stopped" ? "stopped" : "findings");
     case "fine":
@@ -92,8 +92,8 @@ function status(job) {
 function others(job, names) {
   const rank = (verdict) => WORST_FIRST.indexOf(judge(verdict, job.findings, job.against, job.undecided).kind);
   const rest = job.verdicts.filter(({ name }) => !names.has(name)).sort((a, b) => rank(a) - rank(b));
-  const fresh = job.findings.filter((finding) => isNew(finding, job.against));
-  const known = ofWholeModel(job.findings, job.verdicts).filter((finding) => !isNew(finding, job.against));
+  const fresh = job.findings.filter((finding) => needsALook(finding, job.against));
+  const known = ofWholeModel(job.findings, job.verdicts).filter((finding) => !needsALook(finding, job.against));
   return element(
     "span",
     { className: "others" },

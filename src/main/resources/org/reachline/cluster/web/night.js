@@ -103,7 +103,7 @@ function progress(jobs, { nodes, lost }, hasNewer, hasOlder) {
       ifAny("undecided", "undecided", "violated"),
       ifAny("cancelled", "cancelled", "violated"),
       ifAny("unsure", "unsure", "violated"),
-      ifAny("warned", "with new warnings", "violated"),
+      ifAny("warned", "with new warnings or no old verdict", "violated"),
       compared ? ifAny("uncompared", "with findings, not compared", "known") : "",
       tile(number(total("fine")), compared ? "nothing new" : "ok", "ok"),
       ifAny("query", "from a query", ""),

@@ -28,8 +28,12 @@ export function needsAttention(job) {
 }
 
 // Says what is worth a look although it is no finding, if anything.
-export function remark({ weakened = [], new_warnings = [] }) {
-  const remarks = [...weakened, ...new_warnings.map(({ message }) => `new warning: ${message}`)];
+export function remark({ weakened = [], new_warnings = [], error }) {
+  const remarks = [
+    ...(error ? ["the old model has no verdict"] : []),
+    ...weakened,
+    ...new_warnings.map(({ message }) => `new warning: ${message}`),
+  ];
   return remarks.length > 1 ? `${remarks[0]}, and ${count(remarks.length - 1, "other remark")}` : remarks[0];
 }
 
@@ -37,10 +41,22 @@ export function remark({ weakened = [], new_warnings = [] }) {
 export function doubt({ status, against }) {
   if (against.new.length) return against.error ? "the old model has no verdict, so the findings may be old" : "";
   if (against.error?.startsWith("invalid:")) return "the old model is invalid, so nothing is compared";
+  const open = whatIsOpen(status, against);
+  return open && against.error ? `${open}; the old model has no verdict` : open;
+}
+
+function whatIsOpen(status, against) {
   if (status === "stopped") return "stopped at a known finding, so the rest is not checked";
   if (status !== "complete") return "the check did not finish";
   if (against.undecided?.length) return `undecided: ${against.undecided.join(", ")}`;
-  const unchecked = against.unchecked?.length;
-  if (unchecked) return `no longer checks ${count(unchecked, "finding")} of the old model`;
-  return against.weakened?.length ? `checks less: ${remark(against)}` : "";
+  const lost = notSought(against).length;
+  if (lost) return `no longer checks ${count(lost, "finding")} of the old model`;
+  if (against.unchecked?.length) return `fails as before, but its line has changed: ${against.unchecked.join(", ")}`;
+  return against.weakened?.length ? `checks less: ${remark({ ...against, error: undefined })}` : "";
+}
+
+// Returns the old model's findings that the revision neither shows nor rules out.
+export function notSought({ unchecked = [], line_changed = [] }) {
+  const shown = new Set(line_changed);
+  return unchecked.filter((finding) => !shown.has(finding));
 }

@@ -32,16 +32,26 @@ function ruleOf(finding) {
   return finding.split(" ")[0];
 }
 
-export function isNew(finding, against) {
+function isNew(finding, against) {
   if (!against || against.new.includes(finding)) return true;
   return !against.known.includes(finding) && against.new.includes(ruleOf(finding));
+}
+
+// Whether a finding of the revision may be new or have a new cause.
+export function needsALook(finding, against) {
+  return isNew(finding, against) || Boolean(against.unchecked?.includes(finding));
+}
+
+// Is 2 for a new finding, 1 for one whose line has changed, and 0 for a known one.
+export function urgency(finding, against) {
+  return Number(isNew(finding, against)) + Number(needsALook(finding, against));
 }
 
 // Returns the word that goes before a finding.
 export function age(finding, against) {
   if (!against) return "";
-  if (!isNew(finding, against)) return "known: ";
-  return against.error ? "perhaps new: " : "new: ";
+  if (isNew(finding, against)) return against.error ? "perhaps new: " : "new: ";
+  return needsALook(finding, against) ? "line changed: " : "known: ";
 }
 
 // Returns each failure of a result's properties, with its name as a finding.
@@ -83,14 +93,15 @@ export function judge(configuration, failures, against, undecided = []) {
     const kind = configuration.states > 0 ? "ok" : "unentered";
     return { kind, ...VERDICTS[kind], ...(configuration.deadlock_allowed && { words: "ok, a planned end" }) };
   }
-  const fresh = all.find(({ finding }) => isNew(finding, against));
-  const { kind, finding } = fresh ?? all[0];
-  const words = [true, false]
-    .map((wanted) => all.filter((one) => isNew(one.finding, against) === wanted))
-    .filter((ofAge) => ofAge.length)
-    .map((ofAge) => age(ofAge[0].finding, against) + [...new Set(ofAge.map((one) => one.words))].join(", "))
+  all.sort((a, b) => urgency(b.finding, against) - urgency(a.finding, against));
+  const { kind, finding } = all[0];
+  const words = [...new Set(all.map((one) => age(one.finding, against)))]
+    .map((word) => {
+      const ofAge = all.filter((one) => age(one.finding, against) === word);
+      return word + [...new Set(ofAge.map((one) => one.words))].join(", ");
+    })
     .join(", ");
-  return { kind: fresh ? kind : "known", sign: VERDICTS[kind].sign, words, finding };
+  return { kind: needsALook(finding, against) ? kind : "known", sign: VERDICTS[kind].sign, words, finding };
 }
 
 export function findingLinks(job, findings, most = Infinity, mood = "deadlock") {

@@ -22,7 +22,7 @@ class JUnitReportTest {
 
     private static String reportOf(String error) {
         JUnitReport report = JUnitReport.of(
-                new Result.Unanswered("m", "job", Status.INVALID, error), () -> Models.parse(Models.PUSHER));
+                new Result.Unanswered("m", "job", Status.INVALID, error), () -> Models.parse(Models.PUSHER), false);
         return new String(JUnitReport.toXml(List.of(report)), UTF_8);
     }
 }

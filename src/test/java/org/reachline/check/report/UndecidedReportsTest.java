@@ -11,6 +11,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.reachline.check.Result;
 import org.reachline.check.RevisionComparison;
 import org.reachline.check.Status;
+import org.reachline.check.comparison.RevisionComparer;
 import org.reachline.cli.exit.ExitCode;
 import org.reachline.cluster.local.LocalChecker;
 import org.reachline.cluster.protocol.JobOutline;
@@ -45,7 +46,8 @@ final class UndecidedReportsTest {
                 .startsWith("model: UNDECIDED: no_time_lock in Cell")
                 .contains("1 state", "memory is short")
                 .doesNotContain("ok");
-        assertThat(new String(JUnitReport.toXml(List.of(JUnitReport.of(result, () -> Models.parse(HEALTHY)))), UTF_8))
+        assertThat(new String(
+                        JUnitReport.toXml(List.of(JUnitReport.of(result, () -> Models.parse(HEALTHY), false))), UTF_8))
                 .contains("errors=\"1\"", "property no_time_lock in Cell");
         assertThat(Json.read(Json.write(result).getBytes(UTF_8), Result.class)).isEqualTo(result);
         assertThat(JobOutline.of(result).undecided()).containsExactly("no_time_lock in Cell");
@@ -72,7 +74,7 @@ final class UndecidedReportsTest {
     }
 
     private static Result compare(Result result, String text, Result old, String oldText) {
-        return RevisionComparison.add(result, old, Models.sources(text).withAgainst(Models.sources(oldText)));
+        return RevisionComparer.add(result, old, Models.sources(text).withAgainst(Models.sources(oldText)));
     }
 
     private Result undecided(String text) {

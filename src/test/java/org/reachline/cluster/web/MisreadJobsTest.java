@@ -22,9 +22,9 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.reachline.check.PropertyResult;
 import org.reachline.check.Result;
-import org.reachline.check.RevisionComparison;
 import org.reachline.check.Status;
 import org.reachline.check.Undecided;
+import org.reachline.check.comparison.RevisionComparer;
 import org.reachline.check.report.Json;
 import org.reachline.cli.Main;
 import org.reachline.cluster.ClusterFile;
@@ -131,7 +131,7 @@ class MisreadJobsTest {
         add("planned", Models.sources(LAMP.replace("-> lit", "->") + "allow deadlock in Cell"));
         jobs.results.replaceAll((_, result) -> UndecidedResults.withOpenTimeLock(result, "Cell"));
         Result found = jobs.results.get("violated");
-        jobs.results.put("known", RevisionComparison.add(found, found, violated.withAgainst(violated)));
+        jobs.results.put("known", RevisionComparer.add(found, found, violated.withAgainst(violated)));
 
         assertThat(watchAsEarlierCommand("violated", 0).status()).isEqualTo(Status.COMPLETE);
         assertThat(send(request("/api/v1/jobs/violated?wait=0")).statusCode()).isEqualTo(200);

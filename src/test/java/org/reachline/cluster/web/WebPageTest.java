@@ -30,8 +30,8 @@ import org.openqa.selenium.chrome.ChromeDriver;
 import org.openqa.selenium.chrome.ChromeDriverService;
 import org.openqa.selenium.chrome.ChromeOptions;
 import org.reachline.check.Result;
-import org.reachline.check.RevisionComparison;
 import org.reachline.check.Status;
+import org.reachline.check.comparison.RevisionComparer;
 import org.reachline.cluster.Submission;
 import org.reachline.cluster.local.LocalChecker;
 import org.reachline.model.language.ModelReader;
@@ -84,8 +84,7 @@ class WebPageTest {
             JOBS.submissions.put(
                     "revised", new Submission("revised", "adam", "r1/main.tnces", compared, CheckOptions.DEFAULT));
             JOBS.results.put(
-                    "revised",
-                    RevisionComparison.add(JOBS.results.get("revised"), JOBS.results.get("pusher"), compared));
+                    "revised", RevisionComparer.add(JOBS.results.get("revised"), JOBS.results.get("pusher"), compared));
             add(checker, "many", "r10/main.tnces", manyConfigurations());
             add(checker, "broken", "broken.tnces", "import \"" + MARKUP + "\"");
             CheckOptions failFast = new CheckOptions(false, CheckOptions.Method.AUTO, 0, 1_000, true, 5_000);
@@ -227,7 +226,7 @@ class WebPageTest {
     @Test
     void aJobThatStoppedAtAKnownPropertyIsUnsureAndShowsItsOwnerAndCause() {
         Sources sources = Models.sources(STANDSTILL);
-        addStandstill(RevisionComparison.add(stoppedAtStandstill, standstill, sources.withAgainst(sources)));
+        addStandstill(RevisionComparer.add(stoppedAtStandstill, standstill, sources.withAgainst(sources)));
 
         open("/");
         assertThat(find(".tiles").getText()).contains("1\nunsure", "0\nnothing new");
@@ -243,7 +242,7 @@ class WebPageTest {
     @Test
     void aRevisionThatChecksLessIsUnsure() {
         Sources old = Models.sources(STANDSTILL + "\nproperty gone : AG 1 < 2");
-        addStandstill(RevisionComparison.add(
+        addStandstill(RevisionComparer.add(
                 standstill, standstill, Models.sources(STANDSTILL).withAgainst(old)));
 
         open("/");
@@ -498,7 +497,7 @@ class WebPageTest {
     private void addCompared(String old, String revised) {
         Sources sources = Models.sources(revised).withAgainst(Models.sources(old));
         addJob(sources);
-        JOBS.results.put("job", RevisionComparison.add(JOBS.results.get("job"), resultOf(sources.against()), sources));
+        JOBS.results.put("job", RevisionComparer.add(JOBS.results.get("job"), resultOf(sources.against()), sources));
     }
 
     private void addJob(Sources sources) {

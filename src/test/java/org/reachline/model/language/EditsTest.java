@@ -48,7 +48,6 @@ class EditsTest {
         Edits edits = between(old, same);
         assertThat(edits.modules()).isEmpty();
         assertThat(edits.descriptions()).isEmpty();
-        assertThat(edits.invariants().lost().entries()).isEmpty();
     }
 
     @Test
@@ -96,6 +95,7 @@ class EditsTest {
     }
 
     private static Edits between(String old, String revised) {
-        return Edits.between(Models.sources(old), Models.sources(revised));
+        return Edits.between(
+                ModelReader.definitions(Models.sources(old)), ModelReader.definitions(Models.sources(revised)));
     }
 }

@@ -3,6 +3,7 @@ package org.reachline.model.language.text;
 import static java.util.stream.Collectors.joining;
 
 import com.google.common.collect.Iterables;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -21,7 +22,7 @@ import org.reachline.model.language.syntax.Name;
  * @param blocks the modules and configurations, by their keyword and name
  * @param outside the switches, settings, constants and properties
  */
-public record Definitions(Map<Title, Definition> blocks, Definition outside) {
+public record Definitions(Map<Title, Definition> blocks, Definition outside, ModuleDemands demands) {
     /** Modules and configurations have a namespace each. */
     public record Title(String keyword, String name) {}
 
@@ -51,7 +52,10 @@ public record Definitions(Map<Title, Definition> blocks, Definition outside) {
                 case Declaration.Import _ -> {}
             }
         }
-        return new Definitions(blocks, new Definition(List.of(), _ -> outside));
+        Map<String, List<Member>> modules = new HashMap<>();
+        Iterables.filter(declarations, Declaration.ModuleType.class)
+                .forEach(module -> modules.put(module.name().text(), module.members()));
+        return new Definitions(blocks, new Definition(List.of(), _ -> outside), new ModuleDemands(modules, constants));
     }
 
     /** Takes a PNML net as one module. */
@@ -75,7 +79,10 @@ public record Definitions(Map<Title, Definition> blocks, Definition outside) {
                             + tests.sorted().collect(joining()));
         }
         Title title = new Title("module", net.instances().getFirst().module());
-        return new Definitions(Map.of(title, new Definition(List.of(), _ -> statements)), Definition.ABSENT);
+        return new Definitions(
+                Map.of(title, new Definition(List.of(), _ -> statements)),
+                Definition.ABSENT,
+                new ModuleDemands(Map.of(), new Constants()));
     }
 
     private static Definition block(List<Member> members, @Nullable Name base, Constants constants) {

@@ -154,7 +154,7 @@ final class MemberText {
         return term instanceof Reference place && places.contains(place.text()) ? path(place) : number(term);
     }
 
-    private String number(Operand number) {
+    String number(Operand number) {
         return number.terms().allMatch(this::isKnown)
                 ? Integer.toString(Constants.evaluate(number, constants::value))
                 : unevaluated(number);

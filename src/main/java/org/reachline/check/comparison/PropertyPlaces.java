@@ -1,4 +1,4 @@
-package org.reachline.check;
+package org.reachline.check.comparison;
 
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Streams;
@@ -14,21 +14,15 @@ import org.reachline.model.StateFormula;
 
 /** Tells which places a property of a model's text reads. A path reads none in a configuration that lacks it. */
 final class PropertyPlaces {
-    private final String name;
     private final Model model;
     private final List<StateFormula.Marking> markings;
 
     PropertyPlaces(Model model, Property property) {
-        name = property.name();
         this.model = model;
         markings = Streams.stream(Iterables.filter(
                         Traverser.forTree(PropertyPlaces::operands).depthFirstPreOrder(formulas(property.claim())),
                         StateFormula.Marking.class))
                 .toList();
-    }
-
-    String name() {
-        return name;
     }
 
     /** Returns their names, sorted. */

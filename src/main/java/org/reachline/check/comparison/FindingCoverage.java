@@ -1,16 +1,20 @@
-package org.reachline.check;
+package org.reachline.check.comparison;
 
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Maps;
 import java.util.Map;
 import java.util.Set;
+import org.reachline.check.ConfigurationResult;
+import org.reachline.check.Finding;
+import org.reachline.check.PropertyResult;
+import org.reachline.check.Result;
 import org.reachline.model.Configuration;
 import org.reachline.model.language.ParsedModel;
 import org.reachline.model.language.text.Allowance;
 
 /** Tells which absent findings a complete result rules out. The others it says nothing about. */
-final class Coverage {
+final class FindingCoverage {
     private final Map<String, ConfigurationResult> configurations;
     private final Map<String, PropertyResult> properties;
     private final Set<String> undecided;
@@ -18,7 +22,7 @@ final class Coverage {
     private final ParsedModel parsed;
     private final Map<String, Configuration> nets;
 
-    Coverage(Result.Complete result, Result old, ParsedModel parsed) {
+    FindingCoverage(Result.Complete result, Result old, ParsedModel parsed) {
         configurations = Maps.uniqueIndex(result.configurations(), ConfigurationResult::name);
         properties = Maps.uniqueIndex(result.properties(), PropertyResult::name);
         entersAllOfOld =
@@ -33,8 +37,7 @@ final class Coverage {
             return false;
         }
         String where = absent.configuration();
-        if (absent.kind() == Counterexample.Kind.PROPERTY
-                && Allowance.named(absent.rule()).isEmpty()) {
+        if (absent.isOwnProperty()) {
             return properties.containsKey(absent.rule());
         }
         if (where == null) {

@@ -1,0 +1,151 @@
+package org.reachline.check.comparison;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
+import com.google.common.collect.Multisets;
+import com.google.common.collect.Sets;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import org.reachline.check.Counterexample;
+import org.reachline.check.Finding;
+import org.reachline.check.Findings;
+import org.reachline.check.Result;
+import org.reachline.check.RevisionComparison;
+import org.reachline.check.Status;
+import org.reachline.model.language.Edits;
+import org.reachline.model.language.Sources;
+import org.reachline.semantics.warning.Rewording;
+import org.reachline.semantics.warning.Warning;
+
+/**
+ * Compares a revision with an old model by two rules: no obligation goes ({@link Weakenings}), and a finding is known
+ * only if its line is unchanged ({@link FindingLines}). Names match exactly, unless the two are the {@link SameModel}.
+ */
+public final class RevisionComparer {
+    private final CheckedModel revised;
+    private final Result oldResult;
+    private final Set<Finding> now;
+    private final Set<Finding> before;
+
+    private RevisionComparer(CheckedModel revised, Result oldResult) {
+        this.revised = revised;
+        this.oldResult = oldResult;
+        now = new HashSet<>(Findings.of(revised.result));
+        before = new HashSet<>(Findings.of(oldResult));
+    }
+
+    /** Whether a result is of a valid model, whose check has ended by itself. */
+    public static boolean appliesTo(Result result) {
+        return result.status() == Status.COMPLETE
+                || result.status() == Status.STOPPED
+                || result.status() == Status.FAILED;
+    }
+
+    /** Adds the comparison to a result that it {@link #appliesTo}. The old model's files are among the sources. */
+    public static Result add(Result result, Result old, Sources sources) {
+        RevisionComparer comparer = new RevisionComparer(new CheckedModel(sources, result), old);
+        RevisionComparison comparison = old.status() == Status.INVALID
+                ? comparer.withNothing()
+                : comparer.with(new CheckedModel(requireNonNull(sources.against()), old));
+        return (sources.asked().knownByName() ? comparison.knownByName() : comparison).addedTo(result);
+    }
+
+    private RevisionComparison withNothing() {
+        List<String> none = List.of();
+        return new RevisionComparison(
+                none, none, names(now), none, none, none, revised.warnings(), none, undecided(), none, doubt(now));
+    }
+
+    private RevisionComparison with(CheckedModel old) {
+        Edits edits = Edits.between(old.text, revised.text);
+        boolean same = SameModel.test(old, revised);
+        Weakenings weakenings = new Weakenings(old, revised, edits, same);
+        Set<Finding> fresh = lacking(now, before, RevisionComparer::sortOf, same);
+        Set<Finding> gone = lacking(before, now, RevisionComparer::sortOf, same);
+        Set<Finding> shared = Sets.difference(now, fresh);
+        Set<Finding> lineChanged = same ? Set.of() : FindingLines.changed(shared, old, revised);
+        Set<Finding> fixed = revised.result instanceof Result.Complete complete
+                ? Set.copyOf(Sets.filter(
+                        Sets.difference(gone, weakenings.unasked()),
+                        new FindingCoverage(complete, oldResult, revised.parsed)::rulesOut))
+                : Set.of();
+        return new RevisionComparison(
+                edits.modules(),
+                edits.descriptions(),
+                names(fresh),
+                names(Sets.difference(shared, lineChanged)),
+                names(fixed),
+                names(Sets.union(Sets.difference(gone, fixed), lineChanged)),
+                newWarnings(old, same),
+                weakenings.lines(),
+                undecided(),
+                names(lineChanged),
+                doubt(fresh));
+    }
+
+    /**
+     * Returns those of one model's findings or warnings that the other's lack by name. If both are the same model, names
+     * tell nothing, and it lacks none of a sort unless it has fewer of them: its check ended early, or its text differs.
+     */
+    private static <T> Set<T> lacking(Set<T> these, Set<T> others, Function<T, Object> sort, boolean sameModel) {
+        Multiset<Object> surplus = Multisets.difference(
+                HashMultiset.create(these.stream().map(sort).toList()),
+                HashMultiset.create(others.stream().map(sort).toList()));
+        return these.stream()
+                .filter(one -> !others.contains(one) && (!sameModel || surplus.contains(sort.apply(one))))
+                .collect(Collectors.toSet());
+    }
+
+    /** Leaves out every name that a model gives. */
+    private static Object sortOf(Finding finding) {
+        return finding.kind() == Counterexample.Kind.INVARIANT || finding.isOwnProperty()
+                ? finding.kind()
+                : finding.rule();
+    }
+
+    private List<Warning> newWarnings(CheckedModel old, boolean sameModel) {
+        Set<Warned> fresh = lacking(Warned.in(revised), Warned.in(old), Warned::kind, sameModel);
+        Rewording rewording = new Rewording(revised.parsed);
+        return revised.warnings().stream()
+                .flatMap(warning -> rewording
+                        .about(
+                                warning,
+                                warning.subjects().stream()
+                                        .filter(subject -> fresh.contains(new Warned(warning.kind(), subject)))
+                                        .toList())
+                        .stream())
+                .toList();
+    }
+
+    private record Warned(Warning.Kind kind, Warning.Subject subject) {
+        static Set<Warned> in(CheckedModel side) {
+            return side.warnings().stream()
+                    .flatMap(warning -> warning.subjects().stream().map(subject -> new Warned(warning.kind(), subject)))
+                    .collect(Collectors.toSet());
+        }
+    }
+
+    private List<String> undecided() {
+        return revised.result instanceof Result.Complete complete ? complete.undecidedNames() : List.of();
+    }
+
+    /** Returns why the old model has no verdict, or none on any of some findings that its result lacks. */
+    private @Nullable String doubt(Set<Finding> fresh) {
+        if (oldResult instanceof Result.Complete earlier
+                && !fresh.isEmpty()
+                && earlier.undecidedNames().containsAll(names(fresh))) {
+            return "undecided: " + String.join(", ", names(fresh));
+        }
+        return oldResult instanceof Result.Unanswered none ? none.status().word() + ": " + none.error() : null;
+    }
+
+    private static List<String> names(Set<Finding> findings) {
+        return findings.stream().map(Finding::name).sorted().toList();
+    }
+}

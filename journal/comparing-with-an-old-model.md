@@ -32,12 +32,41 @@ Warnings are compared by subject: an input, a transition or a configuration. Lin
 their subjects, so neither can serve.
 
 A trial on a new plant of 5,676 states had 21 planted bugs. Twelve gave a new finding, and two a new warning. Three more removed or weakened the
-invariant that would have shown them, or added `allow`, and were called "nothing new". That led to `weakened`. It does not change the exit code of
+invariant that would have shown them, or added `allow`, and were called "nothing new". That led to `weakened`. At first it did not change the exit code of
 `--new-only`, since changing an invariant is everyday work. It reads both models once more: 30 stored revisions of a small night took 3.8 and 4.9 s on
 four cores, against 3.5 s in the last release.
 
 Four bugs still pass. A forgotten `keep` and a forgotten `anytime` give other valid models. A door that retries for ever needs a liveness
 property. A switch back that never opens would need each guard as a goal of every task, which was not built.
+
+## Two rules in place of guesses
+
+Each fix of `weakened` guessed which old module or template a new one stood for, and each had a next case. Five broken revisions still exited 0: a second
+deadlock, a second way into a violating state, a property that failed in a second configuration, a renamed module with other members, and a mode that was entered
+for the first time. Four kinds of pure rename made old findings new. The guesses (`Templates`, `ModuleInvariants`, `PlaceRenaming`) are gone.
+
+**No obligation goes.** Each model lists its obligations alone, and the lists are compared by exact names. A kind of obligation is one line of a table.
+The price: moving an invariant from a template to its heir is unsure beside a new mode, although some such moves are harmless.
+
+**A finding is known only if its line is unchanged.** The line is compared as the canonical bytes that engines run, so whatever the language gains is compared
+without further work. "The `keep` group with the same entries" was not enough, in two ways that reasoning found and tests now show:
+
+- With two possible entries, an edit in another group can open the second. The groups that choose the entry are then part of the line.
+- A standstill gains a cause when a switch's target can no longer move. That is a finding of the target, unless it is waived there. With any such waiver the line is the whole model.
+
+The seeded test against the interpreter found a third: a denied `unconnected_input`, or a dropped invariant, stayed known in a mode that was now entered. Being entered is now part of the line.
+
+**The same model.** Three options:
+
+| Option | Why not, or why |
+|---|---|
+| Equal position by position, without names | Misses a rename together with a reordering |
+| Equal canonical bytes | Takes an invariant that moves from one instance to its twin for a rename |
+| **Equal canonical bytes, with either the shared names or the positions pinned** | Chosen. It needs no map of names: in the same model each finding is an old one, so they are only counted by sort. |
+
+On a generated night (150 revisions, `--largest 1e5`, 35 findings in its base), `new`, `fixed`, `new_warnings` and `weakened` equal those of 0.4.0. Of the 140 revisions that
+passed `--new-only`, 92 are now unsure because a line with a finding changed, and `--known-by-name` passes them again. 263 of 5,241 shared findings are in a changed line.
+With a warm store the night took 9.9 s on three cores of a busy machine, against 9.7 s; that is one run each. A sum over the nets' numbers tells most edits before anything is ordered.
 
 ## The cause of a deadlock
 

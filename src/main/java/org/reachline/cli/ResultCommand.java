@@ -56,7 +56,11 @@ final class ResultCommand implements Callable<Integer> {
                 JobWatcher watcher = new JobWatcher(client)) {
             List<String> jobs =
                     selection.resolveChecks(ids, client, spec.commandLine().getErr());
-            return reporting.report(spec.commandLine(), () -> tickets(jobs, watcher).stream().map(knownByName::applyTo).toList());
+            return reporting.report(
+                    spec.commandLine(),
+                    () -> tickets(jobs, watcher).stream()
+                            .map(knownByName::applyTo)
+                            .toList());
         }
     }
 

@@ -16,6 +16,8 @@ public final class ModuleDemands {
     private final Constants constants;
 
     /**
+     * One invariant of a module, or of an instance inside it.
+     *
      * @param title such as {@code invariant press.safe}
      * @param meaning is equal if the same is said of the same names, whatever the title
      */

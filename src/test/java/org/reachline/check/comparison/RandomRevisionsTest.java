@@ -139,7 +139,7 @@ final class RandomRevisionsTest {
     private static Draft draft(int seed) {
         return RandomModels.draft(seed)
                 .with(IntStream.range(0, DEMANDS.size())
-                        .filter(bit -> (seed * 37 >> bit & 1) == 1)
+                        .filter(bit -> (((seed * 37) >> bit) & 1) == 1)
                         .mapToObj(DEMANDS::get)
                         .toList());
     }

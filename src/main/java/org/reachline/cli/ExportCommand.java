@@ -29,6 +29,7 @@ import org.reachline.cli.checking.Ticket;
 import org.reachline.cli.checking.Venue;
 import org.reachline.cli.exit.ExitCode;
 import org.reachline.cli.option.CheckFlags;
+import org.reachline.cli.option.ConstantValues;
 import org.reachline.cli.option.ResourceLimits;
 import org.reachline.cli.output.ExportFile;
 import org.reachline.cli.output.ProgressLine;
@@ -84,6 +85,9 @@ final class ExportCommand implements Callable<Integer> {
     private boolean json;
 
     @Mixin
+    private ConstantValues constants;
+
+    @Mixin
     private Venue venue;
 
     @Mixin
@@ -94,9 +98,13 @@ final class ExportCommand implements Callable<Integer> {
         CheckOptions options = flags.options();
         checkArgument(!options.failFast(), "export needs the whole graph, so it cannot --fail-fast");
         GraphExport.Format chosen = format != null ? format : formatByExtension();
+        checkArgument(
+                constants.values().isEmpty() || job == null, "a job's constants are fixed, so --set needs a MODEL");
         if (model != null && job == null) {
+            Path file = model;
             try (Checks checks = venue.open(options)) {
-                return export(checks.start(model), chosen, options);
+                return export(
+                        checks.start(file.toString(), () -> constants.addTo(checks.collect(file))), chosen, options);
             }
         }
         checkArgument(model == null && job != null, "give either a MODEL or --job ID");

@@ -17,6 +17,7 @@ import org.reachline.cli.checking.Ticket;
 import org.reachline.cli.checking.Venue;
 import org.reachline.cli.exit.ExitCode;
 import org.reachline.cli.option.CheckFlags;
+import org.reachline.cli.option.ConstantValues;
 import org.reachline.cli.output.ProgressLine;
 import org.reachline.cluster.web.ClusterClient;
 import org.reachline.model.Model;
@@ -52,6 +53,9 @@ final class QueryCommand implements Callable<Integer> {
     private boolean json;
 
     @Mixin
+    private ConstantValues constants;
+
+    @Mixin
     private Venue venue;
 
     @Mixin
@@ -62,7 +66,8 @@ final class QueryCommand implements Callable<Integer> {
         CheckOptions options = flags.options();
         checkArgument(!options.failFast(), "query needs the whole graph, so it cannot --fail-fast");
         checkArgument(arguments.size() == (job == null ? 2 : 1), "give either a MODEL or --job ID, and then a FORMULA");
-        Sources sources = (job == null ? Sources.collect(Path.of(arguments.getFirst())) : sourcesOf(job))
+        Sources sources = constants
+                .addTo(job == null ? Sources.collect(Path.of(arguments.getFirst())) : sourcesOf(job))
                 .withQuery(arguments.getLast());
         Model model = ModelReader.read(sources);
         try (Checks checks = venue.open(options)) {

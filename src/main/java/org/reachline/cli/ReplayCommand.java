@@ -17,6 +17,7 @@ import org.reachline.check.report.Printable;
 import org.reachline.check.report.PropertyReplay;
 import org.reachline.check.report.Step;
 import org.reachline.cli.exit.ExitCode;
+import org.reachline.cli.option.ConstantValues;
 import org.reachline.cli.option.FormulaFile;
 import org.reachline.model.Model;
 import org.reachline.model.Property;
@@ -46,6 +47,9 @@ final class ReplayCommand implements Callable<Integer> {
     private Path traceFile;
 
     @Mixin
+    private ConstantValues constants;
+
+    @Mixin
     private FormulaFile formulas;
 
     /** The field by which the answer to a query differs from other traces. */
@@ -55,7 +59,7 @@ final class ReplayCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException {
-        Sources sources = formulas.addTo(Sources.collect(modelFile));
+        Sources sources = constants.addTo(formulas.addTo(Sources.collect(modelFile)));
         TraceFile file = readTrace();
         ParsedModel parsed = ModelReader.parse(file.query() == null ? sources : sources.withQuery(file.query()));
         Model model = parsed.model();

@@ -6,12 +6,7 @@ import org.reachline.model.language.Sources;
 
 /** Checks models side by side, with the same options. */
 public interface Checks extends AutoCloseable {
-    /** Starts on a file without blocking. Whatever is wrong with the file is told in its result. */
-    default Ticket start(Path model) {
-        return start(model.toString(), () -> collect(model));
-    }
-
-    /** Likewise, on the files that a supplier reads. */
+    /** Starts on the files that a supplier reads, without blocking. Whatever is wrong with them is told in the result. */
     Ticket start(String name, Supplier<Sources> files);
 
     /** Reads a model's files as these checks need them. */

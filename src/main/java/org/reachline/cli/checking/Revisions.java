@@ -7,6 +7,7 @@ import java.io.PrintWriter;
 import java.nio.file.Path;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.reachline.cli.option.ConstantValues;
 import org.reachline.cli.option.FormulaFile;
 import org.reachline.model.language.ModelReader;
 import org.reachline.model.language.Sources;
@@ -33,14 +34,19 @@ public final class Revisions {
     private KnownByName knownByName;
 
     @Mixin
+    private ConstantValues constants;
+
+    @Mixin
     private FormulaFile formulas;
 
     /** Returns a model's files together with those that every model is to have. */
     public Sources complete(Sources model) {
-        return knownByName.addTo(formulas.addTo(model));
+        return constants.addTo(knownByName.addTo(formulas.addTo(model)));
     }
 
     public List<Path> files(PrintWriter err) throws IOException {
+        // A malformed value is told once, and not for each model.
+        var _ = constants.values();
         return ModelFiles.of(models, err);
     }
 
@@ -50,7 +56,7 @@ public final class Revisions {
             checkArgument(!knownByName.isGiven(), "--known-by-name needs --against");
             return null;
         }
-        Sources old = complete(Sources.collect(against));
+        Sources old = constants.addToOld(knownByName.addTo(formulas.addTo(Sources.collect(against))));
         var _ = ModelReader.parse(old);
         return old;
     }

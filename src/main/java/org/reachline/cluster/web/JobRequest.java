@@ -50,6 +50,7 @@ record JobRequest(
                 sources.links().keySet().stream(),
                 sources.links().values().stream(),
                 questions == null ? Stream.empty() : Stream.of(questions.formulas(), questions.query()),
+                questions == null ? Stream.empty() : questions.constants().keySet().stream(),
                 sources.against() == null ? Stream.empty() : texts(sources.against()));
     }
 }

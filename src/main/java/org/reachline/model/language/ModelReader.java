@@ -7,16 +7,24 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.Consumer;
 import org.reachline.model.Location;
 import org.reachline.model.Model;
 import org.reachline.model.Property;
+import org.reachline.model.language.diagnostic.Excerpts;
 import org.reachline.model.language.diagnostic.Limit;
 import org.reachline.model.language.diagnostic.ModelException;
+import org.reachline.model.language.diagnostic.Spelling;
 import org.reachline.model.language.pnml.FormulaReader;
 import org.reachline.model.language.pnml.PnmlReader;
 import org.reachline.model.language.syntax.Declaration;
 import org.reachline.model.language.syntax.FileParser;
+import org.reachline.model.language.syntax.Name;
+import org.reachline.model.language.syntax.Numeral;
+import org.reachline.model.language.syntax.Operand;
 import org.reachline.model.language.text.Definitions;
 import org.reachline.model.language.text.ModelBuilder;
 import org.reachline.model.language.text.PropertyResolver;
@@ -56,7 +64,10 @@ public final class ModelReader {
                 throw new ModelException(
                         main.name(), "a formula file needs a PNML net; give this model its own properties");
             }
-            return readText(files, main, query);
+            return readText(files, main, questions);
+        }
+        if (!questions.constants().isEmpty()) {
+            throw new ModelException(main.name(), "a PNML net has no constants that could be set");
         }
         Model net = readPnml(main);
         if (query != null) {
@@ -80,7 +91,7 @@ public final class ModelReader {
         if (main.isXml() || surelyConfigures(main)) {
             return false;
         }
-        List<Declaration> declarations = declarations(files, main);
+        List<Declaration> declarations = declarations(files, main, Map.of());
         return !declarations.isEmpty() && declarations.stream().noneMatch(Declaration.Configuration.class::isInstance);
     }
 
@@ -96,13 +107,48 @@ public final class ModelReader {
         SourceFile main = files.main();
         return main.isXml()
                 ? Definitions.ofNet(readPnml(main).configurations().getFirst())
-                : Definitions.of(declarations(files, main));
+                : Definitions.of(declarations(files, main, sources.asked().constants()));
     }
 
-    private static List<Declaration> declarations(FileIndex files, SourceFile main) {
+    /** Returns the names of the constants that a model's files declare. */
+    public static Set<String> constantNames(Sources sources) {
+        FileIndex files = new FileIndex(sources);
+        return files.main().isXml() ? Set.of() : visit(files, files.main(), Map.of(), _ -> {});
+    }
+
+    private static List<Declaration> declarations(FileIndex files, SourceFile main, Map<String, Integer> values) {
         List<Declaration> declarations = new ArrayList<>();
-        new ImportWalk(files::imported, FileParser::parse).walk(main, declarations::add);
+        visit(files, main, values, declarations::add);
         return declarations;
+    }
+
+    /** Visits all declarations, with other values for some constants than their text gives. Returns the constants' names. */
+    private static Set<String> visit(
+            FileIndex files, SourceFile main, Map<String, Integer> values, Consumer<Declaration> visitor) {
+        Set<String> constants = new TreeSet<>();
+        new ImportWalk(files::imported, FileParser::parse).walk(main, declaration -> {
+            if (declaration instanceof Declaration.Constant(Name name, Operand written)) {
+                constants.add(name.text());
+                Integer value = values.get(name.text());
+                visitor.accept(
+                        value == null
+                                ? declaration
+                                : new Declaration.Constant(name, new Numeral(value, written.location())));
+            } else {
+                visitor.accept(declaration);
+            }
+        });
+        for (String name : values.keySet()) {
+            if (!constants.contains(name)) {
+                throw new ModelException(
+                        main.name(),
+                        "cannot set '%s': the model has no such constant%s"
+                                .formatted(
+                                        Excerpts.of(name, Limit.NAME_LENGTH.maximum()),
+                                        Spelling.suggestion(name, constants)));
+            }
+        }
+        return constants;
     }
 
     private static Model readPnml(SourceFile file) {
@@ -119,9 +165,9 @@ public final class ModelReader {
         return file.read(reader);
     }
 
-    private static ParsedModel readText(FileIndex files, SourceFile main, @Nullable String query) {
+    private static ParsedModel readText(FileIndex files, SourceFile main, Questions questions) {
         ModelBuilder builder = new ModelBuilder();
-        new ImportWalk(files::imported, FileParser::parse).walk(main, builder::add);
+        visit(files, main, questions.constants(), builder::add);
         Model model = builder.build(main.name());
         return new ParsedModel(
                 model,
@@ -129,7 +175,7 @@ public final class ModelReader {
                 builder.droppedInvariants(),
                 builder.bases(),
                 builder.findingRules(),
-                builder.properties(model, query));
+                builder.properties(model, questions.query()));
     }
 
     /** Saves parsing nearly every model. The word is reserved, and neither a comment nor a string starts with it. */

@@ -1,6 +1,13 @@
 package org.reachline.model.language;
 
+import static com.google.common.base.Preconditions.checkArgument;
+
 import com.fasterxml.jackson.annotation.JsonInclude;
+import java.text.Normalizer;
+import java.util.Collections;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -9,19 +16,51 @@ import org.jspecify.annotations.Nullable;
  * @param formulas the name, among the model's files, of a Model Checking Contest formula file
  * @param query a formula whose states are to be counted, in place of judging any property
  * @param knownByName whether a finding that the old model has too is known even if its line has changed
+ * @param constants values that replace those of the model's constants. They are sorted, since a job's identity has them.
  */
 @JsonInclude(JsonInclude.Include.NON_NULL)
 public record Questions(
         @Nullable String formulas,
         @Nullable String query,
-        @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean knownByName) {
-    public static final Questions NONE = new Questions(null, null, false);
+@JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean knownByName,
+@JsonInclude(JsonInclude.Include.NON_EMPTY) Map<String, Integer> constants) {
+    public static final Questions NONE = new Questions(null, null, false, Map.of());
+
+    public Questions(@Nullable String formulas, @Nullable String query, boolean knownByName, @Nullable Map<String, Integer> constants) {
+        this.formulas = formulas;
+        this.query = query;
+this.knownByName = knownByName;
+        SortedMap<String, Integer> sorted = new TreeMap<>();
+        if (constants != null) {
+            constants.forEach((name, value) -> {
+                checkArgument(
+                        value != null && value >= 0,
+                        "the constant %s needs a whole number from 0 to %s",
+                        name,
+                        Integer.MAX_VALUE);
+                checkArgument(sorted.put(normalized(name), value) == null, "the constant %s is set twice", name);
+            });
+        }
+        this.constants = Collections.unmodifiableSortedMap(sorted);
+    }
 
     Questions withFormulas(String file) {
-        return new Questions(file, query, knownByName);
+        return new Questions(file, query, knownByName, constants);
     }
 
     public Questions withKnownByName() {
-        return new Questions(formulas, query, true);
+        return new Questions(formulas, query, true, constants);
+    }
+
+    /** The values replace any that were set for the same constants. */
+    Questions withConstants(Map<String, Integer> values) {
+        Map<String, Integer> all = new TreeMap<>(constants);
+        all.putAll(new Questions(null, null, false, values).constants);
+        return new Questions(formulas, query, knownByName, all);
+    }
+
+    /** Returns a name in the form that it has in a model's text. */
+    public static String normalized(String name) {
+        return Normalizer.normalize(name, Normalizer.Form.NFC);
     }
 }

@@ -68,7 +68,12 @@ public record Sources(
 
     /** Returns the same model with a query, and compared with no other. */
     public Sources withQuery(String formula) {
-        return new Sources(main, files, links, null, new Questions(null, formula, false));
+        return new Sources(main, files, links, null, new Questions(null, formula, false, asked().constants()));
+    }
+
+    /** Returns the same model with other values for some constants. */
+    public Sources withConstants(Map<String, Integer> values) {
+        return values.isEmpty() ? this : asking(asked().withConstants(values));
     }
 
     public Questions asked() {

@@ -1,0 +1,104 @@
+package org.reachline.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.collect.ObjectArrays;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Map;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.reachline.cluster.protocol.PackedSources;
+import org.reachline.model.language.Sources;
+import org.reachline.testing.Models;
+
+/** What {@code --set} does. */
+final class SetConstantsTest {
+    /** Has twice as many states as {@code trays}, and one more. */
+    private static final String MAGAZINE = """
+            constant trays = 1
+            constant parts = 2 * trays
+            module Magazine { place stock = parts  transition take : stock[1, inf] -> }
+            configuration Line { instance m : Magazine }
+            """;
+
+    @TempDir
+    Path folder;
+
+    private Path model;
+
+    @BeforeEach
+    void writeModel() throws IOException {
+        model = Files.writeString(folder.resolve("line.tnces"), MAGAZINE);
+    }
+
+    @Test
+    void aConstantAndThoseThatUseItChangeForEveryCommand() throws IOException {
+        Path traces = folder.resolve("traces");
+        Path graph = folder.resolve("graph.aut");
+
+        assertThat(run("check", "--json").expect(1).out()).contains("\"states\":3,");
+        assertThat(run("check", "--json", "--set=trays=3", "--traces=" + traces)
+                        .expect(1)
+                        .out())
+                .contains("\"states\":7,");
+        assertThat(run("query", "m.stock", "--json", "--set=trays=3").expect(0).out())
+                .contains("\"states\":6");
+        run("export", "--set=parts=4", "-o", graph.toString()).expect(0);
+        assertThat(Files.readAllLines(graph).getFirst()).containsIgnoringWhitespaces("des (0, 4, 5)");
+        try (var files = Files.list(traces)) {
+            Path trace = files.findFirst().orElseThrow();
+            Run.of("replay", model, trace, "--set=trays=3").expect(0);
+            Run.of("replay", model, trace).expect(1);
+        }
+    }
+
+    @Test
+    void theOldModelGetsTheConstantsThatItHas() throws IOException {
+        Path old = Files.writeString(folder.resolve("old.tnces"), MAGAZINE);
+        Files.writeString(model, MAGAZINE + "constant spare = 0");
+
+        assertThat(run("check", "--json", "--against=" + old, "--set=trays=3", "--set=spare=5")
+                        .expect(1)
+                        .out())
+                .contains("\"modules\":[]", "added constant spare = 5");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
+            tray=2           | line.tnces: cannot set 'tray': the model has no such constant; did you mean 'trays'?
+            trays            | --set takes NAME=VALUE
+            trays=-1         | --set takes NAME=VALUE
+            trays=2147483648 | --set takes NAME=VALUE
+            trays=2147483647 | line.tnces:2:18: this number comes to 4294967294
+            parts=2          | --set names parts twice
+            """)
+    void aBadValueIsRefused(String setting, String message) {
+        Run refused = setting.startsWith("parts")
+                ? run("check", "--set=" + setting, "--set=" + setting)
+                : run("check", "--set=" + setting);
+
+        assertThat(refused.expect(2).out() + refused.err()).contains(message);
+    }
+
+    @Test
+    void theValuesBelongToTheIdentityOfAJob() {
+        Sources plain = Models.sources(MAGAZINE);
+        Sources set = plain.withConstants(Map.of("trays", 3));
+
+        assertThat(PackedSources.of(set).unpack()).isEqualTo(set);
+        assertThat(PackedSources.of(set).fingerprint())
+                .isNotEqualTo(PackedSources.of(plain).fingerprint())
+                .isNotEqualTo(PackedSources.of(plain.withConstants(Map.of("trays", 4)))
+                        .fingerprint());
+    }
+
+    private Run run(String command, String... options) {
+        Object[] start = {command, model, "--data=" + folder.resolve("data"), "--threads=1"};
+        return Run.of(ObjectArrays.concat(start, options, Object.class));
+    }
+}

@@ -22,14 +22,18 @@ import org.jspecify.annotations.Nullable;
 public record Questions(
         @Nullable String formulas,
         @Nullable String query,
-@JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean knownByName,
-@JsonInclude(JsonInclude.Include.NON_EMPTY) Map<String, Integer> constants) {
+        @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean knownByName,
+        @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<String, Integer> constants) {
     public static final Questions NONE = new Questions(null, null, false, Map.of());
 
-    public Questions(@Nullable String formulas, @Nullable String query, boolean knownByName, @Nullable Map<String, Integer> constants) {
+    public Questions(
+            @Nullable String formulas,
+            @Nullable String query,
+            boolean knownByName,
+            @Nullable Map<String, Integer> constants) {
         this.formulas = formulas;
         this.query = query;
-this.knownByName = knownByName;
+        this.knownByName = knownByName;
         SortedMap<String, Integer> sorted = new TreeMap<>();
         if (constants != null) {
             constants.forEach((name, value) -> {

@@ -79,6 +79,16 @@ record LogFiles(List<SegmentFile> covered, List<Kept> kept, List<SegmentFile> dr
         return kept.stream().anyMatch(part -> part.file().skipsStart());
     }
 
+    /** Reads the covered files, which a start only deletes, but from which a leader still serves members that lag. */
+    boolean hasDamagedCoveredFile() throws IOException {
+        for (SegmentFile file : covered) {
+            if (file.read().end().index() != file.last() && Folders.exists(file.path())) {
+                return true;
+            }
+        }
+        return false;
+    }
+
     /** Reads the kept files again, and returns their entries that name the members. */
     List<MemberEntry> memberEntries(long generation, Reader reader) throws IOException {
         List<MemberEntry> found = new ArrayList<>();

@@ -62,7 +62,7 @@ final class Scrubber {
                 LogFiles log = LogFiles.read(logFolder, machine.snapshotPosition(), SegmentFile::read);
                 long end =
                         Math.max(log.end().index(), machine.snapshotPosition().index());
-                if (end >= settled && !log.skipsDamage()) {
+                if (end >= settled && !log.skipsDamage() && !log.hasDamagedCoveredFile()) {
                     return true;
                 }
             } catch (ReadFailure _) {

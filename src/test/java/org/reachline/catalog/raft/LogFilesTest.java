@@ -16,12 +16,19 @@ class LogFilesTest {
 
     /** The leader still sends such a file to a member that lags. */
     @Test
-    @ExpectedToFail(value = "a file that the snapshot covers is not read", withExceptions = AssertionError.class)
     void damageIsNoticedInAFileThatTheSnapshotWhollyCovers() throws IOException {
-        Files.writeString(folder.resolve("log_1-5"), "rotten bytes");
-
+        byte[] bytes = SegmentFile.bytesOf(LongStream.rangeClosed(1, 5)
+                .mapToObj(index -> LogEntryProto.newBuilder().setTerm(1).setIndex(index).build())
+                .toList());
+        Path file = Files.write(folder.resolve("log_1-5"), bytes);
         LogFiles log = LogFiles.read(folder, new Position(1, 10), SegmentFile::read);
+        assertThat(log.hasDamagedCoveredFile()).isFalse();
 
-        assertThat(log.skipsDamage()).as("damage in %s", log.covered()).isTrue();
+        bytes[bytes.length / 2] ^= 1;
+        Files.write(file, bytes);
+        assertThat(log.hasDamagedCoveredFile()).isTrue();
+
+        Files.delete(file);
+        assertThat(log.hasDamagedCoveredFile()).as("a file that was purged meanwhile").isFalse();
     }
 }

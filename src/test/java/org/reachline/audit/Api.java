@@ -59,6 +59,7 @@ final class Api implements AutoCloseable {
 
     private HttpRequest.Builder request(String member, String path) {
         return HttpRequest.newBuilder(URI.create(member + "/api/v1/" + path))
+                .header("Accept", "*/*")
                 .timeout(REPLY_LIMIT)
                 .header("Authorization", "Bearer " + secret);
     }

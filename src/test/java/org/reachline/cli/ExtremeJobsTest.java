@@ -193,6 +193,7 @@ class ExtremeJobsTest {
         URI uri = URI.create("http://%s:%d/api/v1/jobs/%s/timeline?counterexample=0"
                 .formatted(member.host(), ClusterFile.apiPort(member), job));
         HttpRequest request = HttpRequest.newBuilder(uri)
+                .header("Accept", "*/*")
                 .header("Authorization", "Bearer " + file.credentials().secret())
                 .header("Accept", "application/json")
                 .build();

@@ -28,6 +28,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.reachline.catalog.Catalog;
+import org.reachline.check.JudgingRules;
 import org.reachline.check.Result;
 import org.reachline.check.Status;
 import org.reachline.cluster.ConflictException;
@@ -69,8 +70,7 @@ public final class JobLedger {
     private final Queue<LedgerEntry> ended = new PriorityQueue<>(
             Comparator.comparingLong(entry -> entry.ended().join().endedUptimeMillis()));
     private final OtherEndings others;
-    private final ReleasedResults released =
-            new ReleasedResults(this::storedResult, job -> spec(job).sources().holdQuery());
+    private final OutdatedPasses outdated = new OutdatedPasses(job -> spec(job).sources());
     private Consumer<String> onEnd = _ -> {};
     private Consumer<LedgerEntry> onAdoption = _ -> {};
     private long nextSequence;
@@ -88,8 +88,8 @@ public final class JobLedger {
                 .forEach(job -> enter(job).accepted().complete(null));
         for (String key : lead.sizes(END).keySet()) {
             String id = JobKeys.jobOf(key);
-            EndRecord.Brief end = Placement.applied(
-                    Records.read(Records.get(lead, key), EndRecord.class).brief(), lead.get(PLACED_END + id));
+            EndRecord.Brief end =
+                    Placement.applied(EndRecord.read(Records.get(lead, key)).brief(), lead.get(PLACED_END + id));
             uptime.notBefore(end.endedUptimeMillis());
             close(requireNonNull(entries.get(id)), end);
         }
@@ -184,7 +184,12 @@ public final class JobLedger {
         if (entry.claimEnding()) {
             String id = entry.job().id();
             EndRecord end = new EndRecord(
-                    ending.status(), environment.wallMillis(), uptime.nowMillis(), ending.verdicts(), ending.size());
+                    ending.status(),
+                    environment.wallMillis(),
+                    uptime.nowMillis(),
+                    ending.verdicts(),
+                    ending.size(),
+                    JudgingRules.CURRENT);
             Map<String, byte[]> puts =
                     Map.of(END + id, Records.write(end), RESULT + id, Records.write(ending.result()));
             write(puts, Set.of(), () -> close(entry, end.brief()));
@@ -223,23 +228,24 @@ public final class JobLedger {
         return new JobSpec(job.id(), job.key(), job.owner(), job.model(), job.options(), sources, job.query());
     }
 
+    /** Tells whether a job is a query, and so no check of its model. */
+    public boolean isQuery(JobRecord job) {
+        return job.query() || StoredJob.isUnmarkedQuery(Records.get(lead, JOB + job.id()), parts::read);
+    }
+
     /** Reads how a job has ended. */
     public EndRecord endRecord(JobRecord job) {
-        byte[] record = storedEnd(job);
-        EndRecord end = Records.read(record, EndRecord.class);
-        return mayHideDoubts(job, record) ? released.amended(job, end) : end;
+        return outdated.amended(job, storedEnd(job));
     }
 
     /** Reads the {@link Result} of a job that has ended. */
     public Packed result(JobRecord job) {
-        byte[] record = Records.get(lead, RESULT + job.id());
-        Packed result = Records.read(record, Packed.class);
-        return mayHideDoubts(job, record) ? released.amended(job, result) : result;
+        return shownResult(job, storedEnd(job), RESULT + job.id());
     }
 
     /** Reads how a job has ended in other copies of the catalog, by date. */
     public List<EndRecord> otherEndRecords(JobRecord job) {
-        return Lists.transform(others.of(job.id()), other -> Records.read(other.end(), EndRecord.class));
+        return Lists.transform(others.of(job.id()), OtherEndings.Stored::end);
     }
 
     /** Reads the {@link Result} of one of the {@link #otherEndRecords}. */
@@ -247,12 +253,12 @@ public final class JobLedger {
         return others.of(job.id()).stream()
                 .skip(index)
                 .findFirst()
-                .map(other -> Records.read(Records.get(lead, other.resultKey()), Packed.class));
+                .map(other -> shownResult(job, other.end(), other.resultKey()));
     }
 
     /** Returns a test that is true once a reply that begins now should read no more jobs, since they have been slow to read. */
     public BooleanSupplier readingAllowance() {
-        return released.allowance();
+        return outdated.allowance();
     }
 
     /** Lets time pass, and forgets the jobs that are past a retention. Is to be called about twice a second. */
@@ -272,17 +278,12 @@ public final class JobLedger {
         }
     }
 
-    private byte[] storedEnd(JobRecord job) {
-        return Records.get(lead, END + job.id());
+    private EndRecord storedEnd(JobRecord job) {
+        return EndRecord.read(Records.get(lead, END + job.id()));
     }
 
-    private Packed storedResult(JobRecord job) {
-        return Records.read(Records.get(lead, RESULT + job.id()), Packed.class);
-    }
-
-    private boolean mayHideDoubts(JobRecord job, byte[] record) {
-        return Records.version(record) == ReleasedResults.VERSION
-                && requireNonNull(entries.get(job.id())).ended().join().status() == Status.COMPLETE;
+    private Packed shownResult(JobRecord job, EndRecord end, String key) {
+        return outdated.amended(job, end, Records.read(Records.get(lead, key), Packed.class));
     }
 
     private boolean expired(LedgerEntry entry, Duration retention) {
@@ -293,7 +294,7 @@ public final class JobLedger {
         JobRecord job = entry.job();
         byte[] record = Records.get(lead, JOB + job.id());
         entries.remove(job.id());
-        released.forget(job);
+        outdated.forget(job);
         byKey.remove(new OwnersKey(job.owner(), job.key()), entry);
         others.forget(job.id(), deletes);
         footprint.removeJob(job, (long) record.length + entry.ended().join().bytes());

@@ -9,7 +9,7 @@ import org.reachline.model.task.CheckOptions;
  * @param fingerprint of its sources; empty for a job of an earlier version, whose fingerprint was made in another way
  * @param submittedMillis a date, which is only shown
  * @param submittedUptimeMillis by the {@link UptimeClock}
- * @param query false for all that earlier releases submitted, whose queries are known only by their results
+ * @param query false for all that were submitted before 0.4.0; see {@link JobLedger#isQuery}
  */
 public record JobRecord(
         String id,

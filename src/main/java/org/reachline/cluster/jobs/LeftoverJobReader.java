@@ -70,7 +70,7 @@ final class LeftoverJobReader {
             throws DamageException {
         byte[] end = required(endKey, values);
         EndRecord.Brief brief = Placement.applied(
-                Records.read(end, EndRecord.class).brief(), Optional.ofNullable(values.get(JobKeys.PLACED_END + id)));
+                EndRecord.read(end).brief(), Optional.ofNullable(values.get(JobKeys.PLACED_END + id)));
         return new LeftoverJob.Ending(end, required(resultKey, values), brief, ageOf(brief.endedUptimeMillis()));
     }
 

@@ -21,7 +21,7 @@ final class OtherEndings {
     private final Table<String, String, Integer> sizes = TreeBasedTable.create();
 
     /** One that is durable. */
-    record Stored(byte[] end, String resultKey) {}
+    record Stored(EndRecord end, String resultKey) {}
 
     OtherEndings(Catalog.Lead lead, CatalogFootprint footprint) {
         this.lead = lead;
@@ -44,9 +44,8 @@ final class OtherEndings {
     List<Stored> of(String job) {
         return sizes.row(job).keySet().stream()
                 .flatMap(digest -> lead.get(keyOf(JobKeys.OTHER_END, job, digest)).stream()
-                        .map(end -> new Stored(end, keyOf(JobKeys.OTHER_RESULT, job, digest))))
-                .sorted(Comparator.comparingLong(
-                        other -> Records.read(other.end(), EndRecord.class).endedMillis()))
+                        .map(end -> new Stored(EndRecord.read(end), keyOf(JobKeys.OTHER_RESULT, job, digest))))
+                .sorted(Comparator.comparingLong(other -> other.end().endedMillis()))
                 .toList();
     }
 

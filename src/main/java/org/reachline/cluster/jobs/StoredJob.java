@@ -25,6 +25,18 @@ sealed interface StoredJob {
         return true;
     }
 
+    /** Tells whether a job is a query although its record does not say so, as none of version 3 does. */
+    static boolean isUnmarkedQuery(byte[] bytes, Function<String, Packed> parts) {
+        if (Records.version(bytes) != 3) {
+            return false;
+        }
+        List<SourcePart> first = read(bytes).digests().stream()
+                .limit(1)
+                .map(digest -> new SourcePart(digest, parts.apply(digest)))
+                .toList();
+        return new PackedSources("", first).holdQuery();
+    }
+
     static StoredJob read(byte[] bytes) {
         return switch (Records.version(bytes)) {
             case 1 -> Records.read(bytes, VersionOne.class);

@@ -252,7 +252,7 @@ public final class ClientRequestHandler {
                 job.model(),
                 job.owner(),
                 job.submittedMillis(),
-                job.query(),
+                ledger.isQuery(job),
                 end == null ? open : end.status(),
                 progress.orElse(Progress.NONE),
                 end,

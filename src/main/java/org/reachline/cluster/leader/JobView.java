@@ -45,7 +45,9 @@ public record JobView(
                 progress,
                 outline.verdicts(),
                 outline.findings(),
-                query && outline.undecided().isEmpty() ? List.of(Undecided.OF_QUERY) : outline.undecided(),
+                query && !outline.undecided().contains(Undecided.OF_QUERY)
+                        ? List.of(Undecided.OF_QUERY)
+                        : outline.undecided(),
                 outline.against(),
                 outline.error(),
                 otherEndings);

@@ -118,10 +118,14 @@ public record PackedSources(String fingerprint, List<SourcePart> parts) {
 
     /** Whether they are those of a query. Needs the first part. */
     public boolean holdQuery() {
-        Questions questions = requireNonNull(parts.getFirst().content())
-                .unpack(Contents.class)
-                .questions();
-        return questions != null && questions.query() != null;
+        try {
+            Questions questions = requireNonNull(parts.getFirst().content())
+                    .unpack(Contents.class)
+                    .questions();
+            return questions != null && questions.query() != null;
+        } catch (RuntimeException _) {
+            return false; // Such a job is invalid.
+        }
     }
 
     private static Sources unpack(Iterator<Packed> next) {

@@ -94,13 +94,7 @@ final class ApiRoutes {
 
     private void result(Context context, QueryParameters parameters) throws IOException {
         Duration wait = Duration.ofSeconds(parameters.number("wait", 0, LONGEST_WAIT_SECONDS));
-        EncodedResult result = jobs.encodedResult(job(context), wait).join();
-        try (ReplyRoom.Share _ = rooms.results().take(result.size())) {
-            if (EarlierCommands.mayHaveSent(context) && parameters.text("wait").isPresent()) {
-                EarlierCommands.requireUnderstood(result);
-            }
-            Replies.sendResult(context, result);
-        }
+        send(context, jobs.encodedResult(job(context), wait).join());
     }
 
     private void otherEnding(Context context, QueryParameters parameters) throws IOException {

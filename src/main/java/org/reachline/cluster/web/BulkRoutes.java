@@ -40,7 +40,7 @@ final class BulkRoutes {
     }
 
     private void updates(Context context) throws IOException {
-        JobUpdates updates = uploads.receive(context, request -> watch(request, EarlierCommands.mayHaveSent(context)));
+        JobUpdates updates = uploads.receive(context, this::watch);
         byte[] body = Cbor.write(updates);
         try (ReplyRoom.Share _ = rooms.results().take(body.length)) {
             reply(context, body);
@@ -71,11 +71,10 @@ final class BulkRoutes {
         return receipts.stream().map(CompletableFuture::join).toArray(BulkMessages.Receipt[]::new);
     }
 
-    private JobUpdates watch(byte[] body, boolean fromEarlierCommand) {
+    private JobUpdates watch(byte[] body) {
         BulkMessages.Watch watch = read(body, BulkMessages.Watch.class);
-        JobUpdates updates = jobs.updates(watch.jobs(), Duration.ofMillis(watch.waitMillis()), watch.withProgress())
+        return jobs.updates(watch.jobs(), Duration.ofMillis(watch.waitMillis()), watch.withProgress())
                 .join();
-        return fromEarlierCommand ? EarlierCommands.understood(updates, watch.waitMillis() > 0, rooms) : updates;
     }
 
     private static BulkMessages.Receipt receiptOf(Throwable failure) {

@@ -134,7 +134,7 @@ final class Failover implements AutoCloseable {
             throws IOException, TimeoutException {
         HttpRequest.Builder request = HttpRequest.newBuilder(address(member).resolve(path))
                 .header("Authorization", Gate.BEARER + cluster.credentials().secret())
-                // Tells this release from the EarlierCommands.
+                // Without it, the gate would take this for a command from before 0.4.0.
                 .header("Accept", "*/*");
         if (body != null) {
             request.header("Content-Type", BulkMessages.TYPE).POST(HttpRequest.BodyPublishers.ofByteArray(body));

@@ -6,6 +6,7 @@ import io.javalin.http.ForbiddenResponse;
 import io.javalin.http.Handler;
 import io.javalin.http.HandlerType;
 import io.javalin.http.Header;
+import io.javalin.http.NotAcceptableResponse;
 import io.javalin.http.UnauthorizedResponse;
 import io.javalin.security.BasicAuthCredentials;
 import java.net.InetAddress;
@@ -52,6 +53,12 @@ final class Gate implements Handler {
         // Javalin routes by this header, so that what a proxy takes for a GET could cancel a job.
         if (context.header(METHOD_OVERRIDE) != null) {
             throw new BadRequestResponse(METHOD_OVERRIDE + " is not supported; use the method itself");
+        }
+        // The commands before 0.4.0 would print "ok" for what is undecided. They are the JDK's client as it comes.
+        if (context.header(Header.ACCEPT) == null
+                && Objects.requireNonNullElse(context.userAgent(), "").startsWith("Java-http-client/")) {
+            throw new NotAcceptableResponse(
+                    "this reachline command is too old for the cluster; upgrade it. Any other program is served if it sends an Accept header");
         }
         if (!credentials.accepts(presentedSecret(context))) {
             context.header(

@@ -94,7 +94,7 @@ final class Replies {
             for (JobQuery rest = query; rest != null; ) {
                 JobPage page = jobs.jobs(rest).join();
                 for (JobSummary job : page.jobs()) {
-                    json.writeObject(EarlierCommands.understood(job, context));
+                    json.writeObject(job);
                 }
                 next = page.next();
                 rest = rest.rest(page).orElse(null);

@@ -95,6 +95,11 @@ public final class ModelReader {
         return !declarations.isEmpty() && declarations.stream().noneMatch(Declaration.Configuration.class::isInstance);
     }
 
+    /** Whether these files, which must have been read before, are read as a PNML net. */
+    public static boolean isNet(Sources sources) {
+        return new FileIndex(sources).main().isXml();
+    }
+
     /** Whether a regular file starts like a PNML net, plain or gzipped. */
     public static boolean looksLikeNet(Path file) throws IOException {
         try (InputStream content = Files.newInputStream(file)) {

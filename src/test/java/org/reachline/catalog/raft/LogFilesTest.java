@@ -5,9 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.stream.LongStream;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.reachline.catalog.protocol.Position;
 
 class LogFilesTest {
@@ -18,7 +19,8 @@ class LogFilesTest {
     @Test
     void damageIsNoticedInAFileThatTheSnapshotWhollyCovers() throws IOException {
         byte[] bytes = SegmentFile.bytesOf(LongStream.rangeClosed(1, 5)
-                .mapToObj(index -> LogEntryProto.newBuilder().setTerm(1).setIndex(index).build())
+                .mapToObj(index ->
+                        LogEntryProto.newBuilder().setTerm(1).setIndex(index).build())
                 .toList());
         Path file = Files.write(folder.resolve("log_1-5"), bytes);
         LogFiles log = LogFiles.read(folder, new Position(1, 10), SegmentFile::read);
@@ -29,6 +31,8 @@ class LogFilesTest {
         assertThat(log.hasDamagedCoveredFile()).isTrue();
 
         Files.delete(file);
-        assertThat(log.hasDamagedCoveredFile()).as("a file that was purged meanwhile").isFalse();
+        assertThat(log.hasDamagedCoveredFile())
+                .as("a file that was purged meanwhile")
+                .isFalse();
     }
 }

@@ -16,6 +16,7 @@ import org.reachline.catalog.Catalog;
 import org.reachline.catalog.CatalogMember;
 import org.reachline.catalog.disk.CatalogFolder;
 import org.reachline.catalog.disk.Changes;
+import org.reachline.catalog.disk.Copy;
 import org.reachline.catalog.disk.Table;
 import org.reachline.catalog.leftover.LocalPagedTable;
 import org.reachline.catalog.leftover.Merger;
@@ -79,6 +80,10 @@ final class TestLedger implements ClusterEnvironment, AutoCloseable {
         Table table = new CatalogFolder(folder).emptyTable();
         table.apply(Changes.encode(lead.scan(""), Set.of()), 0);
         return new LocalPagedTable(table);
+    }
+
+    PagedTable contentsOf(Copy copy) throws IOException {
+        return new LocalPagedTable(member.leftovers().open(copy));
     }
 
     /** Returns why the leftover must be kept, if it must. */

@@ -76,8 +76,9 @@ class ReleasedClusterTest {
         JobRecord job = ledger.find(released.job()).orElseThrow().job();
 
         assertThat(job.owner()).isEqualTo("ada");
-        assertThat(ledger.endRecord(job).verdicts().unpack(JobOutline.class)).isEqualTo(JobOutline.of(released));
-        assertThat(ledger.result(job).unpack(Result.class)).isEqualTo(released);
+        Result shown = ledger.result(job).unpack(Result.class);
+        assertThat(ledger.endRecord(job).verdicts().unpack(JobOutline.class)).isEqualTo(JobOutline.of(shown));
+        ReleasedFiles.assertIsAsReleased(shown, released);
         assertThat(ModelReader.parse(ledger.spec(job).unpack().sources())
                         .model()
                         .configurations())

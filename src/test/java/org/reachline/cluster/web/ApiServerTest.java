@@ -249,7 +249,9 @@ class ApiServerTest {
         try (ApiServer secure = new ApiServer(jobs, CREDENTIALS, ANY_PORT, true)) {
             URI metrics = URI.create("https://127.0.0.1:" + secure.port() + "/metrics");
 
-            assertThat(send(HttpRequest.newBuilder(metrics).header("Authorization", BEARER))
+            assertThat(send(HttpRequest.newBuilder(metrics)
+                                    .header("Accept", "*/*")
+                                    .header("Authorization", BEARER))
                             .body())
                     .isEqualTo("reachline_nodes 1\n");
         }
@@ -272,7 +274,8 @@ class ApiServerTest {
     }
 
     private HttpRequest.Builder request(String path) {
-        return HttpRequest.newBuilder(URI.create("http://127.0.0.1:" + server.port() + path));
+        return HttpRequest.newBuilder(URI.create("http://127.0.0.1:" + server.port() + path))
+                .header("Accept", "*/*");
     }
 
     private HttpResponse<String> send(HttpRequest.Builder request) throws Exception {

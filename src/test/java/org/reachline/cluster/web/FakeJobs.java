@@ -9,6 +9,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
+import org.reachline.check.JudgingRules;
 import org.reachline.check.Result;
 import org.reachline.check.Status;
 import org.reachline.cluster.ClusterStatus;
@@ -134,7 +135,8 @@ final class FakeJobs implements JobService {
         String owner = submissions.containsKey(job) ? submissions.get(job).owner() : "ada";
         boolean query =
                 submissions.containsKey(job) && submissions.get(job).sources().holdQuery();
-        EndRecord end = new EndRecord(result.status(), 1500, 0, Packed.ofValue(JobOutline.of(result)), 0);
+        EndRecord end =
+                new EndRecord(result.status(), 1500, 0, Packed.ofValue(JobOutline.of(result)), 0, JudgingRules.CURRENT);
         return new JobView(job, result.model(), owner, 0, query, result.status(), Progress.NONE, end, List.of())
                 .summary();
     }

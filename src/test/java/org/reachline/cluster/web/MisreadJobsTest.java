@@ -20,28 +20,17 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.reachline.check.PropertyResult;
-import org.reachline.check.Result;
-import org.reachline.check.Status;
-import org.reachline.check.Undecided;
-import org.reachline.check.comparison.RevisionComparer;
-import org.reachline.check.report.Json;
 import org.reachline.cli.Main;
 import org.reachline.cluster.ClusterFile;
-import org.reachline.cluster.JobPage;
-import org.reachline.cluster.JobSummary;
 import org.reachline.cluster.Submission;
 import org.reachline.cluster.local.LocalChecker;
-import org.reachline.cluster.protocol.JobUpdates;
 import org.reachline.model.language.ModelReader;
 import org.reachline.model.language.Sources;
 import org.reachline.model.task.CheckOptions;
-import org.reachline.platform.store.Cbor;
 import org.reachline.platform.transport.Credentials;
 import org.reachline.platform.transport.Peer;
 import org.reachline.testing.KnownIssue;
 import org.reachline.testing.Models;
-import org.reachline.testing.UndecidedResults;
 
 /** Neither a query nor a command of an earlier release makes a job look better than it is. */
 class MisreadJobsTest {
@@ -100,56 +89,14 @@ class MisreadJobsTest {
     }
 
     @Test
-    void anEarlierCommandGetsNoResultThatItWouldCallOk() throws Exception {
-        add("broken", BROKEN);
-        jobs.results.put("open", UndecidedResults.withOpenTimeLock(jobs.results.get("clean"), "Cell"));
+    void anEarlierCommandIsRefusedAndToldWhy() throws Exception {
+        HttpResponse<byte[]> reply = send(request("/api/v1/jobs/clean?wait=0"));
 
-        assertThat(send(request("/api/v1/jobs/clean?wait=0")).statusCode()).isEqualTo(200);
-        for (String job : List.of("broken", "open")) {
-            assertThat(send(request("/api/v1/jobs/" + job + "?wait=0")).statusCode())
-                    .isEqualTo(406);
-            assertThat(send(request("/api/v1/jobs/" + job + "?wait=0").header("Accept", "application/json"))
-                            .statusCode())
-                    .isEqualTo(200);
-        }
-        assertThat(watchAsEarlierCommand("broken", 0).status()).isEqualTo(Status.COMPLETE);
-        assertThat(watchAsEarlierCommand("open", 0).status()).isEqualTo(Status.REFUSED);
-        assertThat(watchAsEarlierCommand("open", 500).status()).isEqualTo(Status.REFUSED);
-        assertThat(Json.read(send(request("/api/v1/jobs?limit=20")).body(), JobPage.class)
-                        .jobs())
-                .filteredOn(job -> job.verdicts().stream()
-                        .allMatch(verdict -> verdict.violated().isEmpty()))
-                .map(JobSummary::job)
-                .containsExactly("clean");
-        assertThat(run("result", "--json", "broken")).isEqualTo(1);
-    }
-
-    @Test
-    void anEarlierCommandGetsAFindingBesideWhatIsUndecidedUnlessItMayBePlannedOrKnown() throws Exception {
-        Sources violated = Models.sources(LAMP.replace(": Lamp }", ": Lamp  invariant dark : not lamp.lit }"));
-        add("violated", violated);
-        add("planned", Models.sources(LAMP.replace("-> lit", "->") + "allow deadlock in Cell"));
-        jobs.results.replaceAll((_, result) -> UndecidedResults.withOpenTimeLock(result, "Cell"));
-        Result found = jobs.results.get("violated");
-        jobs.results.put("known", RevisionComparer.add(found, found, violated.withAgainst(violated)));
-
-        assertThat(watchAsEarlierCommand("violated", 0).status()).isEqualTo(Status.COMPLETE);
-        assertThat(send(request("/api/v1/jobs/violated?wait=0")).statusCode()).isEqualTo(200);
-        assertThat(watchAsEarlierCommand("planned", 0).status()).isEqualTo(Status.REFUSED);
-        assertThat(watchAsEarlierCommand("known", 0).status()).isEqualTo(Status.REFUSED);
-    }
-
-    @Test
-    void anEarlierCommandGetsTheCountOfItsQueryButNoCleanCheck() throws Exception {
-        add("asked", BROKEN.withQuery("lamp.lit"));
-        Result.Complete stored = (Result.Complete) jobs.results.get("asked");
-
-        assertThat(watchAsEarlierCommand("asked", 500)).isInstanceOfSatisfying(Result.Complete.class, result -> {
-            assertThat(result.properties().getLast())
-                    .isEqualTo(stored.properties().getLast());
-            assertThat(result.failedProperties()).map(PropertyResult::name).containsExactly(Undecided.OF_QUERY);
-        });
-        assertThat(watchAsEarlierCommand("asked", 0).status()).isEqualTo(Status.REFUSED);
+        assertThat(reply.statusCode()).isEqualTo(406);
+        assertThat(Replies.Problem.in(reply)).contains("too old", "upgrade");
+        assertThat(send(request("/api/v1/jobs/clean?wait=0").header("Accept", "*/*"))
+                        .statusCode())
+                .isEqualTo(200);
     }
 
     @Test
@@ -162,17 +109,10 @@ class MisreadJobsTest {
         Sources refused = Models.sources(model + "module Unused { place p = 2147483647 + 1 }");
         jobs.submissions.put("old", new Submission("old", "ada", "old.tnces", refused, CheckOptions.DEFAULT));
 
-        HttpResponse<byte[]> reply = send(request("/api/v1/jobs/old/timeline?counterexample=0"));
+        HttpResponse<byte[]> reply =
+                send(request("/api/v1/jobs/old/timeline?counterexample=0").header("Accept", "*/*"));
 
         assertThat(reply.statusCode()).as(new String(reply.body(), UTF_8)).isEqualTo(200);
-    }
-
-    private Result watchAsEarlierCommand(String job, long waitMillis) throws Exception {
-        byte[] watch = Cbor.write(new BulkMessages.Watch(List.of(job), waitMillis, false));
-        HttpResponse<byte[]> reply =
-                send(request(BulkMessages.UPDATES).POST(HttpRequest.BodyPublishers.ofByteArray(watch)));
-        return ClusterClient.decode(
-                Cbor.read(reply.body(), JobUpdates.class).ended().get(job));
     }
 
     private void add(String job, Sources sources) {

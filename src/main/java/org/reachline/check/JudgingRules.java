@@ -1,0 +1,16 @@
+package org.reachline.check;
+
+/**
+ * The numbers of the rules by which a result was judged. A cluster keeps them with each result, and shows a pass that
+ * rests on a lower number than today's as undecided.
+ *
+ * <p>Raise a number when a release mends something that could have passed a broken model. Once between two releases is
+ * enough.
+ *
+ * @param engines bears on every result: the language, the engines and the properties
+ * @param pnmlReader bears on the results of PNML nets
+ * @param comparison bears on what a result says of an old model
+ */
+public record JudgingRules(int engines, int pnmlReader, int comparison) {
+    public static final JudgingRules CURRENT = new JudgingRules(2, 3, 3);
+}

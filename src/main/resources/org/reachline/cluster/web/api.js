@@ -2,6 +2,8 @@
 
 const TIMEOUT_MILLIS = 60000;
 
+export const REFRESH_MILLIS = 2000;
+
 // A failure that no later try can change.
 export class PermanentError extends Error {}
 

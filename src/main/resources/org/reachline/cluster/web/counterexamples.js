@@ -1,6 +1,6 @@
 // Chooses one of a result's findings, and shows its counterexample.
 import { jobAddress, remember } from "./address.js";
-import { get, jobPath } from "./api.js";
+import { get, jobPath, PermanentError, REFRESH_MILLIS } from "./api.js";
 import { count, element } from "./dom.js";
 import { timeline } from "./timeline.js";
 import { age, findingName, judge, ofWholeModel, propertyFailures, undecidedName, urgency } from "./verdicts.js";
@@ -15,23 +15,29 @@ export function counterexamples(job, result, asked) {
     { id: "finding", ariaLabel: "Counterexample", onchange: () => show(choice.value) },
     options,
   );
+  const section = element("section", {}, findings.size ? element("h2", {}, "Counterexample ", choice) : "", stage);
   const say = (text) => stage.replaceChildren(element("p", { id: "remark" }, text));
 
   async function show(finding, step) {
     choice.value = finding;
     remember(jobAddress(job, { finding, step }));
-    if (!findings.get(finding))
-      return say(`No path to show: ${propertyFailures(result).find((one) => one.finding === finding).message}.`);
+    const trace = findings.get(finding);
+    const message = propertyFailures(result).find((one) => one.finding === finding)?.message;
+    if (!trace) return say(`No path to show: ${message}.`);
     stage.replaceChildren(element("p", { className: "quiet" }, "Replaying…"));
     try {
       // A name can be too long for a request.
-      const counterexample = tracesOf(result).indexOf(findings.get(finding));
+      const counterexample = tracesOf(result).indexOf(trace);
       const story = await get(`${jobPath(job)}/timeline`, { counterexample });
       const onStep = (current) => remember(jobAddress(job, { finding, step: current }));
-      if (choice.value === finding)
-        stage.replaceChildren(timeline(story, findings.get(finding).loop ?? null, step, onStep));
+      if (choice.value !== finding) return;
+      stage.replaceChildren(timeline(story, { loop: trace.loop, message }, step, onStep));
+      if (finding === asked.finding) section.scrollIntoView();
     } catch (failure) {
-      if (choice.value === finding) say(`The counterexample cannot be shown: ${failure.message}`);
+      if (choice.value !== finding) return;
+      say(`The counterexample cannot be shown: ${failure.message}`);
+      if (!(failure instanceof PermanentError))
+        setTimeout(() => stage.isConnected && choice.value === finding && show(finding, step), REFRESH_MILLIS);
     }
   }
 
@@ -50,7 +56,7 @@ export function counterexamples(job, result, asked) {
   } else if (findings.size && [...findings.keys()].some((name) => urgency(name, result.against))) {
     show(options[0].value);
   }
-  return element("section", {}, findings.size ? element("h2", {}, "Counterexample ", choice) : "", stage);
+  return section;
 }
 
 // A property's name alone, or "deadlock", stands for its first failure.

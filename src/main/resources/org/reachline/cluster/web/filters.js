@@ -21,10 +21,10 @@ export async function findJobs(filters, stillWanted) {
 }
 
 // The server selects by all but the need for attention.
-function query({ owner, model, status, since, until }) {
+function query({ owner, exact, model, status, since, until }) {
   const hours = /^(\d{1,5})h$/.exec(since)?.[1];
   return {
-    owner_contains: owner?.trim(),
+    [exact ? "owner" : "owner_contains"]: exact ? owner : owner?.trim(),
     model_contains: model?.trim(),
     status,
     until,
@@ -42,6 +42,8 @@ export function filterControls(filters, owners, change) {
     const items = [...all].map(([key, words]) => new Option(words, key, false, key === value));
     return labelled(label, element("select", { id }, items));
   };
+  const flag = (id, label) =>
+    element("label", {}, element("input", { id, type: "checkbox", checked: Boolean(filters[id]) }), label);
   const owner = text("owner", "Owner");
   owner.lastChild.setAttribute("list", owners.id);
   return element(
@@ -53,6 +55,7 @@ export function filterControls(filters, owners, change) {
     },
     owner,
     owners,
+    flag("exact", "Exactly this owner"),
     text("model", "Model", { placeholder: "any part" }),
     choice(
       "status",
@@ -60,12 +63,7 @@ export function filterControls(filters, owners, change) {
       STATUSES.map((status) => [status, status.replace(",", " or ")]),
     ),
     choice("since", "Submitted", Object.entries(AGES)),
-    element(
-      "label",
-      {},
-      element("input", { id: "attention", type: "checkbox", checked: Boolean(filters.attention) }),
-      "Only what needs attention",
-    ),
+    flag("attention", "Only what needs attention"),
   );
 }
 

@@ -3,7 +3,7 @@ import { jobAddress } from "./address.js";
 import { cancel, get, jobPath } from "./api.js";
 import { counterexamples } from "./counterexamples.js";
 import { count, date, duration, element, list, number, numberCell, redraw, rowHeading, table, tile } from "./dom.js";
-import { doubt, notSought } from "./standing.js";
+import { doubt, notSought, standing } from "./standing.js";
 import { age, findingLinks, isPending, judge, needsALook, propertyFailures, undecidedName } from "./verdicts.js";
 
 const MOST_LINKS = 12;
@@ -26,9 +26,12 @@ export function jobView(root, job, choice) {
   root.append(heading, pending, details);
 
   let listed;
+  let formula;
   return async () => {
     const result = await get(jobPath(job));
     listed ??= (await get("jobs", { job })).jobs[0];
+    const isQuery = listed && standing(listed) === "query";
+    if (isQuery) formula ??= (await get(`${jobPath(job)}/sources`)).questions.query;
     redraw(
       heading,
       element("h1", {}, element("bdi", {}, result.model)),
@@ -42,12 +45,14 @@ export function jobView(root, job, choice) {
           )
         : "",
       element("p", { className: "quiet", id: "status" }, `Job ${job}: ${result.status}`, totals(result)),
+      isQuery ? query(formula, result) : "",
       result.error ? element("pre", { className: "violated" }, result.error) : "",
       result.against ? comparison(job, result) : "",
       result.progress ? progress(result.progress) : "",
     );
     pending.hidden = !isPending(result);
     if (isPending(result)) return false;
+    if (isQuery) return true;
     details.replaceChildren(
       counterexamples(job, result, choice),
       ...section("Undecided", result.undecided, () => undecided(job, result)),
@@ -67,6 +72,19 @@ function totals({ states, edges, work }) {
   if (states === undefined) return "";
   const counts = [count(states, "state"), ...(edges === null ? [] : [count(edges, "edge")])];
   return `, ${counts.join(", ")}, ${count(work.configurations_reused, "configuration")} reused, ${duration(work.seconds * 1000)}`;
+}
+
+// A query's count is the value of its result's last property.
+function query(formula, { properties, states }) {
+  const matching = properties?.at(-1).value;
+  return element(
+    "p",
+    { id: "query" },
+    "Query ",
+    element("code", {}, formula),
+    matching === undefined ? "" : `: ${number(matching)} of ${count(states, "state")}`,
+    ". It is no check of the model.",
+  );
 }
 
 function progress({ states, frontier, judging }) {

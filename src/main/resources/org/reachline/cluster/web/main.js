@@ -1,13 +1,14 @@
 // Shows the view that the address names, and keeps it current.
 // A view fills a root element, and returns a function that refreshes it and says whether it is now final.
 import { currentAddress } from "./address.js";
-import { PermanentError } from "./api.js";
+import { PermanentError, REFRESH_MILLIS } from "./api.js";
 import { element } from "./dom.js";
 import { jobView } from "./job.js";
 import { nightView } from "./night.js";
 import { nodesView } from "./nodes.js";
 
-const REFRESH_MILLIS = 2000;
+// A member that hangs gives no error, so a refresh that takes this long already counts as trouble.
+const STALE_MILLIS = 6000;
 const problem = document.getElementById("problem");
 
 function open(root) {
@@ -22,18 +23,25 @@ function open(root) {
 async function show() {
   const root = element("main");
   document.querySelector("main").replaceWith(root);
-  problem.textContent = "";
+  const report = (trouble) => {
+    if (!root.isConnected) return;
+    problem.textContent = trouble && `Not up to date: ${trouble}`;
+    root.classList.toggle("stale", Boolean(trouble));
+  };
+  report("");
   for (let refresh, final = false; root.isConnected && !final; ) {
     let trouble = "";
+    const overdue = setTimeout(() => report("the cluster has not answered yet"), STALE_MILLIS);
     try {
       refresh ??= open(root);
       final = !document.hidden && (await refresh());
     } catch (failure) {
       final = failure instanceof PermanentError || failure instanceof URIError;
       if (final) root.replaceChildren(...nothingHere(failure));
-      else trouble = `Not up to date: ${failure.message}`;
+      else trouble = failure.message;
     }
-    if (root.isConnected) problem.textContent = trouble;
+    clearTimeout(overdue);
+    report(trouble);
     await new Promise((resume) => setTimeout(resume, REFRESH_MILLIS));
   }
 }

@@ -5,7 +5,7 @@ import { lanes } from "./lanes.js";
 const MOST_SUSPECTS = 3;
 const MOST_REASONS = 2;
 
-export function timeline({ title, moments, ending, suspects }, loop, firstStep, onStep) {
+export function timeline({ title, moments, ending, suspects }, { loop = null, message }, firstStep, onStep) {
   const last = moments.length - 1;
   const grid = element("div", { className: "scroll tall" });
   const caption = element("p", { id: "caption", ariaLive: "polite" });
@@ -63,13 +63,13 @@ export function timeline({ title, moments, ending, suspects }, loop, firstStep, 
   return element(
     "div",
     { className: "story" },
-    cause(title, ending, suspects),
+    cause(title, message, ending, suspects),
     element("div", {}, controls, caption, grid),
   );
 }
 
 // The likeliest modules are spelled out, and the others are one click away.
-function cause(title, ending, suspects) {
+function cause(title, message, ending, suspects) {
   const stuck = suspects.filter(({ reasons }) => reasons.length);
   // Marking every module would tell nothing.
   const telling = !suspects.every((suspect) => suspect.cause);
@@ -84,6 +84,7 @@ function cause(title, ending, suspects) {
     "div",
     { id: "ending" },
     element("h3", {}, title),
+    message && !stuck.length ? element("p", { id: "message" }, message) : "",
     stuck.length ? lines(stuck.slice(0, MOST_SUSPECTS), MOST_REASONS) : list(ending),
     shortened
       ? element(

@@ -53,6 +53,7 @@ final class FakeJobs implements JobService {
     volatile Function<String, CompletableFuture<String>> acknowledge = CompletableFuture::completedFuture;
 
     volatile Runnable beforeSpec = () -> {};
+    volatile Runnable beforeStatus = () -> {};
 
     @Override
     public synchronized CompletableFuture<String> submit(JobSpec job) {
@@ -149,6 +150,7 @@ final class FakeJobs implements JobService {
 
     @Override
     public CompletableFuture<ClusterStatus> status() {
+        beforeStatus.run();
         return CompletableFuture.completedFuture(new ClusterStatus(
                 NODE.name(),
                 List.of(NODE.name(), "lost"),

@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -33,6 +34,7 @@ import org.reachline.check.Result;
 import org.reachline.check.Status;
 import org.reachline.check.comparison.RevisionComparer;
 import org.reachline.cluster.Submission;
+import org.reachline.cluster.UnavailableException;
 import org.reachline.cluster.local.LocalChecker;
 import org.reachline.model.language.ModelReader;
 import org.reachline.model.language.Sources;
@@ -117,6 +119,7 @@ class WebPageTest {
     void reset() {
         JOBS.results.keySet().retainAll(STANDING_JOBS);
         JOBS.results.put("waiting", new Result.Pending("waiting.tnces", "waiting", Status.QUEUED, Progress.NONE));
+        JOBS.beforeSpec = () -> {};
         resize(1400);
     }
 
@@ -492,6 +495,80 @@ class WebPageTest {
         open("/#/?model=job.tnces");
 
         assertThat(find(".tiles").getText()).contains("1\nfrom a query").doesNotContain("cancelled");
+    }
+
+    @Test
+    void aQueryShowsItsFormulaAndItsCountAndNoVerdict() {
+        addJob(Models.sources(Models.PUSHER).withQuery("in Slow"));
+
+        open("/#/jobs/job");
+
+        assertThat(find("#query").getText()).startsWith("Query in Slow: 4 of 8 states");
+        assertThat(find("main").getText()).doesNotContain("holds");
+    }
+
+    @Test
+    void aPropertysCounterexampleHasItsLikelyCauseBesideIt() {
+        addJob(Models.sources(STANDSTILL + "property passes : live gate.pass"));
+
+        open("/#/jobs/job?finding=passes");
+
+        assertThat(find("#ending").getText()).contains("Likely cause: ", "drive");
+    }
+
+    @Test
+    void aCounterexampleIsLoadedAgainAfterAnError() {
+        JOBS.beforeSpec = () -> {
+            throw new UnavailableException("no leader");
+        };
+        open("/#/jobs/pusher?finding=deadlock+in+Slow&step=4");
+        assertThat(find("#remark").getText()).contains("cannot be shown");
+
+        JOBS.beforeSpec = () -> {};
+
+        assertThat(find("#caption").getText()).startsWith("Step 4 of 7");
+    }
+
+    @Test
+    void aLinkScrollsToItsStep() {
+        browser.executeCdpCommand(
+                "Emulation.setDeviceMetricsOverride",
+                Map.of("width", 1400, "height", 250, "deviceScaleFactor", 1, "mobile", false));
+
+        open("/#/jobs/revised?finding=deadlock+in+Fast&step=1");
+
+        Number bottom =
+                (Number) browser.executeScript("return arguments[0].getBoundingClientRect().bottom", find("#caption"));
+        assertThat(bottom.intValue()).isBetween(1, 250);
+    }
+
+    @Test
+    void theFiguresOfAMemberThatHangsAreMarkedUntilItAnswers() {
+        open("/#/nodes");
+        find("main table");
+        CompletableFuture<Void> woken = new CompletableFuture<>();
+        JOBS.beforeStatus = woken::join;
+        try {
+            find("main.stale");
+            assertThat(find("#problem").getText()).isEqualTo("Not up to date: the cluster has not answered yet");
+        } finally {
+            woken.complete(null);
+        }
+
+        find("main:not(.stale)");
+        assertThat(find("#problem").getText()).isEmpty();
+    }
+
+    @Test
+    void anOwnerCanBeChosenExactly() {
+        open("/#/?owner=ada");
+        assertThat(find(".matrix").getText()).contains("r1/", "r10/");
+
+        find("#exact").click();
+
+        find(".matrix:not(:has(a[href*=revised]))");
+        assertThat(find(".matrix").getText()).contains("r10/");
+        assertThat(browser.getCurrentUrl()).endsWith("owner=ada&exact=1");
     }
 
     private void addCompared(String old, String revised) {

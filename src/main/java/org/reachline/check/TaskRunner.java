@@ -4,6 +4,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.reachline.explore.shard.Sighting;
+import org.reachline.model.Model;
 import org.reachline.model.task.CheckOptions;
 import org.reachline.model.task.Witness;
 
@@ -26,5 +27,10 @@ public interface TaskRunner {
         return CompletableFuture.completedFuture(sightings.stream()
                 .map(sighting -> Witness.untraced(sighting.goal(), Witness.Path.NOT_FOUND))
                 .toList());
+    }
+
+    /** Publishes a model's whole graph, if those of the answered tasks that cover it are kept. It never fails. */
+    default CompletableFuture<Void> keepGraph(Model model, List<CoveringTask> cover) {
+        return CompletableFuture.completedFuture(null);
     }
 }

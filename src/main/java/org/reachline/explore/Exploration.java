@@ -8,6 +8,7 @@ import org.reachline.model.task.Outcome;
 import org.reachline.model.task.Progress;
 import org.reachline.platform.transport.Peer;
 import org.reachline.states.markings.MarkingDiagram;
+import org.reachline.states.part.PartName;
 
 /** A running attempt. Thread-safe. */
 public interface Exploration {
@@ -42,6 +43,14 @@ public interface Exploration {
      * have cost too much, or if the options forbid reuse.
      */
     default List<MarkingDiagram> markings() {
+        return List.of();
+    }
+
+    /**
+     * Returns, once the outcome is complete, the parts that its owners have stored, if the options ask to keep the graph. Where that has
+     * failed, they do not hold all states.
+     */
+    default List<PartName> parts() {
         return List.of();
     }
 

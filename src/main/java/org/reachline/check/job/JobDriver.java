@@ -29,6 +29,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.reachline.check.Answer;
 import org.reachline.check.Counterexample;
+import org.reachline.check.CoveringTask;
 import org.reachline.check.Failures;
 import org.reachline.check.Job;
 import org.reachline.check.Result;
@@ -80,6 +81,9 @@ final class JobDriver implements Job {
     private @Nullable Conclusion conclusion;
 
     private volatile @Nullable FollowUps followUps;
+
+    /** The result waits for it, so that whoever has the result finds the graph. */
+    private CompletableFuture<Void> graphKept = CompletableFuture.completedFuture(null);
 
     private volatile Work work = Work.NONE;
     private volatile boolean ranOutOfHeap;
@@ -216,7 +220,7 @@ final class JobDriver implements Job {
 
     private void proceed() {
         if (followUps != null) {
-            if (followUps.advance()) {
+            if (followUps.advance() && graphKept.isDone()) {
                 finish(complete());
             }
             return;
@@ -348,6 +352,15 @@ final class JobDriver implements Job {
         List.copyOf(underWay.keySet()).forEach(this::drop);
         conclusion = new Conclusion(parsed, properties, agenda, answers);
         followUps = new FollowUps(conclusion.questions(), runner, options.forFollowUps(), this::step);
+        if (options.keepGraph()) {
+            graphKept = runner.keepGraph(
+                    parsed.model(),
+                    answers.stream()
+                            .map(PartAnswer::part)
+                            .map(part -> new CoveringTask(part.canonical(), part.configurations()))
+                            .toList());
+            var _ = graphKept.thenRun(() -> step(() -> {}));
+        }
         if (agenda.isQuery()) {
             followUps.abandon("a query does not judge it");
         }

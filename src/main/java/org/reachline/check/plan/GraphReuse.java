@@ -64,8 +64,9 @@ final class GraphReuse {
         }
     }
 
-    boolean isKept(Task task) {
-        return results.graph(TaskDynamics.of(task)).isPresent();
+    /** Whether a graph is kept that composition has made. */
+    boolean isComposed(Task task) {
+        return results.graph(TaskDynamics.of(task)).filter(KeptGraph::composed).isPresent();
     }
 
     /** Returns nothing if no graph is kept, or it does not settle the task, or does not fit. An answer may lack traces. */

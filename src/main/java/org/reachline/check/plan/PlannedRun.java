@@ -25,6 +25,7 @@ import org.reachline.model.task.ClaimAtHand;
 import org.reachline.model.task.Progress;
 import org.reachline.platform.concurrent.Interruption;
 import org.reachline.states.markings.MarkingDiagram;
+import org.reachline.states.part.PartName;
 
 /**
  * The planner's work on one task, as others see it. It starts at most one search, and keeps that on the run's group.
@@ -284,6 +285,12 @@ final class PlannedRun implements TaskRun {
     /** Returns the markings of whichever method has answered. */
     Supplier<List<MarkingDiagram>> markings() {
         return composedGraph != null ? composedGraph::markings : requireNonNull(exploration)::markings;
+    }
+
+    /** Returns the parts that its search has stored. */
+    List<PartName> parts() {
+        Exploration started = exploration;
+        return started == null ? List.of() : started.parts();
     }
 
     void stopExploring() {

@@ -12,6 +12,7 @@ import java.util.concurrent.Executors;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.reachline.check.Answer;
+import org.reachline.check.CoveringTask;
 import org.reachline.check.Failures;
 import org.reachline.check.Source;
 import org.reachline.check.TaskRun;
@@ -24,6 +25,7 @@ import org.reachline.explore.Exploration;
 import org.reachline.explore.InterruptedAttemptException;
 import org.reachline.explore.shard.Sighting;
 import org.reachline.model.Claim;
+import org.reachline.model.Model;
 import org.reachline.model.canonical.CanonicalTask;
 import org.reachline.model.task.CheckOptions;
 import org.reachline.model.task.CheckOptions.Method;
@@ -38,6 +40,7 @@ import org.reachline.platform.memory.MemoryPool;
 import org.reachline.platform.store.Store;
 import org.reachline.semantics.warning.TimeLockProof;
 import org.reachline.states.markings.MarkingDiagram;
+import org.reachline.states.part.PartStore;
 
 /**
  * Answers tasks in this process: from a stored result, else from a kept graph, else by whichever of composition and
@@ -62,6 +65,7 @@ public final class Planner implements AutoCloseable {
     private final Composer composer;
     private final GraphReuse graphs;
     private final StageReuse stages;
+    private final WholeGraphs wholeGraphs;
     private final long leastKeptMillis;
     private final TaskHistory history;
     private final ExecutorService planners = Executors.newCachedThreadPool(
@@ -78,6 +82,7 @@ public final class Planner implements AutoCloseable {
         composer = new Composer(store, memory);
         graphs = new GraphReuse(results, memory, leastComposedMillis);
         stages = new StageReuse(results);
+        wholeGraphs = new WholeGraphs(new PartStore(store));
         history = new TaskHistory(store);
     }
 
@@ -95,10 +100,15 @@ public final class Planner implements AutoCloseable {
                 : Optional.empty();
     }
 
-    /** Whether the store has the graph of a task with the same dynamics. May block. */
+    /** Whether the store has all states of a task with the same dynamics: as parts, or as composition left them. May block. */
     public boolean hasKeptGraph(byte[] task) {
-        return OptionalWork.attempt(KEPT_GRAPH, () -> Optional.of(graphs.isKept(CanonicalTask.decode(task))))
-                .orElse(false);
+        return isKeptWhole(CanonicalTask.decode(task));
+    }
+
+    /** Does what {@link org.reachline.check.TaskRunner#keepGraph} says, on a thread of its own. */
+    public CompletableFuture<Void> keepGraph(Model model, List<CoveringTask> cover) {
+        return CompletableFuture.runAsync(
+                () -> OptionalWork.run(KEPT_GRAPH, () -> wholeGraphs.join(model, cover)), planners);
     }
 
     /** Returns what the most similar tasks took, unless they were quick or there were none. May block. */
@@ -151,7 +161,7 @@ public final class Planner implements AutoCloseable {
     private Answer answerUnlessStored(byte[] task, CheckOptions options, PlannedRun run) {
         Task decoded = CanonicalTask.decode(task);
         if (!options.reuse()) {
-            return judged(decoded, run.awaitExploration());
+            return withParts(decoded, judged(decoded, run.awaitExploration()), run);
         }
         // A query is seldom the last.
         boolean keepGraph = options.keepGraph() || decoded.claims().stream().anyMatch(Claim.Count.class::isInstance);
@@ -162,7 +172,7 @@ public final class Planner implements AutoCloseable {
                 CompletableFuture.supplyAsync(() -> stored(task, options), planners);
         var _ = stored.thenAccept(found -> found.ifPresent(_ -> run.cancel()));
         try {
-            Answer answer = answer(decoded, options, run);
+            Answer answer = withParts(decoded, answer(decoded, options, run), run);
             return stored.join().orElseGet(() -> {
                 var _ = OptionalWork.run("storing an answer", () -> keep(task, answer, keepGraph, run));
                 return answer;
@@ -203,6 +213,22 @@ public final class Planner implements AutoCloseable {
                 answer.components(),
                 List.copyOf(newModules.keySet()),
                 answer.restored());
+    }
+
+    private boolean isKeptWhole(Task task) {
+        return OptionalWork.attempt(
+                        KEPT_GRAPH, () -> Optional.of(wholeGraphs.of(task).isPresent() || graphs.isComposed(task)))
+                .orElse(false);
+    }
+
+    /** Publishes the parts that the owners of an exploration have stored. */
+    private Answer withParts(Task task, Answer answer, PlannedRun run) {
+        if (answer.source() == Source.EXPLORED
+                && answer.outcome().complete()
+                && !run.parts().isEmpty()) {
+            var _ = OptionalWork.run(KEPT_GRAPH, () -> wholeGraphs.keep(task, answer.outcome(), run.parts()));
+        }
+        return answer;
     }
 
     /** A method that has not judged the claims has not answered the task. */
@@ -250,6 +276,9 @@ public final class Planner implements AutoCloseable {
                 CompletableFuture.supplyAsync(() -> history.forecast(profile), planners);
         Supplier<Map<Integer, KeptStates.Known>> knownStates = stages.lookUp(task, planners);
         Supplier<Answer> race = () -> race(task, profile, forecast.join(), knownStates, options, run);
+        if (options.keepGraph() && !isKeptWhole(task)) {
+            return race.get();
+        }
         Answer known = OptionalWork.attempt(KEPT_GRAPH, () -> verified(task, graphs.answer(task, run)))
                 .orElse(null);
         if (known == null) {

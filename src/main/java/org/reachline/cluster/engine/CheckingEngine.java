@@ -21,6 +21,7 @@ import org.reachline.platform.store.FolderStore;
 import org.reachline.platform.store.ReplicatedStore;
 import org.reachline.platform.transport.Peer;
 import org.reachline.platform.transport.Transport;
+import org.reachline.states.part.PartStore;
 
 /** The engine of a real node. It keeps the store's entries and its checkpoints in one folder. Thread-safe. */
 public final class CheckingEngine implements Engine, AutoCloseable {
@@ -44,7 +45,8 @@ public final class CheckingEngine implements Engine, AutoCloseable {
         FolderStore local = new FolderStore(folder.resolve("store"), FolderStore.DEFAULT_LIMIT_BYTES);
         store = ReplicatedStore.start(transport, local, () -> storeNodes);
         planner = new Planner(store, memory);
-        explorer = new NodeExplorer(transport, folder.resolve("checkpoints"), memory, new TaskSpaces());
+        explorer = new NodeExplorer(
+                transport, folder.resolve("checkpoints"), memory, new TaskSpaces(), new PartStore(store));
         disk = new DiskWatch(folder, explorer::storedRuns, Ticker.systemTicker());
         drivers = new DriverThreads(threads);
     }

@@ -10,6 +10,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import org.reachline.check.Answer;
+import org.reachline.check.CoveringTask;
 import org.reachline.check.Failures;
 import org.reachline.check.TaskRun;
 import org.reachline.check.TaskRunner;
@@ -20,6 +21,7 @@ import org.reachline.cluster.protocol.TaskEnding;
 import org.reachline.cluster.protocol.TaskSpec;
 import org.reachline.cluster.worker.Engine;
 import org.reachline.explore.shard.Sighting;
+import org.reachline.model.Model;
 import org.reachline.model.task.CheckOptions;
 import org.reachline.model.task.Progress;
 import org.reachline.model.task.Witness;
@@ -75,6 +77,11 @@ final class ClusterRunner implements TaskRunner {
     @Override
     public CompletableFuture<List<Witness>> trace(byte[] task, List<Sighting> sightings, Duration allowance) {
         return planner.trace(task, sightings, allowance);
+    }
+
+    @Override
+    public CompletableFuture<Void> keepGraph(Model model, List<CoveringTask> cover) {
+        return planner.keepGraph(model, cover);
     }
 
     private TaskSpec specOf(byte[] task, CheckOptions options, String scope) {

@@ -12,6 +12,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
+import org.reachline.check.CoveringTask;
 import org.reachline.check.Job;
 import org.reachline.check.TaskRun;
 import org.reachline.check.TaskRunner;
@@ -24,6 +25,7 @@ import org.reachline.check.plan.SharedRuns;
 import org.reachline.explore.Exploration;
 import org.reachline.explore.node.LocalExplorer;
 import org.reachline.explore.shard.Sighting;
+import org.reachline.model.Model;
 import org.reachline.model.language.ParsedModel;
 import org.reachline.model.language.diagnostic.ModelException;
 import org.reachline.model.task.CheckOptions;
@@ -31,6 +33,7 @@ import org.reachline.model.task.Witness;
 import org.reachline.platform.memory.MemoryPool;
 import org.reachline.platform.store.FolderStore;
 import org.reachline.platform.store.Store;
+import org.reachline.states.part.PartStore;
 
 /**
  * Checks any number of models side by side on this machine, within a number of threads and a memory limit. Thread-safe.
@@ -77,6 +80,11 @@ public final class LocalChecker implements AutoCloseable {
         public CompletableFuture<List<Witness>> trace(byte[] task, List<Sighting> sightings, Duration allowance) {
             return planner.trace(task, sightings, allowance);
         }
+
+        @Override
+        public CompletableFuture<Void> keepGraph(Model model, List<CoveringTask> cover) {
+            return planner.keepGraph(model, cover);
+        }
     }
 
     /** Keeps reusable results and spaces, and checkpoints, under {@code data}. */
@@ -87,7 +95,7 @@ public final class LocalChecker implements AutoCloseable {
     public LocalChecker(Path data, Store store, int threads, long memoryBytes) {
         MemoryPool memory = MemoryPool.ofProcess(memoryBytes);
         planner = new Planner(store, memory);
-        explorer = new LocalExplorer(data.resolve("checkpoints"), memory, new TaskSpaces());
+        explorer = new LocalExplorer(data.resolve("checkpoints"), memory, new TaskSpaces(), new PartStore(store));
         runner = new LocalRunner(
                 planner::start,
                 new OnExplorer(explorer),

@@ -317,7 +317,7 @@ public final class Coordinator extends Actor {
             Outcome outcome = outcome(shares, witnesses, found);
             if (!(ownersSeekPaths && outcome.missingPaths() > 0 && seeksPathsAgain(outcome, roomier))) {
                 leave();
-                handle.complete(outcome, complete ? ledger.markingLists() : List.of());
+                handle.complete(outcome, complete ? ledger.markingLists() : List.of(), ledger.parts());
             }
         });
     }

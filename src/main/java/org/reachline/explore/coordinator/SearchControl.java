@@ -16,6 +16,7 @@ import org.reachline.model.task.Progress;
 import org.reachline.platform.failure.NoVerdictException;
 import org.reachline.platform.transport.Peer;
 import org.reachline.states.markings.MarkingDiagram;
+import org.reachline.states.part.PartName;
 
 /** All that passes between a coordinator and whoever started it. Thread-safe. */
 final class SearchControl implements Exploration {
@@ -33,6 +34,7 @@ final class SearchControl implements Exploration {
     private volatile boolean paused;
     private volatile boolean spareCore;
     private volatile boolean markingsWanted;
+    private volatile List<PartName> parts = List.of();
     private volatile List<MarkingDiagram> markings = List.of();
 
     /** A loan of the search's memory. */
@@ -74,6 +76,11 @@ final class SearchControl implements Exploration {
     @Override
     public List<MarkingDiagram> markings() {
         return markings;
+    }
+
+    @Override
+    public List<PartName> parts() {
+        return parts;
     }
 
     @Override
@@ -163,7 +170,8 @@ final class SearchControl implements Exploration {
         interim = Optional.of(shown);
     }
 
-    void complete(Outcome answer, List<MarkingDiagram> lists) {
+    void complete(Outcome answer, List<MarkingDiagram> lists, List<PartName> kept) {
+        parts = kept;
         markings = lists;
         outcome.complete(answer);
     }

@@ -401,7 +401,15 @@ final class SearchController {
         if (savesBeforeClaims()) {
             savedAtEnd = true;
             save();
-        } else if (options.reuse()) {
+        } else if (options.keepGraph()) {
+            parts.waves().send(balancer.current().owners(), new WaveOrder.KeepParts(), _ -> listAndCount());
+        } else {
+            listAndCount();
+        }
+    }
+
+    private void listAndCount() {
+        if (options.reuse()) {
             List<SearchParty> owners = balancer.current().owners();
             parts.waves()
                     .send(

@@ -17,12 +17,14 @@ import org.reachline.model.task.Share;
 import org.reachline.model.task.Work;
 import org.reachline.states.graph.Tally;
 import org.reachline.states.markings.MarkingDiagram;
+import org.reachline.states.part.PartName;
 
 /** What the coordinator has heard of a run, from its checkpoint on. Used by its thread. */
 final class SearchTotals {
     private final SightingLog sightings = new SightingLog();
     private final List<List<Tally>> tallies = new ArrayList<>();
     private final List<List<MarkingDiagram>> markingLists = new ArrayList<>();
+    private final List<PartName> parts = new ArrayList<>();
     private Manifest base = Manifest.empty(new byte[0]);
     private WaveReport latest = WaveReport.NONE;
     private TimeAccount time = TimeAccount.NONE;
@@ -39,6 +41,7 @@ final class SearchTotals {
         base = manifest;
         tallies.clear();
         markingLists.clear();
+        parts.clear();
         heldStates = manifest.states();
         mostStates = Math.max(mostStates, heldStates);
         latest = WaveReport.NONE;
@@ -59,6 +62,7 @@ final class SearchTotals {
         status.notesOf(Note.Sighted.class).forEach(note -> add(note.sighting()));
         status.notesOf(Note.Counted.class).forEach(note -> tallies.add(note.tallies()));
         status.notesOf(Note.Listed.class).forEach(note -> markingLists.add(note.markings()));
+        status.notesOf(Note.Kept.class).forEach(note -> parts.addAll(note.parts()));
     }
 
     /** Takes the answer to a wave that reached every owner. */
@@ -117,6 +121,11 @@ final class SearchTotals {
         return markingLists.size() == tallies.size()
                 ? markingLists.stream().flatMap(List::stream).toList()
                 : List.of();
+    }
+
+    /** Returns the parts that the workers have stored. */
+    List<PartName> parts() {
+        return List.copyOf(parts);
     }
 
     /** The latest wave has counted no state twice. It may have missed some, as while spilled states are sorted. */

@@ -18,6 +18,7 @@ import org.reachline.explore.shard.Shards;
 import org.reachline.explore.shard.Sighting;
 import org.reachline.explore.shard.SpillFiles;
 import org.reachline.states.graph.Tally;
+import org.reachline.states.part.PackedPart;
 
 /**
  * An owner's markings in files, of which one {@link Slice} at a time is in tables of another kind.
@@ -110,6 +111,11 @@ public final class SpilledShards implements Shards {
                         .map(slice -> requireNonNull(slice.tallies))
                         .reduce((some, others) -> Streams.zip(some.stream(), others.stream(), Tally::plus)
                                 .toList());
+    }
+
+    @Override
+    public Iterator<PackedPart> parts() {
+        return Iterators.concat(Iterators.transform(slices.all().iterator(), swapper::parts));
     }
 
     @Override

@@ -1,6 +1,7 @@
 package org.reachline.explore.disk;
 
 import java.util.Collection;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Optional;
@@ -13,6 +14,7 @@ import org.reachline.explore.shard.Sighting;
 import org.reachline.explore.shard.SliceTree;
 import org.reachline.model.task.Goal;
 import org.reachline.platform.failure.NoVerdictException;
+import org.reachline.states.part.PackedPart;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -93,6 +95,16 @@ final class Swapper implements AutoCloseable {
                 slices.all().stream().filter(slice -> slice.tallies == null).findFirst();
         next.ifPresent(slice -> begin(slice, true));
         return next.isPresent();
+    }
+
+    /** Loads a counted slice, which stays in memory until the next is loaded. */
+    Iterator<PackedPart> parts(Slice slice) {
+        endTurn();
+        SliceTurn loading = new SliceTurn(slice, true, 0, newTables.get(), slices, store);
+        turn = loading;
+        slices.confine(loading.tables, slice);
+        slice.saved.forEach(batch -> loading.tables.reload(store.read(batch)));
+        return loading.tables.parts();
     }
 
     private void begin(Slice slice, boolean counting) {

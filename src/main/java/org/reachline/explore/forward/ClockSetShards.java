@@ -26,6 +26,8 @@ import org.reachline.platform.memory.MemoryAccount;
 import org.reachline.states.clocks.ClockSets;
 import org.reachline.states.graph.Tally;
 import org.reachline.states.markings.MarkingDiagram;
+import org.reachline.states.part.PackedPart;
+import org.reachline.states.part.PartCutter;
 import org.reachline.states.symbolic.KeyTable;
 import org.reachline.states.symbolic.Moves;
 import org.reachline.states.symbolic.SetGraph;
@@ -307,6 +309,11 @@ final class ClockSetShards implements MemoryShards {
     @Override
     public Optional<List<MarkingDiagram>> markingLists() {
         return lister == null ? Optional.empty() : lister.finish();
+    }
+
+    @Override
+    public Iterator<PackedPart> parts() {
+        return TimedParts.of(graph, store, PartCutter.unitsFor(memoryBytes()));
     }
 
     @Override

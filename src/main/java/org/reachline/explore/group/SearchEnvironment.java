@@ -1,10 +1,12 @@
 package org.reachline.explore.group;
 
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.reachline.explore.message.Envelope;
 import org.reachline.explore.shard.StateSpaces;
 import org.reachline.platform.memory.MemoryPool;
 import org.reachline.platform.transport.Peer;
+import org.reachline.states.part.PackedPart;
 
 /**
  * All that the protocol knows of its node: a clock, a network, a disk, threads and models. A simulation replaces it.
@@ -18,6 +20,9 @@ public interface SearchEnvironment {
     int send(Peer to, Envelope envelope, Consumer<Throwable> onFailure);
 
     RunFiles files(String run);
+
+    /** Stores a part, and tells whether it is durable. */
+    CompletableFuture<Boolean> keep(PackedPart part);
 
     MemoryPool memory();
 

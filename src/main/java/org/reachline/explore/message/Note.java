@@ -9,6 +9,7 @@ import org.reachline.model.State;
 import org.reachline.platform.transport.Peer;
 import org.reachline.states.graph.Tally;
 import org.reachline.states.markings.MarkingDiagram;
+import org.reachline.states.part.PartName;
 
 /** Something that one worker tells the coordinator once, in its next report. */
 @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME)
@@ -41,6 +42,9 @@ public sealed interface Note {
 
     /** All the markings that a worker owns. */
     record Listed(List<MarkingDiagram> markings) implements Note {}
+
+    /** The parts that a worker has stored. It says so together with its count. */
+    record Kept(List<PartName> parts) implements Note {}
 
     /** A worker's answer to an order on sets. */
     record Answered(SetOrder.Answer answer) implements Note {}

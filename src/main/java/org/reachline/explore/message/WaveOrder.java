@@ -41,6 +41,9 @@ public sealed interface WaveOrder {
     /** Before counting: makes each owner list its markings as it counts, unless they are too many or take too many bytes. */
     record ListMarkings(long mostMarkings, int mostBytes) implements WaveOrder {}
 
+    /** Before counting: makes each owner store its states as parts before it gives its count. */
+    record KeepParts() implements WaveOrder {}
+
     /** After counting: begins an epoch with the same map, in which the owners work on sets of their states. */
     record TurnBackward(Assign assignment) implements WaveOrder {}
 

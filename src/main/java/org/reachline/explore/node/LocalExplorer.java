@@ -22,6 +22,8 @@ import org.reachline.model.task.Work;
 import org.reachline.platform.failure.NoVerdictException;
 import org.reachline.platform.memory.MemoryPool;
 import org.reachline.states.markings.MarkingDiagram;
+import org.reachline.states.part.PartName;
+import org.reachline.states.part.PartStore;
 import org.slf4j.LoggerFactory;
 
 /**
@@ -34,14 +36,21 @@ public final class LocalExplorer implements AutoCloseable {
     private final Path folder;
     private final MemoryPool memory;
     private final StateSpaces spaces;
+private final PartStore parts;
     private @Nullable Workplace workplace;
     private boolean closed;
     private long lastAttempt;
 
     public LocalExplorer(Path folder, MemoryPool memory, StateSpaces spaces) {
+        this(folder, memory, spaces, PartStore.NONE);
+    }
+
+    /** Its owners put the graphs that are to be kept into {@code parts}. */
+    public LocalExplorer(Path folder, MemoryPool memory, StateSpaces spaces, PartStore parts) {
         this.folder = folder;
         this.memory = memory;
         this.spaces = spaces;
+this.parts = parts;
     }
 
     /** Returns the group of this many threads of this machine. */
@@ -94,7 +103,7 @@ public final class LocalExplorer implements AutoCloseable {
         if (workplace == null) {
             LocalRunLocks locks = LocalRunLocks.open(folder, Path.of(System.getProperty("java.io.tmpdir")));
             RunFolders folders = new RunFolders(locks.folder());
-            workplace = new Workplace(locks, folders, new NodeExplorer(new NoLinks(), folders, memory, spaces));
+            workplace = new Workplace(locks, folders, new NodeExplorer(new NoLinks(), folders, memory, spaces, parts));
             workplace.discardAbandoned();
         }
         return workplace;
@@ -163,6 +172,11 @@ public final class LocalExplorer implements AutoCloseable {
         @Override
         public List<MarkingDiagram> markings() {
             return exploration.markings();
+        }
+
+        @Override
+        public List<PartName> parts() {
+            return exploration.parts();
         }
 
         @Override

@@ -4,6 +4,7 @@ import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
@@ -23,6 +24,8 @@ import org.reachline.platform.store.Cbor;
 import org.reachline.platform.transport.Peer;
 import org.reachline.platform.transport.Topic;
 import org.reachline.platform.transport.Transport;
+import org.reachline.states.part.PackedPart;
+import org.reachline.states.part.PartStore;
 
 /** The explorer of a real node: a thread for each actor, files on its disk, and messages over its transport. */
 public final class NodeExplorer implements Explorer {
@@ -37,16 +40,24 @@ public final class NodeExplorer implements Explorer {
     private final CopyChoice keepers;
     private final MemoryPool memory;
     private final StateSpaces spaces;
+    private final PartStore parts;
+    private final ExecutorService keeping = ThreadPools.queueing("explore-keep-", DISK_THREADS);
     private final ExecutorService disk = ThreadPools.queueing("explore-disk-", DISK_THREADS);
     private final ExecutorService syncs = ThreadPools.queueing("explore-sync-", SYNC_THREADS);
     private final DiskQueue queue = new DiskQueue(disk);
     private final ActorHost host = new ActorHost(new Node());
 
     public NodeExplorer(Transport transport, Path folder, MemoryPool memory, StateSpaces spaces) {
-        this(transport, new RunFolders(folder), memory, spaces);
+        this(transport, folder, memory, spaces, PartStore.NONE);
     }
 
-    NodeExplorer(Transport transport, RunFolders folders, MemoryPool memory, StateSpaces spaces) {
+    /** Its owners put the graphs that are to be kept into {@code parts}. */
+    public NodeExplorer(Transport transport, Path folder, MemoryPool memory, StateSpaces spaces, PartStore parts) {
+        this(transport, new RunFolders(folder), memory, spaces, parts);
+    }
+
+    NodeExplorer(Transport transport, RunFolders folders, MemoryPool memory, StateSpaces spaces, PartStore parts) {
+        this.parts = parts;
         this.transport = transport;
         this.memory = memory;
         this.spaces = spaces;
@@ -92,6 +103,7 @@ public final class NodeExplorer implements Explorer {
         host.abortAll();
         disk.close();
         syncs.close();
+        keeping.close();
     }
 
     private final class Node implements SearchEnvironment {
@@ -120,6 +132,11 @@ public final class NodeExplorer implements Explorer {
         @Override
         public RunFiles files(String run) {
             return new CopiedFiles(run, folders, transport, keepers, queue.of(run), syncs);
+        }
+
+        @Override
+        public CompletableFuture<Boolean> keep(PackedPart part) {
+            return CompletableFuture.supplyAsync(() -> parts.put(part), keeping);
         }
 
         @Override

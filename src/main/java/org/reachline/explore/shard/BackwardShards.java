@@ -4,6 +4,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
 import org.reachline.states.graph.Tally;
+import org.reachline.states.part.PackedPart;
 
 /**
  * The shards of an owner that has counted its states, and now works on sets of them. {@link #expand} carries out its orders, and
@@ -27,6 +28,11 @@ public interface BackwardShards extends Shards {
 
     @Override
     default Optional<List<Tally>> countSome() {
+        throw new IllegalStateException("the states are counted");
+    }
+
+    @Override
+    default Iterator<PackedPart> parts() {
         throw new IllegalStateException("the states are counted");
     }
 

@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Optional;
 import org.reachline.states.graph.Tally;
 import org.reachline.states.markings.MarkingDiagram;
+import org.reachline.states.part.PackedPart;
 
 /**
  * The states that one owner holds: those it has visited, those that are pending, and those on their way to other owners.
@@ -121,6 +122,12 @@ public interface Shards extends AutoCloseable {
     default Optional<List<MarkingDiagram>> markingLists() {
         return Optional.empty();
     }
+
+    /**
+     * Returns parts that hold each of this owner's states once. They are counted, and nothing changes until the last part has been taken.
+     * If it fails, these shards can still be used.
+     */
+    Iterator<PackedPart> parts();
 
     /** Returns the visited states of each configuration, in a new array. */
     long[] states();

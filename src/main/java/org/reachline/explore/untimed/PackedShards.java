@@ -21,6 +21,8 @@ import org.reachline.states.graph.StateBuffer;
 import org.reachline.states.graph.StateGraph;
 import org.reachline.states.graph.Tally;
 import org.reachline.states.markings.MarkingDiagram;
+import org.reachline.states.part.PackedPart;
+import org.reachline.states.part.PartCutter;
 
 /**
  * One owner's packed states, and the path of each through it: passed on if it is another's, looked up in the visited set
@@ -275,6 +277,11 @@ final class PackedShards implements MemoryShards {
         return mostListedBytes < 0
                 ? Optional.empty()
                 : StateLister.list(graph, visited, states, mostListedBytes, memory);
+    }
+
+    @Override
+    public Iterator<PackedPart> parts() {
+        return StateLister.parts(graph, visited, PartCutter.unitsFor(memoryBytes()));
     }
 
     @Override

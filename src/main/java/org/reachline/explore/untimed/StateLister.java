@@ -1,20 +1,30 @@
 package org.reachline.explore.untimed;
 
+import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
 import org.reachline.explore.untimed.table.VisitedSet;
+import org.reachline.model.State;
 import org.reachline.platform.memory.MemoryAccount;
 import org.reachline.platform.memory.MemoryPool;
 import org.reachline.states.graph.StateGraph;
 import org.reachline.states.markings.MarkingCollector;
 import org.reachline.states.markings.MarkingDiagram;
 import org.reachline.states.markings.MarkingDiagram.Kind;
+import org.reachline.states.part.ClockDiagrams;
+import org.reachline.states.part.PackedPart;
+import org.reachline.states.part.PartCutter;
 
-/** Lists an owner's finished states as diagrams. They come in no order, so they share nodes only if sorted all at once. */
+/** Lists an owner's finished states, as diagrams or as parts. */
 final class StateLister {
+    private static final int STATES_AT_ONCE = 1024;
+
     private StateLister() {}
 
-    /** Returns nothing if the memory is short or the diagrams take over some bytes. {@code states} is by configuration. */
+    /**
+     * Returns nothing if the memory is short or the diagrams take over some bytes. {@code states} is by configuration. The states come in no
+     * order, so they share nodes only if sorted all at once.
+     */
     static Optional<List<MarkingDiagram>> list(
             StateGraph graph, VisitedSet visited, long[] states, int mostBytes, MemoryPool memory) {
         try (MarkingCollector collector = new MarkingCollector(
@@ -32,5 +42,17 @@ final class StateLister {
             }
             return collector.finish();
         }
+    }
+
+    static Iterator<PackedPart> parts(StateGraph graph, VisitedSet visited, int mostUnits) {
+        VisitedSet.Reading reading = visited.new Reading();
+        return new PartCutter(
+                cutter -> reading.show(STATES_AT_ONCE, packed -> {
+                    State state = graph.unpack(packed, 0);
+                    cutter.add(state.configuration(), state.marking(), 0);
+                }),
+                ClockDiagrams.UNTIMED,
+                _ -> new int[0],
+                mostUnits);
     }
 }

@@ -1,6 +1,7 @@
 package org.reachline.explore.worker;
 
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.BiConsumer;
@@ -21,6 +22,7 @@ import org.reachline.explore.shard.Shards;
 import org.reachline.explore.shard.Sighting;
 import org.reachline.explore.worker.Timekeeper.Activity;
 import org.reachline.states.graph.OutgrownException;
+import org.reachline.states.graph.Tally;
 
 /** One worker's shards, and what it does with them under each order and between orders. Used by that worker's thread. */
 final class ShardOwner implements AutoCloseable {
@@ -41,8 +43,14 @@ final class ShardOwner implements AutoCloseable {
     private @Nullable BatchExchange exchange;
     private @Nullable CheckpointReader reader;
     private @Nullable CheckpointWriter writer;
+    private @Nullable PartKeeper keeper;
+
+    /** What it has counted, while it still stores its parts. */
+    private List<Tally> tallies = List.of();
+
     private WaveOrder.Phase phase = WaveOrder.Phase.HOLD;
     private boolean owning;
+    private boolean keepsParts;
     private boolean counted;
     private boolean outgrown;
     private Activity activity = Activity.WAITING;
@@ -87,6 +95,7 @@ final class ShardOwner implements AutoCloseable {
                 notes.add(new Note.Surveyed(
                         seat.number(), shards.takeSample(survey.sampleSize()), time.takeSurveyedNanos()));
             case WaveOrder.ListMarkings list -> shards.listWhileCounting(list.mostMarkings(), list.mostBytes());
+            case WaveOrder.KeepParts _ -> keepsParts = true;
             case WaveOrder.Save save -> save(save, exchange.owners());
             case WaveOrder.TurnBackward(WaveOrder.Assign assignment) -> {
                 shards = owning
@@ -208,12 +217,22 @@ final class ShardOwner implements AutoCloseable {
 
     private boolean count() {
         spend(Activity.SEARCHING);
-        shards.countSome().ifPresent(tallies -> {
+        if (keeper == null) {
+            shards.countSome().ifPresent(all -> {
+                tallies = all;
+                shards.markingLists().ifPresent(lists -> notes.add(new Note.Listed(lists)));
+                keeper = new PartKeeper(
+                        session.environment(), worker, keepsParts ? shards.parts() : Collections.emptyIterator());
+            });
+            return true;
+        }
+        boolean busy = keeper.advance();
+        if (keeper.isDone()) {
+            notes.add(new Note.Kept(keeper.kept()));
             notes.add(new Note.Counted(tallies));
-            shards.markingLists().ifPresent(lists -> notes.add(new Note.Listed(lists)));
             counted = true;
-        });
-        return true;
+        }
+        return busy;
     }
 
     WaveReport status(long networkBytes) {

@@ -47,6 +47,13 @@ public final class NumberReader {
         return Arrays.copyOfRange(bytes, position - length, position);
     }
 
+    /** Reads what {@link NumberWriter#writeList} wrote. */
+    public int[] readInts() {
+        int[] numbers = new int[readInt()];
+        Arrays.setAll(numbers, _ -> readInt());
+        return numbers;
+    }
+
     public boolean readFlag() {
         return readLong() != 0;
     }

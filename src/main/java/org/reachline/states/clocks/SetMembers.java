@@ -10,6 +10,7 @@ import static org.reachline.states.clocks.Sets.end;
 
 import java.util.Arrays;
 import java.util.function.Predicate;
+import org.reachline.states.part.ClockDiagrams;
 
 /** Works on sets a member at a time. A member has a value for each level, from the top. One thread uses it at a time. */
 public final class SetMembers {
@@ -73,6 +74,21 @@ public final class SetMembers {
             }
         }
         return true;
+    }
+
+    /** Visits the intervals of a set's top level that have members, and the set below each. */
+    public void visitBranches(int set, ClockDiagrams.BranchVisitor visitor) {
+        if (set >= LEAF) {
+            visitor.branch(Sets.low(set), Sets.high(set) + 1L, UNIT);
+            return;
+        }
+        long[] words = store.page(set);
+        long from = 0;
+        for (int index = first(set), limit = limit(words, set); index < limit; from = end(words[index++])) {
+            if (child(words[index]) != EMPTY) {
+                visitor.branch(from, end(words[index]), child(words[index]));
+            }
+        }
     }
 
     /** Returns the set of the first {@code count} members of a table, at least one. */

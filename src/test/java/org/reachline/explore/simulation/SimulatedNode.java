@@ -1,6 +1,7 @@
 package org.reachline.explore.simulation;
 
 import java.io.IOException;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.reachline.explore.group.Actor;
 import org.reachline.explore.group.RunFiles;
@@ -13,6 +14,7 @@ import org.reachline.explore.worker.SearchWorker;
 import org.reachline.platform.memory.MemoryPool;
 import org.reachline.platform.store.Cbor;
 import org.reachline.platform.transport.Peer;
+import org.reachline.states.part.PackedPart;
 
 /**
  * One life of a node, from its start to its crash. It runs the real host, coordinator and workers on simulated time.
@@ -135,6 +137,11 @@ final class SimulatedNode implements SearchEnvironment {
     @Override
     public RunFiles files(String run) {
         return new SimulatedFiles(world, this);
+    }
+
+    @Override
+    public CompletableFuture<Boolean> keep(PackedPart part) {
+        return CompletableFuture.completedFuture(false);
     }
 
     @Override

@@ -94,13 +94,7 @@ public final class VisitedSet implements AutoCloseable {
      * added between calls, and one that stays may be shown twice. The filter's array is used again.
      */
     public void sift(int count, Predicate<long[]> removes) {
-        long tableBits = (long) siftedTable << (Long.SIZE - TABLE_BITS);
-        siftedSlot = tables[siftedTable].sift(siftedSlot, count, (key, tailAddress) -> {
-            decode(tableBits | key >>> TABLE_BITS, tailAddress);
-            boolean removed = removes.test(sifted);
-            size -= removed ? 1 : 0;
-            return removed;
-        });
+        siftedSlot = sift(siftedTable, siftedSlot, count, removes);
         if (siftedSlot == QuotientTable.END) {
             siftedTable++;
             siftedSlot = 0;
@@ -118,6 +112,35 @@ public final class VisitedSet implements AutoCloseable {
             });
         }
         siftedTable = TABLES;
+    }
+
+    private long sift(int table, long slot, int count, Predicate<long[]> removes) {
+        long tableBits = (long) table << (Long.SIZE - TABLE_BITS);
+        return tables[table].sift(slot, count, (key, tailAddress) -> {
+            decode(tableBits | key >>> TABLE_BITS, tailAddress);
+            boolean removed = removes.test(sifted);
+            size -= removed ? 1 : 0;
+            return removed;
+        });
+    }
+
+    /** A pass over all states that shows each once. None may be added or removed meanwhile. */
+    public final class Reading {
+        private int table;
+        private long slot;
+
+        /** Shows about this many more states, in an array that is used again. Returns whether others are left. */
+        public boolean show(int count, Consumer<long[]> action) {
+            slot = sift(table, slot, count, state -> {
+                action.accept(state);
+                return false;
+            });
+            if (slot == QuotientTable.END) {
+                table++;
+                slot = 0;
+            }
+            return table < TABLES;
+        }
     }
 
     private void makeRoom(int block) {

@@ -1,0 +1,10 @@
+package org.reachline.states.part;
+
+/**
+ * Names a stored part by its content, and tells what a reader must know before it loads it.
+ *
+ * @param digest the SHA-256 of its bytes
+ * @param widths those of its {@link MarkingKeys}
+ */
+@SuppressWarnings("ArrayRecordComponent") // It is never changed or compared.
+public record PartName(String digest, int configuration, long states, int[] widths) {}

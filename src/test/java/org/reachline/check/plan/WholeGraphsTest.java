@@ -1,0 +1,117 @@
+package org.reachline.check.plan;
+
+import static java.nio.charset.StandardCharsets.US_ASCII;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.reachline.check.Result;
+import org.reachline.cluster.local.LocalChecker;
+import org.reachline.model.Model;
+import org.reachline.model.State;
+import org.reachline.model.language.ModelReader;
+import org.reachline.model.language.ParsedModel;
+import org.reachline.model.task.CheckOptions;
+import org.reachline.model.task.Task;
+import org.reachline.platform.store.Store;
+import org.reachline.states.part.PackedPart;
+import org.reachline.states.part.PartStore;
+import org.reachline.testing.DenseModels;
+import org.reachline.testing.Models;
+import org.reachline.testing.PartStates;
+import org.reachline.testing.PlainExplorer;
+import org.reachline.testing.WholeGraph;
+
+class WholeGraphsTest {
+    private static final CheckOptions KEEPING =
+            new CheckOptions(true, CheckOptions.Method.EXPLORE, 0, Long.MAX_VALUE, false, 5_000, 0, true);
+
+    @TempDir
+    Path folder;
+
+    @Test
+    void theKeptPartsHoldEachOfTheInterpretersStatesOnce() {
+        Store store = new MemoryStore();
+        try (LocalChecker checker = new LocalChecker(folder, store, 2, 1 << 28)) {
+            for (int seed = 0; seed < 300; seed++) {
+                ParsedModel parsed = ModelReader.parse(
+                        Models.sources(DenseModels.sampleOfWholeLanguage(seed).text()));
+                if (PlainExplorer.tryExplore(Task.of(parsed.model()), DenseModels.STATE_LIMIT)
+                        .isPresent()) {
+                    checker.check("model", () -> parsed, KEEPING).result().join();
+
+                    List<State> kept = keptStates(store, parsed.model());
+                    assertThat(Set.copyOf(kept))
+                            .as("seed %s", seed)
+                            .isEqualTo(new WholeGraph(parsed).states())
+                            .hasSameSizeAs(kept);
+                }
+            }
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"", "[1, inf]"})
+    void aSearchOnDiskKeepsItsGraphToo(String interval) {
+        ParsedModel parsed = ModelReader.parse(Models.sources("""
+                module Rack { place free = 31, used  transition put : free -> used }
+                module Lamp { place lit = 1  transition blink : lit%s -> lit }
+                configuration C { instance a : Rack  instance b : Rack  instance c : Rack  instance d : Rack  instance e : Lamp }
+                """.formatted(interval)));
+        Store store = new MemoryStore();
+
+        try (LocalChecker checker = new LocalChecker(folder, store, 1, 2 << 20)) {
+            Result result =
+                    checker.check("model", () -> parsed, KEEPING).result().join();
+
+            assertThat(result).isInstanceOf(Result.Complete.class);
+            List<State> kept = keptStates(store, parsed.model());
+            assertThat(Set.copyOf(kept).size()).isEqualTo(kept.size()).isEqualTo(32 * 32 * 32 * 32);
+        }
+    }
+
+    @Test
+    void aGraphWithAPartThatWasNotStoredIsNotVisibleAndCostsNoVerdict() {
+        Store whole = new MemoryStore();
+        Store refusingParts = new Store() {
+            @Override
+            public Optional<byte[]> get(byte[] key) {
+                return whole.get(key);
+            }
+
+            @Override
+            public void put(byte[] key, byte[] value) {
+                if (!new String(key, US_ASCII).startsWith("part ")) {
+                    whole.put(key, value);
+                }
+            }
+        };
+        ParsedModel parsed = ModelReader.parse(Models.sources(Models.PUSHER));
+
+        try (LocalChecker checker = new LocalChecker(folder, refusingParts, 1, 1 << 28)) {
+            assertThat(checker.check("model", () -> parsed, KEEPING).result().join())
+                    .isInstanceOf(Result.Complete.class);
+        }
+
+        assertThat(new WholeGraphs(new PartStore(whole)).of(parsed.model())).isEmpty();
+    }
+
+    private static List<State> keptStates(Store store, Model model) {
+        PartStore parts = new PartStore(store);
+        return new WholeGraphs(parts)
+                .of(model).orElseThrow().sections().stream()
+                        .flatMap(section -> section.parts().stream()
+                                .map(name -> parts.get(name)
+                                        .flatMap(PackedPart::unpack)
+                                        .orElseThrow())
+                                .flatMap(part ->
+                                        PartStates.of(part, model, section.configuration(), section.places()).stream()))
+                        .toList();
+    }
+}

@@ -36,7 +36,7 @@ public final class LocalExplorer implements AutoCloseable {
     private final Path folder;
     private final MemoryPool memory;
     private final StateSpaces spaces;
-private final PartStore parts;
+    private final PartStore parts;
     private @Nullable Workplace workplace;
     private boolean closed;
     private long lastAttempt;
@@ -50,7 +50,7 @@ private final PartStore parts;
         this.folder = folder;
         this.memory = memory;
         this.spaces = spaces;
-this.parts = parts;
+        this.parts = parts;
     }
 
     /** Returns the group of this many threads of this machine. */

@@ -8,7 +8,13 @@ import org.reachline.platform.store.Fingerprints;
 public record PackedPart(PartName name, byte[] bytes) {
     static PackedPart of(GraphPart part) {
         byte[] bytes = part.toBytes();
-        return new PackedPart(new PartName(digestOf(bytes), part.configuration(), part.states(), part.markings().keys().widths()), bytes);
+        return new PackedPart(
+                new PartName(
+                        digestOf(bytes),
+                        part.configuration(),
+                        part.states(),
+                        part.markings().keys().widths()),
+                bytes);
     }
 
     /** Returns the part, unless the bytes are not those that the name stands for. */

@@ -22,7 +22,7 @@ class PartCutterTest {
         Set<List<Integer>> given = new LinkedHashSet<>();
         for (int index = 0; index < 5_000; index++) {
             // Later markings need wider keys, up to the largest number of tokens.
-            int most = index == 4_999 ? Integer.MAX_VALUE : 1 << index / 200;
+            int most = index == 4_999 ? Integer.MAX_VALUE : 1 << (index / 200);
             given.add(List.of(index % 2, most, random.nextInt(most), 0, random.nextInt(most), random.nextInt(2)));
         }
 

@@ -1,5 +1,6 @@
 package org.reachline.catalog.leftover;
 
+import com.google.common.util.concurrent.MoreExecutors;
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.IOException;
 import java.time.Duration;
@@ -85,7 +86,9 @@ public final class LeftoverExchange implements Leftovers, AutoCloseable {
                     copies.nodes(),
                     failover
                             ? _ -> FAILOVER_PATIENCE
-                            : node -> members.contains(node) ? MEMBER_PATIENCE : FORMER_PATIENCE);
+                            : node -> members.stream().map(Peer::name).anyMatch(node.name()::equals)
+                                    ? MEMBER_PATIENCE
+                                    : FORMER_PATIENCE);
             collector.mergeWaiting();
             tried.complete(null);
             collector.mergeUntilLeadEnds();
@@ -98,11 +101,12 @@ public final class LeftoverExchange implements Leftovers, AutoCloseable {
         return offers.leftovers();
     }
 
+    /** Waits a little for a deletion that is under way, since the folder may be used again at once. */
     @Override
     public void close() {
         closed.countDown();
         calls.shutdown();
-        reads.shutdown();
+        MoreExecutors.shutdownAndAwaitTermination(reads, Duration.ofSeconds(4));
     }
 
     private CompletableFuture<Object> answer(byte[] bytes) {

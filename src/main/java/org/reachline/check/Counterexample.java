@@ -61,6 +61,11 @@ public record Counterexample(
         return kind == Kind.PROPERTY && Allowance.NO_TIME_LOCK.word().equals(property);
     }
 
+    /** Whether the last step loses a required event. */
+    public boolean endsInLostEvent() {
+        return kind == Kind.PROPERTY && Allowance.NO_EVENT_LOST.word().equals(property);
+    }
+
     /** Whether it is about one of the model's own properties, which fail in the whole graph and not in a configuration. */
     public boolean concernsOwnProperty() {
         return kind == Kind.PROPERTY

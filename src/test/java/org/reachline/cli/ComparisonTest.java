@@ -193,6 +193,20 @@ final class ComparisonTest {
     }
 
     @Test
+    void anEventThatIsNoLongerRequiredIsNotCalledFixed() throws IOException {
+        String old = """
+                module Lamp { output event on_off = blink  place lit = 1  transition blink : lit[1, inf] -> lit }
+                module Deaf { input required event call }
+                configuration A { instance lamp : Lamp  instance deaf : Deaf  connect lamp.on_off -> deaf.call }
+                """;
+
+        assertThat(compare(old, old.replace("required ", "")).weakened())
+                .containsExactly("required event deaf.call is gone in A", "required event call is gone in module Deaf");
+        assertThat(compare(old, old.replace("required ", "")).fixed()).isEmpty();
+        check(old, old, "--new-only").expect(0);
+    }
+
+    @Test
     void deletingAnInvariantThatTheRevisionBreaksIsNoPass() throws IOException {
         String old = PARTS + "configuration A { instance m : Belt  invariant one : m.a + m.b <= 1 }";
         String broken = old.replace("a = 1", "a = 2");

@@ -78,6 +78,18 @@ final class Obligations {
                 }));
     }
 
+    /** One for each instance that must act on an event. */
+    Stream<Obligation> requiredEvents() {
+        return side.parsed.requiredEvents().stream().map(event -> {
+            String net = side.nets().get(event.configuration()).name();
+            return new Obligation(
+                    event.input(),
+                    event.input() + " at " + event.receiver(),
+                    net,
+                    new Finding(Counterexample.Kind.PROPERTY, Allowance.NO_EVENT_LOST.word(), null, net));
+        });
+    }
+
     /** What each module, used or not, demands of its instances. It is all that a new instance is held to. */
     Stream<Obligation> ofModules() {
         return editedModules.stream()

@@ -6,14 +6,17 @@ import com.google.common.collect.Lists;
 import com.google.common.collect.Streams;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.reachline.check.PropertyResult;
 import org.reachline.check.Result;
 import org.reachline.check.Undecided;
 import org.reachline.model.Claim;
@@ -43,6 +46,7 @@ final class Conclusion {
     private final Map<Integer, List<Integer>> sampledCycles = new HashMap<>();
 
     private final OpenFaults faults;
+    private final LostEvents lostEvents;
     private final CrowdedPaths crowded;
     private final List<Witness> reported = new ArrayList<>();
     private final List<UndecidedProperty> doubts = new ArrayList<>();
@@ -56,6 +60,7 @@ final class Conclusion {
         this.answers = answers;
 
         faults = new OpenFaults(parsed, agenda.traces());
+        lostEvents = new LostEvents(parsed, agenda, answers);
         crowded = new CrowdedPaths(agenda, answers);
         List<Claim> claims = Lists.transform(parsed.properties(), Property::claim);
         List<Verdict> known = agenda.isQuery() ? List.of() : agenda.verdicts(answers);
@@ -104,6 +109,7 @@ final class Conclusion {
         return Streams.concat(
                         faults.questions(doubts, agenda.groups(), entries).stream(),
                         Stream.ofNullable(dropped).flatMap(claims -> claims.question().stream()),
+                        lostEvents.questions().stream(),
                         crowded.questions(reported).stream())
                 .toList();
     }
@@ -123,8 +129,9 @@ final class Conclusion {
                 .toList();
         List<Verdict> own = dropped == null ? agenda.verdicts(answers) : dropped.verdicts();
         List<Undecided> undecided = new ArrayList<>();
-        faults.remaining()
-                .forEach((doubt, cause) -> doubt.unlessRuled(parsed, cause).ifPresent(undecided::add));
+        Map<UndecidedProperty, String> remaining = new LinkedHashMap<>(faults.remaining());
+        remaining.putAll(lostEvents.remaining());
+        remaining.forEach((doubt, cause) -> doubt.unlessRuled(parsed, cause).ifPresent(undecided::add));
         for (int index = 0; index < parsed.properties().size(); index++) {
             if (own.get(index).equals(Verdict.UNDECIDED)) {
                 Property property = parsed.properties().get(index);
@@ -142,13 +149,8 @@ final class Conclusion {
         CycleSample cycles = index -> faults.cycleIn(index).or(() -> Optional.ofNullable(sampledCycles.get(index)));
         TraceRoom room = new TraceRoom();
         OwnProperties ownProperties = new OwnProperties(parsed, own, room);
+        Supplier<List<PropertyResult>> losses = lostEvents.failures(room);
         return new Verdicts(parsed, answers, agenda.counterexamples(found, room), ownProperties)
-                .result(
-                        label,
-                        work,
-                        properties,
-                        cycles,
-                        List.copyOf(faults.remaining().keySet()),
-                        undecided);
+                .result(label, work, properties, cycles, losses.get(), List.copyOf(remaining.keySet()), undecided);
     }
 }

@@ -104,7 +104,7 @@ final class Counterexamples {
                 : "";
     }
 
-    private Trace traceTo(int entry) {
+    Trace traceTo(int entry) {
         Deque<Integer> unknown = new ArrayDeque<>();
         int known = entry;
         while (!tracesToEntries.containsKey(known)) {

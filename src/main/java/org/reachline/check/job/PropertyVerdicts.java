@@ -37,13 +37,17 @@ record PropertyVerdicts(
             "time can stop for good in %s: steps without a delay go on for ever, so no timer runs out and what would follow is not checked";
 
     /** Leaves out a property that is not known to hold or to fail. */
-    List<PropertyResult> judge(List<Warning> warnings, List<UndecidedProperty> doubts) {
+    List<PropertyResult> judge(
+            List<Warning> warnings, List<PropertyResult> lostEvents, List<UndecidedProperty> doubts) {
         Map<Allowance, List<PropertyResult>> failures = new LinkedHashMap<>();
         failures.put(Allowance.NO_STANDSTILL, failuresAt(Goal.Kind.STANDSTILL, Allowance.NO_STANDSTILL, STANDSTILL));
         failures.put(Allowance.KEEP_ALL_LOSES_NOTHING, keepLosses());
         failures.put(Allowance.NO_INVARIANT_DROPPED, droppedInvariants());
         failures.put(Allowance.EVERY_TARGET_ENTERED, unenteredTargets());
         failures.put(Allowance.NO_TIME_LOCK, failuresAt(Goal.Kind.TIME_LOCK, Allowance.NO_TIME_LOCK, TIME_LOCK));
+        if (!parsed.requiredEvents().isEmpty()) {
+            failures.put(Allowance.NO_EVENT_LOST, inEachConfiguration(Allowance.NO_EVENT_LOST, lostEvents.stream()));
+        }
         failures.keySet().removeIf(parsed.findingRules()::allows);
         parsed.findingRules().denied().forEach(kind -> failures.put(kind, denied(kind, warnings)));
         doubts.forEach(doubt -> failures.remove(doubt.what(), List.of()));

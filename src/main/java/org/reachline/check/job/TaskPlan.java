@@ -132,6 +132,11 @@ final class TaskPlan {
                 new PartClaims(asking, List.of()));
     }
 
+    /** Returns a part that seeks only the invariants of another model, which has the same configurations and switches. */
+    ModelPart cutForInvariants(Model asking, Set<Integer> entries) {
+        return ModelPart.cut(asking, groups, entries, null, _ -> false, _ -> true, new PartClaims(asking, List.of()));
+    }
+
     WantedPaths pathsTo(Set<Goal> goals) {
         return new WantedPaths(model, goals);
     }
@@ -214,6 +219,12 @@ final class TaskPlan {
     /** Returns routes to some confirmed entries. */
     Routes routesTo(Collection<Integer> entries) {
         return confirmations.routesTo(entries);
+    }
+
+    /** Replays and names the route to a confirmed entry. */
+    Trace traceTo(int entry) {
+        return new Counterexamples(new Witnesses(model, interpreter), properties, routesTo(List.of(entry)))
+                .traceTo(entry);
     }
 
     /** Takes another path to an exit. */

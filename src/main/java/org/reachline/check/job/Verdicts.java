@@ -13,6 +13,7 @@ import java.util.Objects;
 import java.util.stream.Stream;
 import org.reachline.check.ConfigurationResult;
 import org.reachline.check.Counterexample;
+import org.reachline.check.PropertyResult;
 import org.reachline.check.Result;
 import org.reachline.check.Reuse;
 import org.reachline.check.Undecided;
@@ -75,6 +76,7 @@ final class Verdicts {
             Work work,
             BuiltInProperties properties,
             CycleSample cycles,
+            List<PropertyResult> lostEvents,
             List<UndecidedProperty> doubts,
             List<Undecided> undecided) {
         // The replays may have used up the time, and the verdicts cannot be given without the warnings.
@@ -96,7 +98,7 @@ final class Verdicts {
                 configurations,
                 Stream.concat(
                                 new PropertyVerdicts(parsed, properties, shares, counterexamples)
-                                        .judge(warnings, doubts).stream(),
+                                        .judge(warnings, lostEvents, doubts).stream(),
                                 own.results().stream())
                         .toList(),
                 Stream.concat(Undecided.ofQuery(parsed.properties()), undecided.stream())

@@ -40,6 +40,10 @@ public final class Endings {
         if (counterexample.concernsOwnProperty()) {
             return whereItEnds(model, counterexample, end);
         }
+        if (counterexample.endsInLostEvent()) {
+            return List.of(
+                    "the last step loses the event, and leads to " + Wording.some(Markings.describe(model, end)));
+        }
         if (counterexample.endsInStandstill()) {
             return waits(model, end);
         }

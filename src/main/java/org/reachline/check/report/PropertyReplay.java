@@ -22,7 +22,7 @@ import org.reachline.semantics.interpreter.StandstillSearch;
 import org.reachline.semantics.interpreter.TimeLockSearch;
 
 /**
- * What a trace that has been played shows about a property that speaks of the paths from a state.
+ * What a trace that has been played shows about a property that its last state does not decide.
  *
  * @param fault why it does not show what it claims, or null
  * @param confirmed false if it has a fault, or if the claim rests on more states than could be listed
@@ -35,7 +35,10 @@ public record PropertyReplay(@Nullable String fault, boolean confirmed) {
     private static final PropertyReplay UNCONFIRMED = new PropertyReplay(null, false);
 
     static boolean appliesTo(Counterexample claim) {
-        return claim.concernsOwnProperty() || claim.endsInStandstill() || claim.endsInTimeLock();
+        return claim.concernsOwnProperty()
+                || claim.endsInStandstill()
+                || claim.endsInTimeLock()
+                || claim.endsInLostEvent();
     }
 
     /** Takes any counterexample, and where its playback has ended. */
@@ -48,6 +51,13 @@ public record PropertyReplay(@Nullable String fault, boolean confirmed) {
         }
         if (claim.concernsOwnProperty()) {
             return ofOwn(parsed, claim, end.moves());
+        }
+        if (claim.endsInLostEvent()) {
+            boolean loses = !end.moves().isEmpty()
+                    && parsed.requiredEvents().stream()
+                            .anyMatch(event -> event.isLostBy(
+                                    end.state().configuration(), end.moves().getLast()));
+            return loses ? CONFIRMED : refuted("the last entry loses no required event");
         }
         return NoVerdictException.unlessOverBudget(() -> claim.endsInTimeLock()
                         ? ofTimeLock(parsed.model(), end.state())

@@ -177,6 +177,7 @@ public final class ModelReader {
         return new ParsedModel(
                 model,
                 builder.openInputs(),
+                builder.requiredEvents(),
                 builder.droppedInvariants(),
                 builder.bases(),
                 builder.findingRules(),

@@ -7,6 +7,7 @@ import org.reachline.model.Property;
 import org.reachline.model.language.text.DroppedInvariant;
 import org.reachline.model.language.text.FindingRules;
 import org.reachline.model.language.text.OpenInput;
+import org.reachline.model.language.text.RequiredEvent;
 
 /**
  * A model, with what only its text shows.
@@ -16,12 +17,14 @@ import org.reachline.model.language.text.OpenInput;
 public record ParsedModel(
         Model model,
         List<OpenInput> openInputs,
+        List<RequiredEvent> requiredEvents,
         List<DroppedInvariant> droppedInvariants,
         Map<String, String> bases,
         FindingRules findingRules,
         List<Property> properties) {
     public ParsedModel {
         openInputs = List.copyOf(openInputs);
+        requiredEvents = List.copyOf(requiredEvents);
         droppedInvariants = List.copyOf(droppedInvariants);
         bases = Map.copyOf(bases);
     }
@@ -32,6 +35,6 @@ public record ParsedModel(
     }
 
     public ParsedModel(Model model, List<Property> properties) {
-        this(model, List.of(), List.of(), Map.of(), FindingRules.DEFAULT, properties);
+        this(model, List.of(), List.of(), List.of(), Map.of(), FindingRules.DEFAULT, properties);
     }
 }

@@ -20,8 +20,8 @@ public sealed interface Member {
     /** A number that each instance supplies. */
     record Parameter(Name name) implements Named {}
 
-    /** An input port. */
-    record Input(Name name, Signal signal) implements Named {}
+    /** An input port. Only an event can be required. */
+    record Input(Name name, Signal signal, boolean required) implements Named {}
 
     /** An output port. */
     sealed interface Output extends Named {

@@ -2,6 +2,7 @@ package org.reachline.model.language.syntax;
 
 import java.util.ArrayList;
 import java.util.List;
+import org.reachline.model.language.diagnostic.ModelException;
 
 /** Parses what stands between the braces of a module or configuration. */
 record MemberParser(Tokens tokens) {
@@ -47,8 +48,13 @@ record MemberParser(Tokens tokens) {
     }
 
     private List<Member> inputs() {
+        boolean required = tokens.accept("required");
+        if (required && tokens.at("condition")) {
+            throw new ModelException(
+                    tokens.location(), "only an event can be 'required', since a condition is never lost");
+        }
         Member.Signal signal = signal();
-        return tokens.separated(",", () -> new Member.Input(tokens.name(), signal));
+        return tokens.separated(",", () -> new Member.Input(tokens.name(), signal, required));
     }
 
     private Member output() {

@@ -46,7 +46,9 @@ final class MemberText {
         return switch (member) {
             case Member.Parameter(Name name) -> Map.entry("parameter " + local(name), "");
             case Member.Input input ->
-                Map.entry("input " + word(input.signal()) + " " + input.name().text(), "");
+                Map.entry(
+                        "input " + word(input.signal()) + " " + input.name().text(),
+                        input.required() ? " (required)" : "");
             case Member.EventOutput output ->
                 Map.entry("output event " + output.name().text(), " = " + sorted(output.sources(), this::path, " or "));
             case Member.ConditionOutput output ->

@@ -34,7 +34,9 @@ public final class ModelBuilder {
     /** For each configuration. */
     private final List<Signals> wirings = new ArrayList<>();
 
+    private final List<RequiredEvent> requiredEvents = new ArrayList<>();
     private final LimitedTotal budget = new LimitedTotal(Limit.ELEMENTS);
+    private final EventReceivers receivers = new EventReceivers(budget);
 
     public void add(Declaration declaration) {
         switch (declaration) {
@@ -65,6 +67,7 @@ public final class ModelBuilder {
             InstanceScope root = new InstanceScope(modules, block, budget);
             Signals signals = new Signals(root, budget);
             openInputs.addAll(signals.openInputs(nets.size()));
+            requiredEvents.addAll(receivers.in(nets.size(), root, signals));
             roots.declare(block.name, root);
             wirings.add(signals);
             nets.add(new Flattener(root, signals).flatten());
@@ -84,6 +87,10 @@ public final class ModelBuilder {
 
     public List<OpenInput> openInputs() {
         return openInputs;
+    }
+
+    public List<RequiredEvent> requiredEvents() {
+        return requiredEvents;
     }
 
     public List<DroppedInvariant> droppedInvariants() {

@@ -49,6 +49,10 @@ public final class ModuleDemands {
                 String meaning = path + text.of(member).getValue();
                 size.spend(1 + MemberBlock.elementsIn(meaning), invariant.name().location());
                 demands.add(new Demand("invariant " + path + invariant.name().text(), meaning));
+            } else if (member instanceof Member.Input input && input.required()) {
+                String title = "required event " + path + input.name().text();
+                size.spend(1 + MemberBlock.elementsIn(title), input.name().location());
+                demands.add(new Demand(title, title));
             } else if (member instanceof Member.Instance instance) {
                 List<String> given =
                         instance.arguments().stream().map(text::number).toList();

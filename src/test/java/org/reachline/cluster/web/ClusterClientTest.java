@@ -42,6 +42,7 @@ import org.reachline.model.task.CheckOptions;
 import org.reachline.platform.transport.Credentials;
 import org.reachline.platform.transport.Peer;
 import org.reachline.testing.Models;
+import org.reachline.testing.ReservedPorts;
 
 class ClusterClientTest {
     private static final Credentials CREDENTIALS = Credentials.generate();
@@ -301,10 +302,8 @@ class ClusterClientTest {
         return new ServerSocket(0, 8, InetAddress.getLoopbackAddress());
     }
 
-    private static int closedPort() throws IOException {
-        try (ServerSocket socket = listen()) {
-            return socket.getLocalPort();
-        }
+    private static int closedPort() {
+        return ReservedPorts.take(1);
     }
 
     private static ClusterClient client(Credentials credentials, LongSupplier nanoClock, int... apiPorts) {

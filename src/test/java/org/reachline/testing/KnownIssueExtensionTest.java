@@ -53,7 +53,7 @@ class KnownIssueExtensionTest {
         noMethods()
                 .that()
                 .areDeclaredInClassesThat()
-                .haveNameNotMatching(".*\\.(catalog\\..*|PnmlTest|ReleasedPassesTest)")
+                .haveNameNotMatching(".*\\.(catalog\\..*|PnmlTest)")
                 .should()
                 .beAnnotatedWith(ExpectedToFail.class)
                 .because("@KnownIssue names the failure to expect")

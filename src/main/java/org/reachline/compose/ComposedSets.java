@@ -1,5 +1,7 @@
 package org.reachline.compose;
 
+import org.reachline.property.MoveFilter;
+import java.util.function.Function;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Lists;
@@ -34,10 +36,11 @@ import org.reachline.semantics.interpreter.Interpreter;
 
 /** A task's sets of reachable states as diagrams. They last as long as the task's forest. */
 final class ComposedSets implements ReachableSets {
-    private final SymbolicTask task;
+    final SymbolicTask task;
+    final EdgePreimages preimages;
+    final SetPaths paths;
+
     private final Forest forest;
-    private final EdgePreimages preimages;
-    private final SetPaths paths;
     private final Map<Integer, TaskSet> sets = new HashMap<>();
 
     ComposedSets(SymbolicTask task, Reachability reachability, CompositionTuning tuning) {
@@ -57,20 +60,19 @@ final class ComposedSets implements ReachableSets {
                         new TaskSet(
                                 task, mode -> satisfying(mode, preimages.states.in(mode), formulas.get(mode.index())));
                     case SetOperation.Fires(List<List<Integer>> transitions) ->
-                        preimages.statesWaitingInto(mode -> firing(mode, transitions.get(mode.index())));
+                        preimages.statesWaitingInto(mode -> preimages.firing(mode, preimages.moments.in(mode), transitions.get(mode.index())));
                     case SetOperation.AtRest() -> preimages.statesWaitingInto(this::resting);
                     case SetOperation.Intersection(int left, int right) -> combine(left, right, forest::intersection);
                     case SetOperation.Union(int left, int right) -> combine(left, right, forest::union);
                     case SetOperation.Difference(int left, int right) -> combine(left, right, forest::difference);
-                    case SetOperation.Predecessors(int targets) -> preimages.predecessors(get(targets));
-                    case SetOperation.ProgressPredecessors(int targets) -> progressingInto(get(targets));
+                    case SetOperation.Predecessors(int targets, MoveFilter moves) -> taking(moves, taken -> taken.predecessors(get(targets)));
                     case SetOperation.TimeLocked(int among) ->
                         new TaskSet(task, mode -> timeLocked(mode, get(among).in(mode)));
                     case SetOperation.Frozen(int among) ->
                         new TaskSet(task, mode -> frozen(mode, get(among).in(mode)));
                     case SetOperation.EndlessSteps(int within) -> preimages.endlessSteps(get(within));
-                    case SetOperation.SomePath(int through, int goal) -> preimages.somePath(get(through), get(goal));
-                    case SetOperation.EveryPath(int through, int goal) -> preimages.everyPath(get(through), get(goal));
+                    case SetOperation.SomePath(int through, int goal, MoveFilter moves) -> taking(moves, taken -> taken.somePath(get(through), get(goal)));
+                    case SetOperation.EveryPath(int through, int goal, MoveFilter moves) -> taking(moves, taken -> taken.everyPath(get(through), get(goal)));
                 });
         forest.tidy();
     }
@@ -103,18 +105,23 @@ final class ComposedSets implements ReachableSets {
     }
 
     @Override
-    public boolean anyCandidate(Interpreter interpreter, State source, int set, Predicate<Edge> wanted) {
-        return paths.anyCandidate(source, (mode, _) -> get(set).in(mode), wanted);
+    public boolean anyCandidate(Interpreter interpreter, State source, int set, MoveFilter moves, Predicate<Edge> wanted) {
+        return paths.anyCandidate(source, moves, (mode, _) -> get(set).in(mode), wanted);
     }
 
     @Override
-    public Optional<List<Move>> path(State start, int through, int goal) {
-        return paths.find(start, get(through), get(goal));
+    public Optional<List<Move>> path(State start, int through, int goal, MoveFilter moves) {
+        return paths.find(start, get(through), get(goal), moves);
     }
 
     @Override
-    public Stays stays(int set) {
-        return new TimeLayers(get(set));
+    public LongestStays longestStays(int set, MoveFilter moves) {
+        return new LongestLayers(this, get(set), moves);
+    }
+
+    @Override
+    public Stays shortestStays(int set, MoveFilter moves) {
+        return new ShortestLayers(this, get(set), moves);
     }
 
     /** Returns a witness for each of some configurations that has a time lock. {@code known} gets them first, without paths. */
@@ -172,13 +179,6 @@ final class ComposedSets implements ReachableSets {
         };
     }
 
-    private int firing(SymbolicConfiguration mode, List<Integer> transitions) {
-        try (Relations scratch = new Relations(forest)) {
-            Relation steps = LabelledPaths.of(mode.dynamics().step(), transitions, scratch);
-            return task.images.image(preimages.moments.in(mode), scratch.test(steps, (_, value) -> value));
-        }
-    }
-
     /** Returns the last moments of the states at rest. Without clocks, a moment is settled even if a step is due. */
     private int resting(SymbolicConfiguration mode) {
         int settled = task.settled(mode, preimages.moments.in(mode));
@@ -220,12 +220,10 @@ final class ComposedSets implements ReachableSets {
                 .anyMatch(place -> local.marking()[place] > 0 && local.clocks()[place] < stops[places.get(place)]);
     }
 
-    private TaskSet progressingInto(TaskSet targets) {
-        TaskSet moments = preimages.moments;
-        return preimages.statesWaitingInto(mode -> forest.union(
-                preimages.steppingInto(mode, moments.in(mode), targets),
-                preimages.unitBefore(
-                        mode, moments.in(mode), preimages.switchingInto(mode, moments.in(mode), targets))));
+    private TaskSet taking(MoveFilter moves, Function<EdgePreimages, TaskSet> search) {
+        try (EdgePreimages taken = preimages.taking(moves)) {
+            return search.apply(taken);
+        }
     }
 
     private TaskSet combine(int left, int right, IntBinaryOperator operator) {
@@ -233,65 +231,11 @@ final class ComposedSets implements ReachableSets {
                 task, mode -> operator.applyAsInt(get(left).in(mode), get(right).in(mode)));
     }
 
-    private TaskSet get(int set) {
+    TaskSet get(int set) {
         return requireNonNull(sets.get(set));
     }
 
-    /** The layer at index k holds the moments from which more than k units can pass before a set is left. */
-    private final class TimeLayers implements Stays {
-        private final TaskSet states;
-        private final List<TaskSet> layers = new ArrayList<>();
-
-        TimeLayers(TaskSet states) {
-            this.states = states;
-            try (TaskSet inside = preimages.waitingFrom(states)) {
-                for (TaskSet last = inside; !last.isEmpty(); last = layers.getLast()) {
-                    TaskSet shorter = last;
-                    layers.add(
-                            new TaskSet(task, mode -> preimages.unitBefore(mode, shorter.in(mode), shorter.in(mode))));
-                    preimages.closeUnderActions(layers.getLast(), shorter, states);
-                }
-            }
-        }
-
-        @Override
-        public long longest(int subset) {
-            return layersWith(layer -> layer.meets(get(subset)));
-        }
-
-        @Override
-        public void computeLasting(int lasting, long time) {
-            TaskSet layer = layers.get((int) Math.min(time, layers.size()) - 1);
-            sets.put(lasting, new TaskSet(task, mode -> forest.intersection(states.in(mode), layer.in(mode))));
-        }
-
-        @Override
-        public long[] from(List<State> asked) {
-            return asked.stream()
-                    .mapToLong(state -> states.contains(state) ? layersWith(layer -> layer.contains(state)) : 0)
-                    .toArray();
-        }
-
-        @Override
-        public boolean anyCandidate(Interpreter interpreter, State source, long time, Predicate<Edge> wanted) {
-            return paths.anyCandidate(
-                    source,
-                    (mode, delay) -> delay >= time
-                            ? preimages.states.in(mode)
-                            : forest.intersection(
-                                    states.in(mode),
-                                    layers.get((int) (time - delay) - 1).in(mode)),
-                    wanted);
-        }
-
-        @Override
-        public void close() {
-            layers.forEach(TaskSet::close);
-        }
-
-        /** Each layer lies within those before it, so those that pass the test come first. */
-        private int layersWith(Predicate<TaskSet> test) {
-            return -1 - Collections.binarySearch(Lists.transform(layers, layer -> test.test(layer) ? -1 : 1), 0);
-        }
+    void put(int set, TaskSet states) {
+        sets.put(set, states);
     }
 }

@@ -1,5 +1,10 @@
 package org.reachline.compose;
 
+import org.reachline.property.MoveFilter;
+import java.util.List;
+import org.reachline.compose.diagram.LabelledPaths;
+import org.reachline.compose.diagram.Relation;
+import org.reachline.compose.diagram.Relations;
 import java.util.function.ToIntBiFunction;
 import java.util.function.ToIntFunction;
 import org.reachline.compose.diagram.BackwardTimeSaturation;
@@ -9,18 +14,46 @@ import org.reachline.compose.diagram.Forest;
  * Follows a task's edges backward. An edge is a wait and then an <em>action</em>, a step or a switch; only the targets
  * of actions are states. Every method that returns a {@link TaskSet} makes a new one, and may tidy the forest.
  */
-final class EdgePreimages {
+final class EdgePreimages implements AutoCloseable {
     final TaskSet moments;
     final TaskSet states;
 
     private final SymbolicTask task;
     private final Forest forest;
+    private final FilteredActions actions;
 
     EdgePreimages(SymbolicTask task, Reachability reachability) {
         this.task = task;
         forest = task.forest;
         moments = new TaskSet(task, reachability::moments);
         states = new TaskSet(task, reachability::states);
+        actions = new FilteredActions(task, MoveFilter.ALL);
+    }
+
+    private EdgePreimages(EdgePreimages all, MoveFilter filter) {
+        task = all.task;
+        forest = all.forest;
+        moments = all.moments;
+        states = all.states;
+        actions = new FilteredActions(task, filter);
+    }
+
+    /** Returns one that follows only the actions of a filter, until it is closed. */
+    EdgePreimages taking(MoveFilter filter) {
+        return new EdgePreimages(this, filter);
+    }
+
+    @Override
+    public void close() {
+        actions.close();
+    }
+
+    /** Returns those of some moments that have a step with one of some transitions, whatever the filter. */
+    int firing(SymbolicConfiguration mode, int among, List<Integer> transitions) {
+        try (Relations scratch = new Relations(forest)) {
+            Relation steps = LabelledPaths.of(mode.dynamics().step(), transitions, scratch);
+            return task.images.image(among, scratch.test(steps, (_, value) -> value));
+        }
     }
 
     /** Returns the states that wait into some moments, or are among them. */
@@ -55,13 +88,13 @@ final class EdgePreimages {
     }
 
     int steppingInto(SymbolicConfiguration mode, int among, TaskSet targets) {
-        return task.images.sources(among, mode.dynamics().step(), targets.in(mode));
+        return task.images.sources(among, actions.step(mode), targets.in(mode));
     }
 
     int switchingInto(SymbolicConfiguration mode, int among, TaskSet targets) {
         int sources = Forest.EMPTY;
         for (SymbolicSwitch passage : task.leaving(mode)) {
-            if (passage.carry().isPresent()) {
+            if (passage.carry().isPresent() && actions.filter.takesSwitch(passage.index())) {
                 sources = forest.union(sources, task.uncross(passage, among, targets.in(passage.target())));
             }
         }
@@ -69,7 +102,15 @@ final class EdgePreimages {
     }
 
     TaskSet predecessors(TaskSet targets) {
-        return statesWaitingInto(mode -> actingInto(mode, moments.in(mode), targets));
+        return statesWaitingInto(mode -> {
+            int all = moments.in(mode);
+            return switch (actions.filter.delay()) {
+                case ANY -> actingInto(mode, all, targets);
+                case BEFORE_SWITCHES ->
+                    forest.union(steppingInto(mode, all, targets), unitBefore(mode, all, switchingInto(mode, all, targets)));
+                case BEFORE_ALL -> unitBefore(mode, all, actingInto(mode, all, targets));
+            };
+        });
     }
 
     /**
@@ -90,11 +131,10 @@ final class EdgePreimages {
             })) {
                 addAll(
                         leading,
-                        mode -> new BackwardTimeSaturation(forest, mode.backward())
+                        mode -> new BackwardTimeSaturation(forest, actions.backward(mode))
                                 .close(
                                         safe.in(mode),
-                                        forest.intersection(safe.in(mode), leading.in(mode)),
-                                        mode.dynamics().tick()));
+                                        forest.intersection(safe.in(mode), leading.in(mode)), actions.tick(mode)));
                 addAll(found, mode -> forest.intersection(through.in(mode), leading.in(mode)));
             }
         }
@@ -140,7 +180,7 @@ final class EdgePreimages {
 
     /** Adds states that step into a set with no wait. Steps may leave {@code through}, so it can miss some. */
     private void saturate(SymbolicConfiguration mode, int through, TaskSet set) {
-        set.add(mode, mode.backward().close(forest.union(through, set.in(mode)), set.in(mode)));
+        set.add(mode, actions.backward(mode).close(forest.union(through, set.in(mode)), set.in(mode)));
     }
 
     /** Returns whether the set grew. {@code more} may tidy the forest. */

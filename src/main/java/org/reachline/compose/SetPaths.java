@@ -1,5 +1,6 @@
 package org.reachline.compose;
 
+import org.reachline.property.MoveFilter;
 import com.google.common.math.LongMath;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -41,65 +42,80 @@ final class SetPaths {
         interpreter = new Interpreter(task.model);
     }
 
-    Optional<List<Move>> find(State start, TaskSet through, TaskSet goal) {
-        boolean guided = through == preimages.states
+    Optional<List<Move>> find(State start, TaskSet through, TaskSet goal, MoveFilter moves) {
+        boolean guided = through == preimages.states && moves.equals(MoveFilter.ALL)
                 && task.entries.size() == 1
                 && start.equals(State.declared(task.model, task.entries.getFirst()));
         List<TaskSet> rings = new ArrayList<>(List.of(new TaskSet(task, goal::in)));
         try {
-            widen(rings, start, through, RING_WORK_FACTOR * tuning.nearWitnessWork());
+            widen(rings, start, through, moves, RING_WORK_FACTOR * tuning.nearWitnessWork());
             if (rings.getLast().contains(start)) {
-                return Optional.of(throughRings(start, rings));
+                return Optional.of(throughRings(start, rings, moves));
             }
             if (guided) {
                 return Optional.of(fromAnEntry(goal, new Goal(Goal.Kind.INVARIANT, start.configuration(), 0)))
                         .filter(found -> !found.traceLeftOut())
                         .map(Witness::moves);
             }
-            return tuning.tracesOnSets() ? task.traced(() -> inTurns(start, through, goal, rings)) : Optional.empty();
+            return tuning.tracesOnSets() ? task.traced(() -> inTurns(start, through, goal, moves, rings)) : Optional.empty();
         } finally {
             rings.forEach(TaskSet::close);
         }
     }
 
     /** Each guided search begins anew, so that the rings have all the memory. It keeps to states that lead to the goal. */
-    private Optional<List<Move>> inTurns(State start, TaskSet through, TaskSet goal, List<TaskSet> rings) {
-        try (TaskSet leading = preimages.somePath(through, goal)) {
+    private Optional<List<Move>> inTurns(State start, TaskSet through, TaskSet goal, MoveFilter moves, List<TaskSet> rings) {
+        try (EdgePreimages taken = preimages.taking(moves); TaskSet leading = taken.somePath(through, goal)) {
             for (long turn = tuning.guidedWitnessWork();
                     rings.size() <= Witness.MAX_MOVES;
                     turn = LongMath.saturatedMultiply(turn + 1, ComposedWitnessSearch.TURN_GROWTH)) {
-                Optional<List<Move>> path = ConfinedPaths.find(task, start, leading, goal, turn);
+                Optional<List<Move>> path = ConfinedPaths.find(task, start, leading, goal, turn).filter(found -> takesAll(moves, start, found));
                 if (path.isPresent()) {
                     return path;
                 }
-                widen(rings, start, through, turn);
+                widen(rings, start, through, moves, turn);
                 if (rings.getLast().contains(start)) {
-                    return Optional.of(throughRings(start, rings));
+                    return Optional.of(throughRings(start, rings, moves));
                 }
             }
             return Optional.empty();
         }
     }
 
-    private void widen(List<TaskSet> rings, State start, TaskSet through, long work) {
+    private boolean takesAll(MoveFilter moves, State start, List<Move> path) {
+        int configuration = start.configuration();
+        for (Move move : path) {
+            if (!moves.takes(configuration, move)) {
+                return false;
+            }
+            if (move instanceof Move.Reconfigure change) {
+                configuration = task.model.switches().get(change.switchIndex()).target();
+            }
+        }
+        return true;
+    }
+
+    private void widen(List<TaskSet> rings, State start, TaskSet through, MoveFilter moves, long work) {
         if (tuning.tracesOnSets() && work > 0) {
-            task.trace(() -> forest.tryWithin(work, () -> {
-                while (!rings.getLast().contains(start) && rings.size() <= Witness.MAX_MOVES) {
-                    rings.add(widened(rings.getLast(), through));
-                }
-            }));
+            try (EdgePreimages taken = preimages.taking(moves)) {
+                task.trace(() -> forest.tryWithin(work, () -> {
+                    while (!rings.getLast().contains(start) && rings.size() <= Witness.MAX_MOVES) {
+                        rings.add(widened(rings.getLast(), through, taken));
+                    }
+                }));
+            }
         }
     }
 
-    private TaskSet widened(TaskSet ring, TaskSet through) {
-        try (TaskSet before = preimages.predecessors(ring)) {
+    private TaskSet widened(TaskSet ring, TaskSet through, EdgePreimages taken) {
+        try (TaskSet before = taken.predecessors(ring)) {
             return new TaskSet(
                     task, mode -> forest.union(ring.in(mode), forest.intersection(through.in(mode), before.in(mode))));
         }
     }
 
-    private List<Move> throughRings(State start, List<TaskSet> rings) {
-        return descend(start, rings.reversed().subList(1, rings.size()));
+    private List<Move> throughRings(State start, List<TaskSet> rings, MoveFilter moves) {
+        return descend(start, rings.reversed().subList(1, rings.size()), moves);
     }
 
     /**
@@ -128,22 +144,23 @@ final class SetPaths {
                 State last = interpreter
                         .replay(State.declared(task.model, near.entry()), moves)
                         .end();
-                moves.addAll(descend(last, List.of(set)));
+                moves.addAll(descend(last, List.of(set), MoveFilter.ALL));
             }
             return new Witness(goal, near.entry(), moves, near.path());
         }
     }
 
     /** Takes one edge into each of some sets. */
-    private List<Move> descend(State start, List<TaskSet> sets) {
+    private List<Move> descend(State start, List<TaskSet> sets, MoveFilter filter) {
         List<Move> moves = new ArrayList<>();
         State state = start;
         for (TaskSet set : sets) {
             List<Edge> next = new ArrayList<>();
+            int configuration = state.configuration();
             anyCandidate(
-                    state,
+                    state, filter,
                     (mode, _) -> set.in(mode),
-                    edge -> !edge.leadsOutside() && set.contains(edge.target()) && next.add(edge));
+                    edge -> !edge.leadsOutside() && filter.takes(configuration, edge.move()) && set.contains(edge.target()) && next.add(edge));
             moves.add(next.getFirst().move());
             state = next.getFirst().target();
         }
@@ -151,24 +168,28 @@ final class SetPaths {
     }
 
     /**
-     * Shows a test the earliest step into the set for its wait, and then every switch, until it accepts one. The steps
+     * Shows a test the earliest step that a filter takes into the set for its wait, and then every switch, until it accepts one. The steps
      * are taken as a set, since they can be far too many to list.
      */
     boolean anyCandidate(
-            State source, ToIntBiFunction<SymbolicConfiguration, Long> targetsAfter, Predicate<Edge> wanted) {
-        return firstStep(source, targetsAfter)
+            State source, MoveFilter moves, ToIntBiFunction<SymbolicConfiguration, Long> targetsAfter, Predicate<Edge> wanted) {
+        Optional<Move> first;
+        try (FilteredActions actions = new FilteredActions(task, moves)) {
+            first = firstStep(source, actions, targetsAfter);
+        }
+        return first
                         .filter(step -> wanted.test(
                                 new Edge(step, interpreter.follow(source, step).orElseThrow())))
                         .isPresent()
                 || interpreter.anySwitch(source, wanted);
     }
 
-    private Optional<Move> firstStep(State source, ToIntBiFunction<SymbolicConfiguration, Long> targetsAfter) {
+    private Optional<Move> firstStep(State source, FilteredActions actions, ToIntBiFunction<SymbolicConfiguration, Long> targetsAfter) {
         SymbolicConfiguration mode = task.modes.get(source.configuration());
-        Relation step = mode.dynamics().step();
+        Relation step = actions.step(mode);
         int moment = forest.singleton(mode.vectorOf(source));
         for (long delay = 0; moment != Forest.EMPTY; delay++) {
-            int targets = targetsAfter.applyAsInt(mode, delay);
+            int targets = delay == 0 && actions.filter.delay() == MoveFilter.Delay.BEFORE_ALL ? Forest.EMPTY : targetsAfter.applyAsInt(mode, delay);
             if (task.images.sources(moment, step, targets) != Forest.EMPTY) {
                 int[] target = forest.first(forest.intersection(task.images.image(moment, step), targets));
                 return Optional.of(new Move.Fire(delay, RelationImages.labels(step, forest.first(moment), target)));

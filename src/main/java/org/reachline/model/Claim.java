@@ -2,15 +2,23 @@ package org.reachline.model;
 
 import java.util.List;
 
-/** A question about the whole graph that is reachable from a model's initial state. */
+/** A question about the graph that is reachable from a model's initial state. */
 public sealed interface Claim {
+    default ClaimScope scope() {
+        return ClaimScope.WHOLE_GRAPH;
+    }
+
     /** Returns the same claim for a model that has only these configurations, in this order. */
     default Claim select(List<Integer> configurations) {
         return switch (this) {
-            case Holds holds -> new Holds(holds.formula().select(configurations));
+            case Holds holds -> new Holds(holds.formula().select(configurations), scope().select(configurations));
             case LeadsTo leads ->
                 new LeadsTo(
-                        leads.trigger().select(configurations), leads.response().select(configurations), leads.limit());
+                        leads.trigger().select(configurations),
+                        leads.response().select(configurations),
+                        leads.least(),
+                        leads.limit(),
+                        scope().select(configurations));
             case Count count -> new Count(count.formula().select(configurations));
             case Free free ->
                 new Free(
@@ -22,12 +30,27 @@ public sealed interface Claim {
         };
     }
 
-    /** The formula holds in the initial state. */
-    record Holds(StateFormula formula) implements Claim {}
+    /** The formula holds in the initial state. If it is local, it holds in each state in which its configuration is entered. */
+    record Holds(StateFormula formula, ClaimScope scope) implements Claim {
+        public Holds(StateFormula formula) {
+            this(formula, ClaimScope.WHOLE_GRAPH);
+        }
+    }
 
-    /** From every state with the trigger, one with the response comes on every path, after waits of at most {@code limit} in all. */
-    record LeadsTo(StateFormula trigger, StateFormula response, long limit) implements Claim {
+    /**
+     * After the trigger, the response comes on every path, after waits of at least {@code least} and at most {@code limit} in
+     * all. A side that is a {@link StateFormula.Fires} stands for a step that fires it, and any other for a state.
+     *
+     * @param least is {@link #NO_LEAST} unless the trigger is a step
+     */
+    record LeadsTo(StateFormula trigger, StateFormula response, long least, long limit, ClaimScope scope)
+            implements Claim {
+        public static final long NO_LEAST = -1;
         public static final long NO_LIMIT = Long.MAX_VALUE;
+
+        public LeadsTo(StateFormula trigger, StateFormula response, long limit) {
+            this(trigger, response, NO_LEAST, limit, ClaimScope.WHOLE_GRAPH);
+        }
     }
 
     /** Asks how many states satisfy the formula, and for a path to one. It always holds. */

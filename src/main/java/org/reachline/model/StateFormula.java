@@ -1,5 +1,8 @@
 package org.reachline.model;
 
+import java.util.stream.Stream;
+import java.util.Collections;
+import java.util.function.IntPredicate;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -9,6 +12,23 @@ public sealed interface StateFormula {
     /** Returns the formula that every state satisfies. */
     static StateFormula truth() {
         return new And(List.of());
+    }
+
+    /** Returns the formula that holds in those of so many configurations that a test accepts. */
+    static Marking in(int configurations, IntPredicate accepted) {
+        return new Marking(IntStream.range(0, configurations)
+                .mapToObj(index -> accepted.test(index) ? Formula.always() : new Formula.Not(Formula.always()))
+                .toList());
+    }
+
+    /** Returns the formula that holds where a switch is open whose index a test accepts. */
+    static Marking opening(Model model, IntPredicate switches) {
+        return new Marking(model.switchesBySource().stream()
+                .<Formula>map(indexes -> new Formula.Or(indexes.stream()
+                        .filter(switches::test)
+                        .map(index -> model.switches().get(index).guard())
+                        .toList()))
+                .toList());
     }
 
     static StateFormula not(StateFormula operand) {
@@ -66,13 +86,25 @@ public sealed interface StateFormula {
         return not(existsFinally(not(operand)));
     }
 
+    /** Returns this formula and all those inside it. */
+    default Stream<StateFormula> parts() {
+        Stream<StateFormula> operands = switch (this) {
+            case Marking _, Fires _, Deadlock _ -> Stream.of();
+            case Not not -> Stream.of(not.operand());
+            case And and -> and.operands().stream();
+            case ExistsNext next -> Stream.of(next.operand());
+            case ExistsUntil until -> Stream.of(until.through(), until.goal());
+            case AllUntil until -> Stream.of(until.through(), until.goal());
+        };
+        return Stream.concat(Stream.of(this), operands.flatMap(StateFormula::parts));
+    }
+
     /** Returns the same formula for a model that has only these configurations, in this order. */
     default StateFormula select(List<Integer> configurations) {
         return switch (this) {
             case Marking marking ->
                 new Marking(configurations.stream().map(marking.formulas()::get).toList());
-            case Fires fires ->
-                new Fires(configurations.stream().map(fires.transitions()::get).toList());
+            case Fires fires -> fires.select(configurations);
             case Deadlock _ -> this;
             case Not not -> new Not(not.operand().select(configurations));
             case And and ->
@@ -93,7 +125,29 @@ public sealed interface StateFormula {
     record Marking(List<Formula> formulas) implements StateFormula {}
 
     /** An edge from the state fires one of some transitions, which are listed for each configuration. */
-    record Fires(List<List<Integer>> transitions) implements StateFormula {}
+    record Fires(List<List<Integer>> transitions) implements StateFormula {
+        public boolean isEmpty() {
+            return transitions.stream().allMatch(List::isEmpty);
+        }
+
+        /** Whether a move in a configuration is a step with one of the transitions. */
+        public boolean isFiredBy(int configuration, Move move) {
+            return move instanceof Move.Fire step
+                    && !Collections.disjoint(step.transitions(), transitions.get(configuration));
+        }
+
+        /** Keeps the transitions of the configurations that a test accepts. */
+        public Fires onlyIn(IntPredicate configurations) {
+            return new Fires(IntStream.range(0, transitions.size())
+                    .mapToObj(index -> configurations.test(index) ? transitions.get(index) : List.<Integer>of())
+                    .toList());
+        }
+
+        @Override
+        public Fires select(List<Integer> configurations) {
+            return new Fires(configurations.stream().map(transitions::get).toList());
+        }
+    }
 
     /** No edge leaves the state. */
     record Deadlock() implements StateFormula {}

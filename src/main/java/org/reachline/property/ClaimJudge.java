@@ -1,5 +1,9 @@
 package org.reachline.property;
 
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.ListMultimap;
+import java.util.HashMap;
+import java.util.Map;
 import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -20,10 +24,13 @@ public final class ClaimJudge {
     private final Task task;
     private final ReachableSets sets;
     private final Interpreter interpreter;
-    private final State initial;
     private final List<Verdict> verdicts;
-    private final ShortestTraces<Integer> traces = new ShortestTraces<>();
     private final Observer observer;
+    private final ShortestTraces<Integer> traces = new ShortestTraces<>();
+    /** By what they share. */
+    private final ListMultimap<Claim, Claim> unjudgedLocals = ArrayListMultimap.create();
+
+    private final Map<Claim, Verdict> judgedAlongside = new HashMap<>();
     private int lastSet = ReachableSets.ALL;
 
     /** Hears how far the judge has come, on the judge's thread. Each list is a view, which changes as it goes on. */
@@ -43,7 +50,9 @@ public final class ClaimJudge {
         this.sets = sets;
         this.task = task;
         interpreter = new Interpreter(task.model());
-        initial = State.declared(task.model(), task.entries().getFirst());
+        task.claims().stream()
+                .filter(claim -> claim.scope().isLocal())
+                .forEach(claim -> unjudgedLocals.put(SharedCheck.sharedPart(claim), claim));
     }
 
     /** Returns a verdict for each claim, in order. The shortest traces are kept. It blocks while the sets do. */
@@ -103,37 +112,55 @@ public final class ClaimJudge {
     private Verdict judge(int index, Predicate<Verdict> mayTrace) {
         observer.judging(new ClaimAtHand(index + 1, verdicts.size(), null), Collections.unmodifiableList(verdicts));
         Interruption.poll();
+        Claim claim = task.claims().get(index);
+        Verdict known = judgedAlongside.remove(claim);
+        if (known == null) {
+            return judgeAnew(claim, mayTrace);
+        }
+        return known.lacksTrace() && mayTrace.test(known) ? judgeAnew(claim, _ -> true) : known;
+    }
+
+    private Verdict judgeAnew(Claim claim, Predicate<Verdict> mayTrace) {
         try (SetAlgebra algebra = new SetAlgebra(sets, () -> ++lastSet)) {
-            TraceBuilder trace = new TraceBuilder(interpreter, sets, initial, traces, mayTrace);
-            return switch (task.claims().get(index)) {
-                case Claim.Holds holds -> new CtlCheck(algebra, sets, trace).judge(holds.formula());
-                case Claim.LeadsTo leads -> new ResponseCheck(task.model(), algebra, sets, trace).judge(leads);
+            TraceBuilder trace = newTrace(algebra, mayTrace);
+            return switch (claim) {
+                case Claim.Holds _, Claim.LeadsTo _ -> judgeWithFellows(claim, algebra, trace);
                 case Claim.Free free -> new GoalSearch(task, sets).judge(free, algebra, trace);
-                case Claim.Count count -> count(algebra.satisfying(count.formula()), trace);
+                case Claim.Count count ->
+                    count(new FormulaSets(task.model(), claim.scope(), algebra).satisfying(count.formula()), trace);
                 case Claim.Bound bound -> new Verdict(true, BigInteger.valueOf(bound(bound.sums(), algebra)), null);
             };
         }
     }
 
-    private Verdict count(int set, TraceBuilder trace) {
-        BigInteger states = sets.count(set);
-        return states.signum() == 0
-                ? new Verdict(true, states, null)
-                : trace.showing(true, states, () -> trace.goTo(ReachableSets.ALL, set));
+    /** The first claim of a local property also gives the others their verdicts, without traces. */
+    private Verdict judgeWithFellows(Claim claim, SetAlgebra algebra, TraceBuilder trace) {
+        try (SharedCheck check = new SharedCheck(task.model(), claim, sets, algebra)) {
+            for (Claim fellow : unjudgedLocals.removeAll(SharedCheck.sharedPart(claim))) {
+                if (!fellow.equals(claim)) {
+                    Interruption.poll();
+                    judgedAlongside.put(fellow, check.judge(fellow, newTrace(algebra, _ -> false)));
+                }
+            }
+            return check.judge(claim, trace);
+        }
     }
 
-    /** Doubles a value until no state reaches it, and then bisects. */
+    private TraceBuilder newTrace(SetAlgebra algebra, Predicate<Verdict> mayTrace) {
+        return new TraceBuilder(interpreter, sets, algebra, task.entries(), traces, mayTrace);
+    }
+
+    private Verdict count(int set, TraceBuilder trace) {
+        Verdict counted = new Verdict(true, sets.count(set), null);
+        return BigInteger.ZERO.equals(counted.value()) ? counted : trace.showing(counted, () -> trace.reach(set));
+    }
+
     private long bound(List<Formula.Sum> sums, SetAlgebra algebra) {
-        long reached = sums.get(initial.configuration()).value(initial.marking());
-        long stride = 1;
-        while (reaches(sums, reached + stride, algebra)) {
-            reached += stride;
-            stride *= 2;
-        }
-        for (stride /= 2; stride > 0; stride /= 2) {
-            reached += reaches(sums, reached + stride, algebra) ? stride : 0;
-        }
-        return reached;
+        State initial = State.declared(task.model(), task.entries().getFirst());
+        return Bisection.largest(
+                sums.get(initial.configuration()).value(initial.marking()),
+                Long.MAX_VALUE,
+                value -> reaches(sums, value, algebra));
     }
 
     private boolean reaches(List<Formula.Sum> sums, long value, SetAlgebra algebra) {

@@ -1,30 +1,70 @@
 package org.reachline.property;
 
+import org.reachline.model.Claim;
+import org.reachline.model.ClaimScope;
 import org.reachline.model.StateFormula;
 import org.reachline.model.task.Verdict;
 
 /**
- * Judges one CTL formula in the initial state. The trace of a false one follows the paths whose existence makes it
- * false, and ends where the rest of the reason is about one state or about all paths.
+ * Judges one CTL formula. The trace of a false one follows the paths whose existence makes it false, and ends where the rest
+ * of the reason is about one state or about all paths.
  */
 public final class CtlCheck {
+    private final FormulaSets formulas;
     private final SetAlgebra algebra;
-    private final ReachableSets sets;
     private final TraceBuilder trace;
 
-    CtlCheck(SetAlgebra algebra, ReachableSets sets, TraceBuilder trace) {
-        this.algebra = algebra;
-        this.sets = sets;
+    CtlCheck(FormulaSets formulas, TraceBuilder trace) {
+        this.formulas = formulas;
+        algebra = formulas.algebra;
         this.trace = trace;
     }
 
-    Verdict judge(StateFormula formula) {
+    Verdict judge(Claim.Holds claim) {
+        StateFormula formula = claim.formula();
+        if (claim.scope().isLocal()) {
+            return judgeWhereEntered(formula, claim.scope());
+        }
         if (holds(formula)) {
             return new Verdict(true, null, null);
         }
         return hasPath(formula, false)
-                ? trace.showing(false, null, () -> show(formula, false))
+                ? failure(() -> show(formula, false))
                 : new Verdict(false, null, trace.build(() -> {}));
+    }
+
+    /** Steps lead to every state of a configuration from one in which it is entered, so {@code AG} needs no search. */
+    private Verdict judgeWhereEntered(StateFormula formula, ClaimScope scope) {
+        StateFormula forbidden = formula instanceof StateFormula.Not(StateFormula.ExistsUntil until)
+                        && until.through().equals(StateFormula.truth())
+                ? until.goal()
+                : null;
+        int broken = formulas.satisfying(forbidden == null ? StateFormula.not(formula) : forbidden);
+        if (formulas.isEmpty(broken)) {
+            return new Verdict(true, null, null);
+        }
+        try (SetAlgebra own = algebra.scratch()) {
+            int failing = own.intersection(broken, formulas.judged(scope, own));
+            if (forbidden != null) {
+                return own.isEmpty(failing) ? new Verdict(true, null, null) : failure(() -> {
+                    trace.reach(failing);
+                    show(forbidden, true);
+                });
+            }
+            if (trace.beginIn(failing)) {
+                return failure(() -> show(formula, false));
+            }
+            int entering = own.predecessors(failing, MoveFilter.SWITCHES);
+            return own.isEmpty(entering) ? new Verdict(true, null, null) : failure(() -> {
+                trace.reach(entering);
+                trace.take(MoveFilter.SWITCHES, failing);
+                show(formula, false);
+            });
+        }
+    }
+
+    private Verdict failure(Runnable pieces) {
+        return trace.showing(new Verdict(false, null, null), pieces);
     }
 
     /** Whether it holds at the end of the trace. All states are reachable from the initial one, which spares a search. */
@@ -37,9 +77,9 @@ public final class CtlCheck {
             case StateFormula.Not not -> !holds(not.operand());
             case StateFormula.And and -> and.operands().stream().allMatch(this::holds);
             case StateFormula.ExistsUntil until
-            when trace.isEmpty() && until.through().equals(StateFormula.truth()) ->
-                !sets.isEmpty(algebra.satisfying(until.goal()));
-            default -> trace.endsIn(algebra.satisfying(formula));
+            when trace.isEmpty() && !formulas.scope.isLocal() && until.through().equals(StateFormula.truth()) ->
+                !algebra.isEmpty(formulas.satisfying(until.goal()));
+            default -> trace.endsIn(formulas.satisfying(formula));
         };
     }
 
@@ -56,11 +96,11 @@ public final class CtlCheck {
                         .findFirst()
                         .ifPresent(operand -> show(operand, value));
             case StateFormula.ExistsNext next -> {
-                trace.stepInto(algebra.satisfying(next.operand()));
+                trace.take(formulas.moves, formulas.satisfying(next.operand()));
                 show(next.operand(), true);
             }
             case StateFormula.ExistsUntil until -> {
-                trace.goTo(algebra.satisfying(until.through()), algebra.satisfying(until.goal()));
+                trace.goTo(formulas.satisfying(until.through()), formulas.satisfying(until.goal()), formulas.moves);
                 show(until.goal(), true);
             }
             case StateFormula.AllUntil until -> showFailure(until);
@@ -68,15 +108,16 @@ public final class CtlCheck {
         }
     }
 
-    /** The goal does not come before a state outside {@code through} or at rest, or never comes. */
+    /** The goal does not come before a state outside {@code through} or one where the path may end, or never comes. */
     private void showFailure(StateFormula.AllUntil until) {
-        int failing = algebra.complement(algebra.satisfying(until));
-        int going = algebra.difference(algebra.satisfying(until.through()), algebra.atRest());
-        int ends = algebra.difference(failing, going);
-        if (trace.endsIn(algebra.somePath(failing, ends))) {
-            trace.goTo(failing, ends);
+        int failing = formulas.complement(formulas.satisfying(until));
+        int ends = algebra.intersection(failing, formulas.endsOf(until));
+        if (trace.endsIn(algebra.somePath(failing, ends, formulas.moves))) {
+            trace.goTo(failing, ends, formulas.moves);
+        } else if (formulas.scope.hasFairness()) {
+            formulas.fairCycles(formulas.moves, MoveFilter.Delay.ANY).show(failing, trace);
         } else {
-            trace.loop(() -> trace.stepInto(failing));
+            trace.loop(() -> trace.take(formulas.moves, failing));
         }
     }
 

@@ -1,5 +1,6 @@
 package org.reachline.property;
 
+import org.reachline.model.StateFormula;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -92,21 +93,22 @@ public final class GoalSearch {
 
     /** Judges a claim from the start of a trace. The sets are made in the caller's algebra. */
     Verdict judge(Claim.Free claim, SetAlgebra algebra, TraceBuilder trace) {
-        int among = algebra.satisfying(claim.among());
+        FormulaSets formulas = new FormulaSets(model, claim.scope(), algebra);
+ int among = formulas.satisfying(claim.among());
         int faulty = switch (claim.fault()) {
             case TIME_LOCK -> algebra.of(new SetOperation.TimeLocked(among));
             case ZERO_TIME_CYCLE ->
                 algebra.of(new SetOperation.EndlessSteps(algebra.of(new SetOperation.Frozen(among))));
             case STANDSTILL ->
-                algebra.intersection(among, unplannedStandstills(algebra, algebra.satisfying(claim.ends())));
+                algebra.intersection(among, unplannedStandstills(algebra, formulas.satisfying(claim.ends())));
         };
         if (sets.isEmpty(faulty)) {
             return new Verdict(true, null, null);
         }
-        return trace.showing(false, null, () -> {
-            trace.goTo(ReachableSets.ALL, faulty);
+        return trace.showing(new Verdict(false, null, null), () -> {
+            trace.reach(faulty);
             if (claim.fault() == Claim.Fault.ZERO_TIME_CYCLE) {
-                trace.loop(() -> trace.fireInto(faulty));
+                trace.loop(() -> trace.take(MoveFilter.stepsOf(model), faulty));
             }
         });
     }
@@ -115,7 +117,7 @@ public final class GoalSearch {
     private int unplannedStandstills(SetAlgebra algebra, int ends) {
         int standstills = standstills(algebra, ReachableSets.ALL);
         int planned = algebra.difference(ends, withEdge(algebra));
-        return algebra.difference(standstills, algebra.of(new SetOperation.EveryPath(standstills, planned)));
+        return algebra.difference(standstills, algebra.everyPath(standstills, planned, MoveFilter.ALL));
     }
 
     private int standstills(SetAlgebra algebra, int among) {
@@ -124,7 +126,7 @@ public final class GoalSearch {
 
     private int withEdge(SetAlgebra algebra) {
         return algebra.union(
-                algebra.of(new SetOperation.Predecessors(ReachableSets.ALL)),
+                algebra.predecessors(ReachableSets.ALL, MoveFilter.ALL),
                 opening(algebra, change -> change.target() == Switch.OUTSIDE));
     }
 
@@ -138,18 +140,11 @@ public final class GoalSearch {
                 .toList();
         int atOnce = algebra.union(
                 algebra.of(new SetOperation.Fires(fallingDue)), opening(algebra, Switch::leadsToMovement));
-        return algebra.somePath(ReachableSets.ALL, atOnce);
+        return algebra.somePath(ReachableSets.ALL, atOnce, MoveFilter.ALL);
     }
 
     private int opening(SetAlgebra algebra, Predicate<Switch> wanted) {
-        List<List<Integer>> switches = model.switchesBySource();
-        return where(
-                algebra,
-                index -> new Formula.Or(switches.get(index).stream()
-                        .map(model.switches()::get)
-                        .filter(wanted)
-                        .map(Switch::guard)
-                        .toList()));
+        return algebra.where(StateFormula.opening(model, index -> wanted.test(model.switches().get(index))));
     }
 
     private int within(SetAlgebra algebra, int configuration, Formula formula) {
@@ -168,16 +163,8 @@ public final class GoalSearch {
     }
 
     private Witness pathInto(SetAlgebra algebra, int set, Goal goal) {
-        List<State> entries = task.entries().stream()
-                .map(entry -> State.declared(model, entry))
-                .toList();
-        State start = entries.get(
-                entries.size() == 1
-                        ? 0
-                        : sets.members(algebra.somePath(ReachableSets.ALL, set), entries)
-                                .nextSetBit(0));
-        TraceBuilder builder = new TraceBuilder(new Interpreter(model), sets, start, new ShortestTraces<>(), _ -> true);
-        Verdict.Trace trace = builder.build(() -> builder.goTo(ReachableSets.ALL, set));
-        return new Witness(goal, start.configuration(), trace.moves(), trace.path());
+        TraceBuilder builder = new TraceBuilder(new Interpreter(model), sets, algebra, task.entries(), new ShortestTraces<>(), _ -> true);
+        Verdict.Trace trace = builder.build(() -> builder.reach(set));
+        return new Witness(goal, builder.entry(), trace.moves(), trace.path());
     }
 }

@@ -1,5 +1,7 @@
 package org.reachline.property;
 
+import com.google.common.math.LongMath;
+import java.util.function.LongBinaryOperator;
 import static java.util.Objects.requireNonNull;
 
 import java.math.BigInteger;
@@ -40,20 +42,23 @@ public final class InterpretedSets implements ReachableSets {
     /** An edge, or a switch after a longer wait than that of an edge to the same target, which comes before it. */
     private record Arc(int source, Move move, int target) {}
 
-    /** Lists all that is reachable from a state. */
-    public InterpretedSets(Interpreter interpreter, State start) {
-        this(interpreter, start, new SearchBudget(Long.MAX_VALUE), new SearchBudget(Long.MAX_VALUE));
+    /** Lists all that is reachable from some states. */
+    public InterpretedSets(Interpreter interpreter, State... starts) {
+        this(interpreter, List.of(starts), new SearchBudget(Long.MAX_VALUE), new SearchBudget(Long.MAX_VALUE));
     }
 
     /** One budget pays for the interpreter's work, and the other for each byte that is held. */
-    InterpretedSets(Interpreter plain, State start, SearchBudget work, SearchBudget bytes) {
+    InterpretedSets(Interpreter plain, List<State> starts, SearchBudget work, SearchBudget bytes) {
         interpreter = plain;
         states = new ListedStates(bytes);
-        number(start);
+        starts.forEach(this::number);
         for (int next = 0; next < states.size(); next++) {
             int source = next;
             State state = states.get(source);
             Consumer<Edge> list = edge -> {
+                if (edge.leadsOutside()) {
+                    return;
+                }
                 bytes.spend(BYTES_OF_AN_ARC);
                 Arc arc = new Arc(source, edge.move(), number(edge.target()));
                 leaving.get(source).add(arc);
@@ -98,10 +103,7 @@ public final class InterpretedSets implements ReachableSets {
                         where(state -> has(left, state) || has(right, state));
                     case SetOperation.Difference(int left, int right) ->
                         where(state -> has(left, state) && !has(right, state));
-                    case SetOperation.Predecessors(int targets) -> sources(arc -> has(targets, arc.target));
-                    case SetOperation.ProgressPredecessors(int targets) ->
-                        sources(arc ->
-                                has(targets, arc.target) && (arc.move instanceof Move.Fire || arc.move.delay() > 0));
+                    case SetOperation.Predecessors(int targets, MoveFilter moves) -> sources(arc -> has(targets, arc.target) && takes(moves, arc));
                     case SetOperation.TimeLocked(int among) -> {
                         TimeLockSearch locks = new TimeLockSearch(interpreter.model(), interpreter);
                         yield where(state -> has(among, state) && locks.isTimeLock(states.get(state)));
@@ -109,9 +111,9 @@ public final class InterpretedSets implements ReachableSets {
                     case SetOperation.Frozen(int among) ->
                         where(state -> has(among, state) && interpreter.longestWait(states.get(state)) == 0);
                     case SetOperation.EndlessSteps(int within) -> endlessSteps(get(within));
-                    case SetOperation.SomePath(int through, int goal) -> closure(through, goal, _ -> 1);
-                    case SetOperation.EveryPath(int through, int goal) ->
-                        closure(through, goal, state -> leaving.get(state).size());
+                    case SetOperation.SomePath(int through, int goal, MoveFilter moves) -> closure(through, goal, moves, _ -> 1);
+                    case SetOperation.EveryPath(int through, int goal, MoveFilter moves) ->
+                        closure(through, goal, moves, state -> (int) leaving.get(state).stream().filter(arc -> takes(moves, arc)).count());
                 });
     }
 
@@ -135,14 +137,14 @@ public final class InterpretedSets implements ReachableSets {
     }
 
     @Override
-    public Optional<List<Move>> path(State start, int through, int goal) {
+    public Optional<List<Move>> path(State start, int through, int goal, MoveFilter filter) {
         Map<Integer, Arc> arrivals = new HashMap<>();
         Queue<Integer> queue = new ArrayDeque<>();
         int first = known(start);
         int state = first;
         for (; !has(goal, state); state = queue.remove()) {
             for (Arc arc : has(through, state) ? leaving.get(state) : List.<Arc>of()) {
-                if (arrivals.putIfAbsent(arc.target, arc) == null) {
+                if (takes(filter, arc) && arrivals.putIfAbsent(arc.target, arc) == null) {
                     queue.add(arc.target);
                 }
             }
@@ -157,42 +159,64 @@ public final class InterpretedSets implements ReachableSets {
     }
 
     @Override
-    public Stays stays(int set) {
+    public LongestStays longestStays(int set, MoveFilter moves) {
+        return new ListedStays(stays(set, moves, 0, Math::max), true);
+    }
+
+    @Override
+    public Stays shortestStays(int set, MoveFilter moves) {
+        return new ListedStays(stays(set, moves, Stays.TOO_LONG, Math::min), false);
+    }
+
+    /** Each state of the set begins with a first guess, and takes the better time until none changes. */
+    private long[] stays(int set, MoveFilter moves, long guess, LongBinaryOperator better) {
         long[] stays = new long[states.size()];
+        get(set).stream().forEach(state -> stays[state] = guess);
         Set<Integer> changed = new LinkedHashSet<>(
                 IntStream.range(0, stays.length).boxed().toList().reversed());
         while (!changed.isEmpty()) {
             int state = changed.iterator().next();
             changed.remove(state);
             for (Arc arc : entering.get(state)) {
-                if (has(set, arc.source) && arc.move.delay() + stays[state] > stays[arc.source]) {
-                    stays[arc.source] = arc.move.delay() + stays[state];
+                boolean goesOn = takes(moves, arc);
+                long time = LongMath.saturatedAdd(arc.move.delay(), goesOn ? stays[state] : 0);
+                if (has(set, arc.source)
+                        && (goesOn || arc.move instanceof Move.Fire)
+                        && better.applyAsLong(time, stays[arc.source]) != stays[arc.source]) {
+                    stays[arc.source] = time;
                     changed.add(arc.source);
                 }
             }
         }
-        return new Stays() {
-            @Override
-            public long longest(int subset) {
-                return get(subset).stream()
-                        .mapToLong(state -> stays[state])
-                        .max()
-                        .orElse(0);
-            }
+        return stays;
+    }
 
-            @Override
-            public void computeLasting(int lasting, long time) {
-                sets.put(lasting, where(state -> stays[state] >= time));
-            }
+    private final class ListedStays implements LongestStays {
+        private final long[] stays;
+        private final boolean longest;
 
-            @Override
-            public long[] from(List<State> asked) {
-                return asked.stream().mapToLong(state -> stays[known(state)]).toArray();
-            }
+        ListedStays(long[] stays, boolean longest) {
+            this.stays = stays;
+            this.longest = longest;
+        }
 
-            @Override
-            public void close() {}
-        };
+        @Override
+        public long longest(int subset) {
+            return get(subset).stream().mapToLong(state -> stays[state]).max().orElse(0);
+        }
+
+        @Override
+        public void computeMeeting(int set, long time) {
+            sets.put(set, where(state -> longest ? stays[state] >= time : stays[state] <= time));
+        }
+
+        @Override
+        public long[] from(List<State> asked) {
+            return asked.stream().mapToLong(state -> stays[known(state)]).toArray();
+        }
+
+        @Override
+        public void close() {}
     }
 
     private BitSet endlessSteps(BitSet within) {
@@ -206,21 +230,25 @@ public final class InterpretedSets implements ReachableSets {
     }
 
     /** A state joins once it has {@code needed} arcs into the set. */
-    private BitSet closure(int through, int goal, IntUnaryOperator needed) {
-        BitSet found = (BitSet) get(goal).clone();
-        int[] arcs = new int[states.size()];
+    private BitSet closure(int through, int goal, MoveFilter moves, IntUnaryOperator needed) {
+        int[] lacking = IntStream.range(0, states.size()).map(needed).toArray();
+        BitSet found = where(state -> has(goal, state) || (has(through, state) && lacking[state] == 0));
         Queue<Integer> queue = new ArrayDeque<>(found.stream().boxed().toList());
         while (!queue.isEmpty()) {
             for (Arc arc : entering.get(queue.remove())) {
                 if (!found.get(arc.source)
                         && has(through, arc.source)
-                        && ++arcs[arc.source] == needed.applyAsInt(arc.source)) {
+                        && takes(moves, arc) && --lacking[arc.source] == 0) {
                     found.set(arc.source);
                     queue.add(arc.source);
                 }
             }
         }
         return found;
+    }
+
+    private boolean takes(MoveFilter moves, Arc arc) {
+        return moves.takes(configuration(arc.source), arc.move);
     }
 
     private BitSet sources(Predicate<Arc> wanted) {

@@ -4,7 +4,7 @@ package org.reachline.property;
 public interface ProgressSets extends ReachableSets {
     /**
      * Makes the largest part of a set in which each state leads, by at most {@code row} switches within it, to one of the
-     * ends, or to one of the part's {@link SetOperation.ProgressPredecessors}.
+     * ends, or to a state with a step or a switch after a wait into the part. Only the moves of a filter count.
      */
-    void computeProgressing(int set, int within, int ends, int row);
+    void computeProgressing(int set, int within, int ends, MoveFilter moves, int row);
 }

@@ -40,47 +40,58 @@ public interface ReachableSets {
     BitSet members(int set, List<State> states);
 
     /**
-     * Shows edges from a reachable state to a test, until it accepts one. They include a step into a set, if there is one,
-     * and every switch. A method that can count more steps than can be listed must find that step itself.
+     * Shows edges from a reachable state to a test, until it accepts one. They include a step that a filter takes into a set, if
+     * there is one, and every switch. A method that can count more steps than can be listed must find that step itself.
      */
-    default boolean anyCandidate(Interpreter interpreter, State source, int set, Predicate<Edge> wanted) {
+    default boolean anyCandidate(
+            Interpreter interpreter, State source, int set, MoveFilter moves, Predicate<Edge> wanted) {
         return interpreter.anyEdgeBoundsFirst(source, wanted);
     }
 
     /**
-     * Returns a short path from a reachable state into the goal, whose states before the last are all in {@code
+     * Returns a short path of some moves from a reachable state into the goal, whose states before the last are all in {@code
      * through}. There is such a path, so nothing is returned only if it is too long or too hard to find.
      */
-    Optional<List<Move>> path(State start, int through, int goal);
+    Optional<List<Move>> path(State start, int through, int goal, MoveFilter moves);
 
     /**
-     * Works out how long the line can stay in a set, for each of its states: the largest sum of the waits on a path
-     * from there up to the first state outside. A switch may be taken at each moment of a wait, not only at the first
-     * that gives its target. No state of the set is at rest, and its only cycles are of switches that can only be taken
-     * with no wait, so every stay is finite.
+     * Works out how long the line can stay in a set, for each of its states. No state of the set is at rest, its cycles take no
+     * time, and from each of its states the stay can end.
      */
-    Stays stays(int set);
+    LongestStays longestStays(int set, MoveFilter moves);
 
-    /** The longest stays in one set. They are closed before that is released. */
+    /** Works out how soon a stay in any set can end. */
+    Stays shortestStays(int set, MoveFilter moves);
+
+    /**
+     * The longest or the shortest stay from each state. A <i>stay</i> is the sum of the waits on a path of the moves that a
+     * filter takes, up to the first state outside a set, or up to a step that the filter does not take. So it is 0 outside the
+     * set. A switch may be taken at each moment of a wait. They are closed before the set is released.
+     */
     interface Stays extends AutoCloseable {
-        /** Stands for a stay that may be longer than {@link #LONGEST_STAY}. */
+        /** Stands for a stay that may be longer than {@link #LONGEST_STAY}, or cannot end. */
         long TOO_LONG = Long.MAX_VALUE;
 
-        /** Returns the longest stay from any state of a subset, 0 if that is empty, or {@link #TOO_LONG}. */
-        long longest(int subset);
+        /**
+         * Makes a new set of the states whose longest stay is at least a positive time, or whose shortest stay is at most a time
+         * below {@link #LONGEST_STAY}.
+         */
+        void computeMeeting(int set, long time);
 
-        /** Makes a new set of the states whose stay is at least this long, which is positive. */
-        void computeLasting(int set, long time);
-
-        /** Returns the stay from each of some reachable states, which is 0 for those outside the set. */
+        /** Returns the stay from each of some reachable states. */
         long[] from(List<State> states);
 
-        /** Like {@link ReachableSets#anyCandidate}, for a step that begins the longest stay from a state, which is this long. */
+        /** Like {@link ReachableSets#anyCandidate}, for a step that begins a stay from a state which meets a time. */
         default boolean anyCandidate(Interpreter interpreter, State source, long time, Predicate<Edge> wanted) {
             return interpreter.anyEdgeBoundsFirst(source, wanted);
         }
 
         @Override
         void close();
+    }
+
+    interface LongestStays extends Stays {
+        /** Returns the longest stay from any state of a set, 0 if that is empty, or {@link #TOO_LONG}. */
+        long longest(int subset);
     }
 }

@@ -1,121 +1,179 @@
 package org.reachline.property;
 
+import static org.reachline.property.ReachableSets.LONGEST_STAY;
+import static org.reachline.property.ReachableSets.Stays.TOO_LONG;
+
 import java.math.BigInteger;
-import java.util.OptionalInt;
+import java.util.Objects;
+import java.util.stream.Stream;
+import java.util.function.LongPredicate;
+import org.jspecify.annotations.Nullable;
 import org.reachline.model.Claim;
-import org.reachline.model.Model;
+import org.reachline.model.StateFormula;
+import org.reachline.model.Switch;
 import org.reachline.model.task.Verdict;
 
-/** Judges one {@code leads to}: first whether the response must come at all, and then how late it can. */
-final class ResponseCheck {
-    private final Model model;
-    private final boolean hasSwitches;
+/**
+ * Judges a {@code leads to}: whether the response must come at all, how late it can, and how early. The claims of one local
+ * property differ only in their bounds and in where the wait begins, so one check serves them all, and searches once.
+ */
+final class ResponseCheck implements AutoCloseable {
+    private final FormulaSets formulas;
     private final SetAlgebra algebra;
     private final ReachableSets sets;
-    private final TraceBuilder trace;
+    private final Claim.LeadsTo shared;
+    private final MoveFilter moves;
+    private final Avoidance avoidance;
 
-    ResponseCheck(Model model, SetAlgebra algebra, ReachableSets sets, TraceBuilder trace) {
-        this.model = model;
-        hasSwitches = !model.switches().isEmpty();
-        this.algebra = algebra;
+    /** The waiting states whose time may have no bound. It is narrowed only if a wait begins in one. */
+    private final int unbounded;
+
+    /** Whether some wait begins in a state from which any path avoids the response. */
+    private final boolean mayHaveNoBound;
+
+    private @Nullable WaitTimes latest;
+    private @Nullable WaitTimes earliest;
+
+    /** {@code shared} is judged wherever its property is. */
+    ResponseCheck(FormulaSets formulas, ReachableSets sets, Claim.LeadsTo shared) {
+        this.formulas = formulas;
         this.sets = sets;
-        this.trace = trace;
-    }
-
-    Verdict judge(Claim.LeadsTo claim) {
-        int response = algebra.satisfying(claim.response());
-        int starts = algebra.difference(algebra.satisfying(claim.trigger()), response);
-        int avoiding = algebra.complement(algebra.everyPath(ReachableSets.ALL, response));
-        if (hasSwitches && !sets.isEmpty(algebra.intersection(starts, avoiding))) {
-            avoiding = withoutIdleSwitching(avoiding, algebra.union(resting(response), hopeless(response)));
+        this.shared = shared;
+        algebra = formulas.algebra;
+        WaitMoves wait = WaitMoves.of(formulas.model, shared);
+        moves = wait.moves();
+        avoidance = new Avoidance(formulas, sets, shared.response(), wait);
+        try (Trigger anywhere = new Trigger(formulas, shared)) {
+            mayHaveNoBound = anywhere.beginsIn(avoidance.onSomePath);
         }
-        int unanswered = algebra.intersection(starts, avoiding);
-        if (!sets.isEmpty(unanswered)) {
-            int within = avoiding;
-            return trace.showing(false, null, () -> showAvoidance(unanswered, within, response));
-        }
-        return timed(starts, algebra.difference(algebra.complement(avoiding), response), claim.limit());
-    }
-
-    private int resting(int response) {
-        return algebra.difference(algebra.atRest(), response);
-    }
-
-    private int hopeless(int response) {
-        return algebra.complement(algebra.somePath(ReachableSets.ALL, response));
-    }
-
-    /**
-     * Takes out the states that can avoid the response only by switching for ever in no time. Each that remains leads,
-     * through others that do, to one of the ends, or to a step or a wait after which it is still among them.
-     *
-     * <p>Each round takes out the states one step further from the response. If that goes on for long, and the sets can,
-     * one search does the rest. It costs about a round for each switch of the longest row.
-     */
-    private int withoutIdleSwitching(int avoiding, int ends) {
-        OptionalInt row = sets instanceof ProgressSets ? IdleSwitches.longestRow(model) : OptionalInt.empty();
-        SetAlgebra holder = algebra.scratch();
-        try {
-            for (int left = avoiding, round = 0; ; round++) {
-                int known = left;
-                if (row.isPresent() && round > row.orElseThrow()) {
-                    return algebra.define(
-                            set -> ((ProgressSets) sets).computeProgressing(set, known, ends, row.orElseThrow()));
-                }
-                SetAlgebra previous = holder;
-                holder = algebra.scratch();
-                try (previous) {
-                    left = holder.somePath(known, holder.union(ends, progressing(holder, known)));
-                    if (sets.isEmpty(holder.difference(known, left))) {
-                        return algebra.union(left, left);
-                    }
-                }
-            }
-        } finally {
-            holder.close();
-        }
-    }
-
-    private static int progressing(SetAlgebra maker, int set) {
-        return maker.intersection(set, maker.of(new SetOperation.ProgressPredecessors(set)));
-    }
-
-    private void showAvoidance(int unanswered, int avoiding, int response) {
-        trace.goTo(ReachableSets.ALL, unanswered);
-        int resting = resting(response);
-        if (trace.endsIn(algebra.somePath(avoiding, resting))) {
-            trace.goTo(avoiding, resting);
-        } else if (!hasSwitches) {
-            trace.loop(() -> trace.stepInto(avoiding));
-        } else if (trace.endsIn(algebra.somePath(avoiding, hopeless(response)))) {
-            trace.goTo(avoiding, hopeless(response));
-            trace.loop(() -> trace.stepInto(avoiding));
+        if (!mayHaveNoBound) {
+            unbounded = avoidance.onSomePath;
+        } else if (formulas.scope.hasFairness()) {
+            unbounded = delayingCycles().lasting(avoidance.onSomePath, algebra.atRest());
         } else {
-            trace.loop(() -> {
-                trace.goTo(avoiding, progressing(algebra, avoiding));
-                trace.progressInto(avoiding);
+            unbounded = avoidance.onCountingPath();
+        }
+    }
+
+    Verdict judge(Claim.LeadsTo claim, TraceBuilder trace) {
+        try (Trigger trigger = new Trigger(formulas, claim)) {
+            long least = claim.least() == Claim.LeadsTo.NO_LEAST ? TOO_LONG : shortestTime(trigger);
+            BigInteger shortest = least == TOO_LONG ? null : BigInteger.valueOf(least);
+            if (mayHaveNoBound && trigger.beginsIn(avoidance.onCountingPath())) {
+                return trace.showing(new Verdict(false, null, shortest, null), () -> {
+                    trigger.show(avoidance.onCountingPath(), trace);
+                    avoidance.show(trace);
+                });
+            }
+            BigInteger longest = null;
+            if (mayHaveNoBound && formulas.scope.hasFairness() && trigger.beginsIn(unbounded)) {
+                if (claim.limit() != Claim.LeadsTo.NO_LIMIT) {
+                    return trace.showing(new Verdict(false, null, shortest, null), () -> showNoBound(trigger, trace));
+                }
+            } else {
+                long time = longestTime(trigger);
+                longest = time == TOO_LONG ? Verdict.atLeast(LONGEST_STAY) : BigInteger.valueOf(time);
+                // Every bound that a model can state lies below the longest stay.
+                if (Math.min(time, LONGEST_STAY) > claim.limit()) {
+                    long shown = time == TOO_LONG ? claim.limit() + 1 : time;
+                    return trace.showing(
+                            new Verdict(false, longest, shortest, null), () -> show(trigger, latest(), shown, trace));
+                }
+            }
+            if (least >= claim.least()) {
+                return new Verdict(true, longest, shortest, null);
+            }
+            return trace.showing(new Verdict(false, longest, shortest, null), () -> {
+                if (trigger.isAnsweredAtOnce()) {
+                    trigger.showAnswerAtOnce(trace);
+                } else {
+                    show(trigger, earliest(), least, trace);
+                }
             });
         }
     }
 
-    private Verdict timed(int starts, int waiting, long limit) {
-        if (sets.isEmpty(starts)) {
-            return new Verdict(true, BigInteger.ZERO, null);
+    private Cycles delayingCycles() {
+        return new Cycles(
+                algebra, formulas.states, moves, MoveFilter.Delay.BEFORE_ALL, formulas.scope.withoutFairness());
+    }
+
+    private void showNoBound(Trigger trigger, TraceBuilder trace) {
+        trigger.show(unbounded, trace);
+        int resting = algebra.intersection(unbounded, algebra.atRest());
+        if (trace.endsIn(algebra.somePath(unbounded, resting, moves))) {
+            trace.goTo(unbounded, resting, moves);
+        } else {
+            delayingCycles().show(algebra.difference(unbounded, algebra.somePath(unbounded, resting, moves)), trace);
         }
-        try (ReachableSets.Stays stays = sets.stays(waiting)) {
-            long time = stays.longest(starts);
-            boolean exact = time != ReachableSets.Stays.TOO_LONG;
-            BigInteger value = exact ? BigInteger.valueOf(time) : Verdict.atLeast(ReachableSets.LONGEST_STAY);
-            // Every bound that a model can state lies below the longest stay.
-            if (Math.min(time, ReachableSets.LONGEST_STAY) <= limit) {
-                return new Verdict(true, value, null);
+    }
+
+    private void show(Trigger trigger, WaitTimes times, long time, TraceBuilder trace) {
+        trigger.show(times.meeting(time, algebra), trace);
+        times.show(time, trace);
+    }
+
+    /** The sets cannot follow a step forwards, so the time after one is found by asking which times it can lead to. */
+    private long longestTime(Trigger trigger) {
+        if (!trigger.beginsIn(avoidance.waiting)) {
+            return 0;
+        }
+        ReachableSets.LongestStays stays = (ReachableSets.LongestStays) latest().stays();
+        if (!(shared.trigger() instanceof StateFormula.Fires)) {
+            return stays.longest(trigger.sources(avoidance.waiting));
+        }
+        long time = Bisection.largest(0, LONGEST_STAY, meets(trigger, latest()));
+        return time == LONGEST_STAY && stays.longest(latest().waiting()) == TOO_LONG ? TOO_LONG : time;
+    }
+
+    private long shortestTime(Trigger trigger) {
+        if (trigger.isAnsweredAtOnce()) {
+            return 0;
+        }
+        if (!trigger.beginsIn(algebra.somePath(formulas.states, formulas.satisfying(shared.response()), moves))) {
+            return TOO_LONG;
+        }
+        long time = 1 + Bisection.largest(-1, LONGEST_STAY - 1, meets(trigger, earliest()).negate());
+        return time == LONGEST_STAY ? TOO_LONG : time;
+    }
+
+    private LongPredicate meets(Trigger trigger, WaitTimes times) {
+        return time -> {
+            try (SetAlgebra scratch = algebra.scratch()) {
+                return !scratch.isEmpty(trigger.sources(times.meeting(time, scratch), scratch));
             }
-            long shown = exact ? time : limit + 1;
-            return trace.showing(false, value, () -> {
-                int lasting = algebra.define(set -> stays.computeLasting(set, shown));
-                trace.goTo(ReachableSets.ALL, algebra.intersection(starts, lasting));
-                trace.stay(stays, shown);
-            });
+        };
+    }
+
+    private WaitTimes latest() {
+        if (latest == null) {
+            int bounded = algebra.difference(avoidance.waiting, unbounded);
+            if (mayStopWithoutResponse()) {
+                // Only the states with time left to pass stay in the set, so every stay can end by leaving it.
+                int delaying = algebra.predecessors(formulas.states, MoveFilter.stepsOf(formulas.model).with(MoveFilter.Delay.BEFORE_ALL));
+                bounded = algebra.somePath(bounded, algebra.intersection(bounded, delaying), moves);
+            }
+            latest = new WaitTimes(sets, sets.longestStays(bounded, moves), true, bounded, moves);
         }
+        return latest;
+    }
+
+    /** Whether a wait with a bound may be cut off from the response: by an urgent switch, or in unfair cycles that take no time. */
+    private boolean mayStopWithoutResponse() {
+        return (mayHaveNoBound && formulas.scope.hasFairness())
+                || (!moves.barredSwitches().isEmpty()
+                        && formulas.model.switches().stream().anyMatch(Switch::urgent));
+    }
+
+    private WaitTimes earliest() {
+        if (earliest == null) {
+            earliest = new WaitTimes(sets, sets.shortestStays(avoidance.waiting, moves), false, avoidance.waiting, moves);
+        }
+        return earliest;
+    }
+
+    @Override
+    public void close() {
+        Stream.of(latest, earliest).filter(Objects::nonNull).forEach(times -> times.stays().close());
     }
 }

@@ -9,12 +9,11 @@ import java.util.function.IntConsumer;
 import java.util.function.IntSupplier;
 import org.reachline.model.StateFormula;
 
-/** Gives formulas their sets, each once, and releases all that it has made when it is closed. */
+/** Makes the set of each operation once, and releases all that it has made when it is closed. */
 final class SetAlgebra implements AutoCloseable {
     private final ReachableSets sets;
     private final Map<SetOperation, Integer> made = new HashMap<>();
     private final Set<Integer> live = new HashSet<>();
-    private final IdentityHashMap<StateFormula, Integer> satisfying = new IdentityHashMap<>();
     private final IntSupplier numbers;
 
     /** {@code numbers} gives positive numbers, each once. */
@@ -23,34 +22,20 @@ final class SetAlgebra implements AutoCloseable {
         this.numbers = numbers;
     }
 
-    int satisfying(StateFormula formula) {
-        Integer known = satisfying.get(formula);
-        if (known == null) {
-            known = evaluate(formula);
-            satisfying.put(formula, known);
-        }
-        return known;
+    boolean isEmpty(int set) {
+        return sets.isEmpty(set);
     }
 
-    private int evaluate(StateFormula formula) {
-        return switch (formula) {
-            case StateFormula.Marking marking -> of(new SetOperation.Marking(marking.formulas()));
-            case StateFormula.Fires fires -> of(new SetOperation.Fires(fires.transitions()));
-            case StateFormula.Deadlock _ -> complement(of(new SetOperation.Predecessors(ReachableSets.ALL)));
-            case StateFormula.Not not -> complement(satisfying(not.operand()));
-            case StateFormula.And and -> {
-                int common = ReachableSets.ALL;
-                for (StateFormula operand : and.operands()) {
-                    common = operand instanceof StateFormula.Not(StateFormula excluded)
-                            ? difference(common, satisfying(excluded))
-                            : intersection(common, satisfying(operand));
-                }
-                yield common;
-            }
-            case StateFormula.ExistsNext next -> of(new SetOperation.Predecessors(satisfying(next.operand())));
-            case StateFormula.ExistsUntil until -> somePath(satisfying(until.through()), satisfying(until.goal()));
-            case StateFormula.AllUntil until -> everyPath(satisfying(until.through()), satisfying(until.goal()));
-        };
+    boolean meet(int left, int right) {
+        return !sets.isEmpty(intersection(left, right));
+    }
+
+    int where(StateFormula.Marking marking) {
+        return of(new SetOperation.Marking(marking.formulas()));
+    }
+
+    int firing(StateFormula.Fires steps) {
+        return of(new SetOperation.Fires(steps.transitions()));
     }
 
     int atRest() {
@@ -76,13 +61,16 @@ final class SetAlgebra implements AutoCloseable {
         return of(new SetOperation.Union(left, right));
     }
 
-    int somePath(int through, int goal) {
-        return of(new SetOperation.SomePath(through, goal));
+    int predecessors(int targets, MoveFilter moves) {
+        return of(new SetOperation.Predecessors(targets, moves));
     }
 
-    /** A path may end in a state at rest, so the goal need not come from there. */
-    int everyPath(int through, int goal) {
-        return of(new SetOperation.EveryPath(difference(through, atRest()), goal));
+    int somePath(int through, int goal, MoveFilter moves) {
+        return of(new SetOperation.SomePath(through, goal, moves));
+    }
+
+    int everyPath(int through, int goal, MoveFilter moves) {
+        return of(new SetOperation.EveryPath(through, goal, moves));
     }
 
     int of(SetOperation operation) {
@@ -100,6 +88,11 @@ final class SetAlgebra implements AutoCloseable {
     /** Returns an algebra for sets that are needed only for a while. */
     SetAlgebra scratch() {
         return new SetAlgebra(sets, numbers);
+    }
+
+    /** Returns a set of its own that is equal to one of another algebra. */
+    int copy(int set) {
+        return define(copy -> sets.compute(copy, new SetOperation.Union(set, set)));
     }
 
     @Override

@@ -25,14 +25,8 @@ public sealed interface SetOperation {
 
     record Difference(int left, int right) implements SetOperation {}
 
-    /** The states with an edge into the targets. */
-    record Predecessors(int targets) implements SetOperation {}
-
-    /**
-     * The states that lead into the targets by a step, or by a switch after a wait of at least 1. The switch may be
-     * taken at each moment of the wait, not only at the first that gives its target. States at rest may be left out.
-     */
-    record ProgressPredecessors(int targets) implements SetOperation {}
+    /** The states with one of some moves into the targets. */
+    record Predecessors(int targets, MoveFilter moves) implements SetOperation {}
 
     /**
      * The states of a set from which steps alone lead to none in which time can pass, all clocks have stopped or an urgent
@@ -46,12 +40,12 @@ public sealed interface SetOperation {
     /** The largest part of a {@link Frozen} set in which each state has a step to one of that part. */
     record EndlessSteps(int within) implements SetOperation {}
 
-    /** The least set that holds the goal, and each state of {@code through} with an edge into the set. */
-    record SomePath(int through, int goal) implements SetOperation {}
+    /** The least set that holds the goal, and each state of {@code through} with one of some moves into the set. */
+    record SomePath(int through, int goal, MoveFilter moves) implements SetOperation {}
 
     /**
-     * The least set that holds the goal, and each state of {@code through} whose edges all lead into the set. Each state
-     * of {@code through} has an edge.
+     * The least set that holds the goal, and each state of {@code through} from which all of some moves lead into the set, or
+     * which has none of them. If they are {@link MoveFilter#ALL}, each state of {@code through} has an edge.
      */
-    record EveryPath(int through, int goal) implements SetOperation {}
+    record EveryPath(int through, int goal, MoveFilter moves) implements SetOperation {}
 }

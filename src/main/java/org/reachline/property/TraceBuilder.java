@@ -1,5 +1,8 @@
 package org.reachline.property;
 
+import java.util.Comparator;
+import java.util.function.BiFunction;
+import java.util.function.BiPredicate;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Lists;
@@ -28,10 +31,12 @@ import org.reachline.model.task.Witness;
 import org.reachline.semantics.interpreter.Edge;
 import org.reachline.semantics.interpreter.Interpreter;
 
-/** Builds one trace from the initial state, piece by piece, with the interpreter and the sets as its guide. Use once. */
+/** Builds one trace from an entry of a task, piece by piece, with the interpreter and the sets as its guide. Use once. */
 final class TraceBuilder {
     private final Interpreter interpreter;
     private final ReachableSets sets;
+    private final SetAlgebra algebra;
+    private final List<State> entries;
     private final Predicate<Verdict> mayBegin;
     private final long maxMoves;
     private final long maxFirings;
@@ -43,6 +48,7 @@ final class TraceBuilder {
     private final Map<HashCode, Integer> rounds = new HashMap<>();
 
     private long firings;
+    private int entry;
     private State end;
     private int loop = Verdict.Trace.NO_LOOP;
 
@@ -64,7 +70,8 @@ final class TraceBuilder {
     TraceBuilder(
             Interpreter interpreter,
             ReachableSets sets,
-            State initial,
+            SetAlgebra algebra,
+ List<Integer> entries,
             ShortestTraces<?> rivals,
             Predicate<Verdict> mayBegin) {
         this.mayBegin = mayBegin;
@@ -72,20 +79,23 @@ final class TraceBuilder {
         this.sets = sets;
         maxMoves = rivals.mostMoves();
         maxFirings = rivals.mostFirings();
-        end = initial;
+        this.algebra = algebra;
+        this.entries = entries.stream().map(index -> State.declared(interpreter.model(), index)).toList();
+        end = this.entries.getFirst();
+        entry = end.configuration();
     }
 
     /** Returns a verdict with the trace that some calls of this builder make, if it may begin. */
-    Verdict showing(boolean holds, @Nullable BigInteger value, Runnable pieces) {
-        Verdict untraced = new Verdict(holds, value, Verdict.Trace.leftOut(Witness.Path.NOT_FOUND));
-        return mayBegin.test(untraced) ? new Verdict(holds, value, build(pieces)) : untraced;
+    Verdict showing(Verdict verdict, Runnable pieces) {
+        Verdict untraced = verdict.withTrace(Verdict.Trace.leftOut(Witness.Path.NOT_FOUND));
+        return mayBegin.test(untraced) ? verdict.withTrace(build(pieces)) : untraced;
     }
 
     /** Returns the trace that some calls of this builder make. */
     Verdict.Trace build(Runnable pieces) {
         try {
             pieces.run();
-            return new Verdict.Trace(List.copyOf(moves), loop, Witness.Path.WHOLE);
+            return new Verdict.Trace(entry, List.copyOf(moves), loop, Witness.Path.WHOLE);
         } catch (LeftOut leftOut) {
             return Verdict.Trace.leftOut(leftOut.why);
         }
@@ -95,6 +105,10 @@ final class TraceBuilder {
         return end;
     }
 
+    int length() {
+ return moves.size();
+ }
+
     boolean isEmpty() {
         return moves.isEmpty();
     }
@@ -103,30 +117,34 @@ final class TraceBuilder {
         return sets.members(set, List.of(end)).get(0);
     }
 
-    void goTo(int through, int goal) {
+    int entry() {
+        return entry;
+    }
+
+    /** Begins the trace at an entry that is in a set. Returns false if there is none. */
+    boolean beginIn(int set) {
+        int index = sets.members(set, entries).nextSetBit(0);
+        if (index >= 0) {
+            end = entries.get(index);
+            entry = end.configuration();
+        }
+        return index >= 0;
+    }
+
+    /** Begins the trace with a path from an entry into a set that is not empty. */
+    void reach(int set) {
+        if (entries.size() > 1 && !beginIn(set)) {
+            beginIn(algebra.somePath(ReachableSets.ALL, set, MoveFilter.ALL));
+        }
+        goTo(ReachableSets.ALL, set, MoveFilter.ALL);
+    }
+
+    void goTo(int through, int goal, MoveFilter filter) {
         if (!endsIn(goal)) {
-            for (Move move : sets.path(end, through, goal).orElseThrow(() -> new LeftOut(Witness.Path.NOT_FOUND))) {
+            for (Move move : sets.path(end, through, goal, filter).orElseThrow(() -> new LeftOut(Witness.Path.NOT_FOUND))) {
                 take(new Edge(move, interpreter.follow(end, move).orElseThrow()));
             }
         }
-    }
-
-    void stepInto(int set) {
-        takeOne(set, List.of(), _ -> true);
-    }
-
-    /** Takes a step into a set, and no switch. */
-    void fireInto(int set) {
-        takeOne(set, List.of(), edge -> edge.move() instanceof Move.Fire);
-    }
-
-    /** Takes a step into a set, or a switch after a wait. */
-    void progressInto(int set) {
-        takeOne(set, interpreter.lateSwitches(end), TraceBuilder::progresses);
-    }
-
-    private static boolean progresses(Edge edge) {
-        return edge.move() instanceof Move.Fire || edge.move().delay() > 0;
     }
 
     /** Repeats a round of at least one move until it ends where one has begun. */
@@ -137,68 +155,62 @@ final class TraceBuilder {
         loop = requireNonNull(rounds.get(digest(end)));
     }
 
-    /** Goes on until the waits add up to {@code time} or more. The longest stay from here is at least that. */
-    void stay(ReachableSets.Stays stays, long time) {
-        for (long left = time; left > 0; ) {
-            for (Edge edge : untilWait(stays, left)) {
-                take(edge);
-                left -= edge.move().delay();
-            }
-        }
-    }
-
-    /**
-     * Returns edges that keep the stay long enough, up to the first that is a step or has a wait. Switches with no
-     * wait may form cycles, so they are searched breadth first.
-     */
-    private List<Edge> untilWait(ReachableSets.Stays stays, long time) {
-        Set<State> seen = new HashSet<>(Set.of(end));
-        Queue<List<Edge>> paths = new ArrayDeque<>(List.of(List.of()));
-        while (true) {
-            List<Edge> path = paths.remove();
-            State source = path.isEmpty() ? end : path.getLast().target();
-            Optional<Edge> last = new EdgeSearch(interpreter, source, edges -> {
-                        List<Edge> keeping = keeping(stays, time, edges);
-                        keeping.stream()
-                                .filter(edge -> !progresses(edge) && seen.add(edge.target()))
-                                .forEach(edge -> paths.add(extended(path, edge)));
-                        return keeping.stream().filter(TraceBuilder::progresses).findFirst();
-                    })
-                    .among(
-                            wanted -> stays.anyCandidate(interpreter, source, time, wanted),
-                            interpreter.lateSwitches(source));
-            if (last.isPresent()) {
-                return extended(path, last.orElseThrow());
-            }
-        }
-    }
-
-    private static List<Edge> keeping(ReachableSets.Stays stays, long time, List<Edge> edges) {
-        long[] rest = stays.from(Lists.transform(edges, Edge::target));
-        return IntStream.range(0, rest.length)
-                .filter(index -> edges.get(index).move().delay() + rest[index] >= time)
-                .mapToObj(edges::get)
-                .toList();
-    }
-
-    private static List<Edge> extended(List<Edge> path, Edge edge) {
-        return Stream.concat(path.stream(), Stream.of(edge)).toList();
-    }
-
-    /** Prefers an edge that closes a loop. */
-    private void takeOne(int set, List<Edge> further, Predicate<Edge> allowed) {
+    /** Takes one of some moves into a set. It prefers one that closes a loop. */
+    void take(MoveFilter filter, int set) {
         take(new EdgeSearch(interpreter, end, edges -> {
                     List<Edge> into = sets.members(set, Lists.transform(edges, Edge::target)).stream()
                             .mapToObj(edges::get)
-                            .filter(allowed)
+                            .filter(edge -> filter.takes(end.configuration(), edge.move()))
                             .toList();
                     return into.stream()
                             .filter(edge -> rounds.containsKey(digest(edge.target())))
                             .findFirst()
                             .or(() -> into.stream().findFirst());
                 })
-                .among(wanted -> sets.anyCandidate(interpreter, end, set, wanted), further)
+                .among(
+                        wanted -> sets.anyCandidate(interpreter, end, set, filter, wanted),
+                        filter.delay() == MoveFilter.Delay.ANY ? List.of() : interpreter.lateSwitches(end))
                 .orElseThrow(() -> new IllegalStateException("no edge leads where the sets of a property say")));
+    }
+
+    /**
+     * Takes the edges that a chooser wants, up to one that it calls final. The edges before that may form cycles, so they are
+     * searched depth first.
+     *
+     * @param candidates shows the edges of a state to a test, as {@link ReachableSets#anyCandidate} does
+     * @param wanted keeps the wanted ones of some edges from a state
+     * @return the final edge
+     */
+    Edge takeUntil(
+            BiPredicate<State, Predicate<Edge>> candidates,
+            BiFunction<State, List<Edge>, List<Edge>> wanted,
+            BiPredicate<State, Edge> isFinal) {
+        State start = end;
+        int first = moves.size();
+        Set<HashCode> seen = new HashSet<>();
+        while (true) {
+            State source = end;
+            seen.add(digest(source));
+            Optional<Edge> next = new EdgeSearch(interpreter, source, edges -> wanted.apply(source, edges).stream()
+                            .filter(edge -> isFinal.test(source, edge) || !seen.contains(digest(edge.target())))
+                            .min(Comparator.comparing(edge -> !isFinal.test(source, edge))))
+                    .among(test -> candidates.test(source, test), interpreter.lateSwitches(source));
+            if (next.isPresent()) {
+                take(next.orElseThrow());
+                if (isFinal.test(source, next.orElseThrow())) {
+                    return next.orElseThrow();
+                }
+            } else if (moves.size() > first) {
+                firings -= moves.removeLast().firings();
+                end = interpreter.replay(start, moves.subList(first, moves.size())).end();
+            } else {
+                throw new LeftOut(Witness.Path.NOT_FOUND);
+            }
+        }
+    }
+
+    Interpreter interpreter() {
+        return interpreter;
     }
 
     private static HashCode digest(State state) {

@@ -27,14 +27,17 @@ import org.reachline.semantics.interpreter.SearchBudget;
 public final class TraceCheck {
     private final Interpreter interpreter;
     private final Claim claim;
-    private final List<Move> moves;
-    private final int loop;
-    private final int last;
+    private final TraceStates whole;
+
+    /** The part that shows the claim to fail. For a local formula, it begins where its configuration is last entered. */
+    private TraceStates trace;
+
+    private int last;
 
     /** All states that are reachable from some state of the trace, if they are few enough. */
     private @Nullable InterpretedSets listed;
 
-    private @Nullable SetAlgebra algebra;
+    private @Nullable FormulaSets formulas;
 
     /** What may follow the last state, if its states are not listed. */
     private @Nullable FutureBound future;
@@ -42,31 +45,51 @@ public final class TraceCheck {
     /** Whether what is not known about a state counts for the trace. */
     private boolean lenient;
 
-    /** {@code loop} is that of a {@link Verdict.Trace}. */
-    public TraceCheck(Interpreter interpreter, Claim claim, List<Move> moves, int loop) {
+    /** The trace is whole. */
+    public TraceCheck(Interpreter interpreter, Claim claim, Verdict.Trace checked) {
         this.interpreter = interpreter;
-        this.moves = moves;
-        this.loop = loop;
         this.claim = claim;
-        last = moves.size();
+        State start = State.declared(interpreter.model(), checked.entry());
+        whole = new TraceStates(interpreter, start, checked.moves(), checked.loop(), claim instanceof Claim.LeadsTo);
+        trace = whole;
+        last = whole.last();
     }
 
     /** Returns why the trace does not hold, or null. It lists states with at most this much of a {@link SearchBudget}, and in half of the heap. */
     public @Nullable String fault(long work) {
-        State end = walk(last, (_, _) -> {});
+        State end = whole.after(whole.last());
         if (end == null) {
             return "an entry is not an edge";
         }
-        if (loop != Verdict.Trace.NO_LOOP && (loop < 0 || loop >= last || !end.equals(walk(loop, (_, _) -> {})))) {
+        int loop = whole.loop();
+        if (whole.hasLoop() && (loop < 0 || loop >= whole.last() || !end.equals(whole.after(loop)))) {
             return "the last state is not the one from which the loop begins";
         }
-        if (work > 0 && Stream.of(interpreter.initial(), end).distinct().noneMatch(start -> list(start, work / 2))) {
+        if (claim instanceof Claim.Holds && claim.scope().isLocal()) {
+            int entered = whole.whereMove((_, move) -> move instanceof Move.Reconfigure).length();
+            if (!claim.scope().judges(end.configuration()) || (whole.hasLoop() && loop < entered)) {
+                return "it does not end in the property's configuration";
+            }
+            trace = new TraceStates(
+                    interpreter,
+                    requireNonNull(whole.after(entered)),
+                    whole.moves().subList(entered, whole.last()),
+                    whole.hasLoop() ? loop - entered : loop,
+                    false);
+            last = trace.last();
+        }
+        if (work > 0 && Stream.of(trace.start(), end).distinct().noneMatch(start -> list(start, work / 2))) {
             future = NoVerdictException.unlessOverBudget(
                             () -> new FutureBound(interpreter.model(), end, new SearchBudget(work)))
                     .orElse(null);
         }
         lenient = true;
         return whyNotShown();
+    }
+
+    /** Whether a trace without a {@link #fault} shows that the response of a {@code leads to} need not come at all. */
+    public boolean showsNoResponse() {
+        return claim instanceof Claim.LeadsTo leads && new UnansweredTrace(trace, leads, this::possible).isMissing();
     }
 
     /** Whether a trace in which {@link #fault} has found none rests on nothing that is not known. */
@@ -80,7 +103,7 @@ public final class TraceCheck {
             case Claim.Holds holds ->
                 shown(holds.formula(), false).get(0) ? null : "it does not show that the formula is false";
             case Claim.LeadsTo leads ->
-                isUnanswered(leads) ? null : "it does not show that the response can be late or missing";
+                new UnansweredTrace(trace, leads, this::possible).isShown() ? null : "it does not show that the response can be %slate or missing".formatted(leads.least() > 0 ? "early, " : "");
             case Claim.Count count ->
                 possible(count.formula(), true).get(last) ? null : "the formula is false in the last state";
             case Claim.Free _ -> "the job confirms a built-in fault in other ways";
@@ -92,44 +115,20 @@ public final class TraceCheck {
         try {
             InterpretedSets sets = new InterpretedSets(
                     interpreter,
-                    start,
+                    List.of(start),
                     new SearchBudget(work),
                     new SearchBudget(Runtime.getRuntime().maxMemory() / 2));
             listed = sets;
-            algebra = new SetAlgebra(sets, new AtomicInteger()::incrementAndGet);
+            formulas = new FormulaSets(interpreter.model(), claim.scope(), new SetAlgebra(sets, new AtomicInteger()::incrementAndGet));
             return true;
         } catch (NoVerdictException tooMany) {
             return false;
         }
     }
 
-    private boolean isUnanswered(Claim.LeadsTo leads) {
-        BitSet trigger = possible(leads.trigger(), true);
-        BitSet waiting = possible(leads.response(), false);
-        if (trigger.intersects(endless(waiting)) && !switchesIdly(leads.response())) {
-            return true;
-        }
-        long waits = 0;
-        for (int position = last - 1; position >= 0; position--) {
-            waits = waiting.get(position) ? waits + moves.get(position).delay() : 0;
-            if (trigger.get(position) && waits > leads.limit()) {
-                return true;
-            }
-        }
-        return false;
-    }
-
-    /** Whether the loop only switches, in no time, although the line can neither rest in it nor is cut off from the response. */
-    private boolean switchesIdly(StateFormula response) {
-        return loop != Verdict.Trace.NO_LOOP
-                && moves.subList(loop, last).stream()
-                        .allMatch(move -> move instanceof Move.Reconfigure && move.delay() == 0)
-                && atRest().nextSetBit(loop) < 0
-                && !possible(StateFormula.existsFinally(response), false).get(last);
-    }
-
-    private BitSet atRest() {
-        return where(state -> interpreter.longestWait(state) == Long.MAX_VALUE);
+    /** A local formula sees no switches. */
+    private boolean isDeadlock(State state) {
+        return claim.scope().isLocal() ? !interpreter.hasStep(state) : interpreter.isDeadlock(state);
     }
 
     /** Returns the positions from which the rest of the trace may be the reason why a formula has a value. */
@@ -187,7 +186,7 @@ public final class TraceCheck {
                 where(state -> marking.formulas().get(state.configuration()).holds(state.marking()) == value);
             case StateFormula.Fires fires ->
                 where(state -> interpreter.canFire(state, fires.transitions().get(state.configuration())) == value);
-            case StateFormula.Deadlock _ -> where(state -> interpreter.isDeadlock(state) == value);
+            case StateFormula.Deadlock _ -> where(state -> isDeadlock(state) == value);
             case StateFormula.Not not -> possible(not.operand(), !value);
             case StateFormula.And and -> {
                 Stream<BitSet> operands = and.operands().stream().map(operand -> possible(operand, value));
@@ -215,16 +214,17 @@ public final class TraceCheck {
         if (sets == null) {
             return lenient ? complement(new BitSet()) : new BitSet();
         }
-        int satisfying = requireNonNull(algebra).satisfying(formula);
+        int satisfying = requireNonNull(formulas).satisfying(formula);
         return where(state ->
                 sets.lists(state) ? sets.members(satisfying, List.of(state)).get(0) == value : lenient);
     }
 
-    /** Returns the positions from which the trace stays among some for ever: in its loop, or because it ends at rest. */
+    /** Returns the positions from which a fair path stays among some for ever: in the loop, or because it may end with the trace. */
     private BitSet endless(BitSet among) {
         int first = among.previousClearBit(last) + 1;
         BitSet endless = new BitSet();
-        if (loop == Verdict.Trace.NO_LOOP ? atRest().get(last) : first <= loop) {
+        boolean lasts = trace.hasLoop() ? first <= trace.loop() : trace.atRest().get(last) || isDeadlock(requireNonNull(trace.after(last)));
+        if (lasts && trace.isFair(claim.scope())) {
             endless.set(first, last + 1);
         }
         return endless;
@@ -247,28 +247,7 @@ public final class TraceCheck {
         return positions;
     }
 
-    /** The states are made anew each time, since those of a long trace of a large net would fill the heap. */
     private BitSet where(Predicate<State> wanted) {
-        BitSet positions = new BitSet();
-        walk(last, (state, position) -> positions.set(position, wanted.test(state)));
-        return positions;
-    }
-
-    /** Returns the state after some moves, or null if one of them is not possible. */
-    private @Nullable State walk(int length, ObjIntConsumer<State> visitor) {
-        State state = interpreter.initial();
-        visitor.accept(state, 0);
-        for (int position = 0; position < length; position++) {
-            Move move = moves.get(position);
-            state = (claim instanceof Claim.LeadsTo
-                            ? interpreter.followAtAnyMoment(state, move)
-                            : interpreter.follow(state, move))
-                    .orElse(null);
-            if (state == null) {
-                return null;
-            }
-            visitor.accept(state, position + 1);
-        }
-        return state;
+        return trace.where(wanted);
     }
 }

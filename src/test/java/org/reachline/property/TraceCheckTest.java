@@ -1,5 +1,6 @@
 package org.reachline.property;
 
+import org.reachline.model.task.Witness;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
@@ -69,7 +70,7 @@ final class TraceCheckTest {
         List<Move> moves =
                 List.of(interpreter.edges(interpreter.initial()).getFirst().move());
         TraceCheck check =
-                new TraceCheck(interpreter, parsed.properties().getFirst().claim(), moves, Verdict.Trace.NO_LOOP);
+                new TraceCheck(interpreter, parsed.properties().getFirst().claim(), new Verdict.Trace(parsed.model().initial(), moves, Verdict.Trace.NO_LOOP, Witness.Path.WHOLE));
         // Each replay of the trace polls once.
         AtomicInteger polls = new AtomicInteger();
 
@@ -88,7 +89,6 @@ final class TraceCheckTest {
         return new TraceCheck(
                 new Interpreter(parsed.model()),
                 parsed.properties().getFirst().claim(),
-                List.of(),
-                Verdict.Trace.NO_LOOP);
+                new Verdict.Trace(parsed.model().initial(), List.of(), Verdict.Trace.NO_LOOP, Witness.Path.WHOLE));
     }
 }

@@ -1,5 +1,8 @@
 package org.reachline.testing;
 
+import java.util.ArrayList;
+import org.reachline.model.ClaimScope;
+import org.reachline.model.ClaimScope.Presence;
 import java.util.List;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -33,14 +36,51 @@ public final class RandomClaims {
         return task(RandomModels.model(seed), seed);
     }
 
-    /** Returns the task of a whole model with a dozen claims. */
+    /** Returns the task of a whole model with a dozen plain claims, and those of six further properties. */
     public static Task task(Model model, long seed) {
         RandomClaims claims = new RandomClaims(model, seed);
+        List<Claim> all = new ArrayList<>(Stream.generate(claims::claim).limit(12).toList());
+        for (int count = 0; count < 6; count++) {
+            all.addAll(claims.requirement(count % 2 == 0));
+        }
+        return new Task(model, List.of(model.initial()), false, all);
+    }
+
+    /** Returns the same task with a few local properties instead. */
+    public static Task withLocalClaims(Task task, long seed) {
+        RandomClaims claims = new RandomClaims(task.model(), seed);
         return new Task(
-                model,
-                List.of(model.initial()),
+                task.model(),
+                task.entries(),
                 false,
-                Stream.generate(claims::claim).limit(12).toList());
+                IntStream.range(0, 6).boxed().flatMap(_ -> claims.requirement(true).stream()).toList());
+    }
+
+    /** Returns the claims of one property that may have steps, a least time and fairness. */
+    private List<Claim> requirement(boolean local) {
+        List<Boolean> has = model.configurations().stream().map(_ -> dice.chance(0.85)).toList();
+        List<StateFormula.Fires> fair = Stream.generate(() -> fires(1)).limit(dice.chance(0.5) ? dice.between(1, 5) : 0).toList();
+        List<StateFormula.Fires> rare = Stream.generate(() -> fires(1)).limit(dice.chance(0.3) ? dice.between(1, 2) : 0).toList();
+        Stream<List<Presence>> presences = !local
+                ? Stream.of(List.of())
+                : IntStream.range(0, has.size()).filter(has::get).mapToObj(judged -> IntStream.range(0, has.size())
+                        .mapToObj(index -> index == judged ? Presence.JUDGED : has.get(index) ? Presence.SHARED : Presence.ABSENT)
+                        .toList());
+        Stream<ClaimScope> scopes = presences.map(presence -> new ClaimScope(presence, fair, rare));
+        if (dice.chance(0.3)) {
+            StateFormula inner = dice.chance(0.5) ? formula(2) : StateFormula.allFinally(formula(0));
+            StateFormula formula = dice.chance(0.4) ? StateFormula.allGlobally(inner) : inner;
+            return scopes.<Claim>map(scope -> new Claim.Holds(formula, scope)).toList();
+        }
+        StateFormula trigger = dice.chance(0.6) ? fires() : formula(dice.between(0, 1));
+        StateFormula response = dice.chance(0.2) ? trigger : dice.chance(0.5) ? fires() : formula(dice.between(0, 1));
+        return scopes.<Claim>map(scope -> new Claim.LeadsTo(
+                        trigger,
+                        response,
+                        trigger instanceof StateFormula.Fires && dice.chance(0.7) ? dice.between(0, 4) : Claim.LeadsTo.NO_LEAST,
+                        dice.chance(0.4) ? dice.between(0, 6) : Claim.LeadsTo.NO_LIMIT,
+                        scope))
+                .toList();
     }
 
     private Claim claim() {
@@ -87,18 +127,22 @@ public final class RandomClaims {
     }
 
     private StateFormula fires() {
+        return fires(2);
+    }
+
+    private StateFormula.Fires fires(int most) {
         return new StateFormula.Fires(model.configurations().stream()
-                .map(net -> some(net.transitions().size()))
+                .map(net -> some(net.transitions().size(), most))
                 .toList());
     }
 
     private Formula.Sum sum(Configuration net) {
-        return new Formula.Sum(some(net.places().size()), 0);
+        return new Formula.Sum(some(net.places().size(), 2), 0);
     }
 
-    private List<Integer> some(int count) {
+    private List<Integer> some(int count, int most) {
         return dice.shuffled(IntStream.range(0, count).boxed().toList()).stream()
-                .limit(dice.between(1, 2))
+                .limit(dice.between(1, most))
                 .sorted()
                 .toList();
     }

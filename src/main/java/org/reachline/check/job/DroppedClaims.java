@@ -1,5 +1,6 @@
 package org.reachline.check.job;
 
+import org.reachline.model.ClaimScope;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
@@ -42,7 +43,7 @@ final class DroppedClaims {
         verdicts = new ArrayList<>(known);
         for (int index = 0; index < claims.size(); index++) {
             if (isOpen(known.get(index))
-                    && claims.get(index) instanceof Claim.Holds(StateFormula formula)
+                    && claims.get(index) instanceof Claim.Holds(StateFormula formula, ClaimScope scope) && !scope.isLocal()
                     && atoms(formula).allMatch(DroppedClaims::isReach)) {
                 reaches.put(index, formula);
                 for (StateFormula atom : atoms(formula).toList()) {
@@ -110,6 +111,7 @@ final class DroppedClaims {
                 false,
                 null,
                 new Verdict.Trace(
+ model.initial(),
                         met.map(Witness::moves).orElse(List.of()),
                         Verdict.Trace.NO_LOOP,
                         met.map(Witness::path).orElse(Witness.Path.WHOLE)));

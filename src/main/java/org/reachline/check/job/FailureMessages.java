@@ -1,5 +1,6 @@
 package org.reachline.check.job;
 
+import org.reachline.model.ClaimScope;
 import java.util.Collections;
 import java.util.List;
 import java.util.Set;
@@ -31,12 +32,12 @@ record FailureMessages(
                                 ? "the response can take %s or more, and the limit is %s"
                                         .formatted(verdict.value().abs(), leads.limit())
                                 : late(verdict.value().longValueExact(), leads.limit());
-            case Claim.Holds(StateFormula.Not(StateFormula.ExistsUntil until))
+            case Claim.Holds(StateFormula.Not(StateFormula.ExistsUntil until), ClaimScope _)
             when isFinally(until) ->
                 until.goal() instanceof StateFormula.Not(StateFormula.ExistsUntil again) && isFinally(again)
                         ? neverAgain(again.goal())
                         : "a reachable state breaks it";
-            case Claim.Holds(StateFormula.ExistsUntil until) when isFinally(until) -> "no reachable state satisfies it";
+            case Claim.Holds(StateFormula.ExistsUntil until, ClaimScope _) when isFinally(until) -> "no reachable state satisfies it";
             default -> "it is false in the initial state";
         };
     }

@@ -139,7 +139,7 @@ record ModelPart(Set<Integer> entries, List<Integer> configurations, List<Intege
         }
         List<Verdict> verdicts = outcome.verdicts().stream()
                 .map(verdict ->
-                        verdict.mapMoves(moves -> moves.stream().map(this::lift).toList()))
+                        verdict.mapTrace(configurations::get, (_, moves) -> moves.stream().map(this::lift).toList()))
                 .toList();
         return new PartAnswer(
                 this, shares, reuse, lift(outcome.witnesses().stream(), traces), verdicts, outcome.knowsTimeLocks());

@@ -119,10 +119,7 @@ final class OpenFaults {
     }
 
     private StateFormula in(IntPredicate configurations) {
-        return new StateFormula.Marking(IntStream.range(
-                        0, model.configurations().size())
-                .mapToObj(index -> configurations.test(index) ? Formula.always() : new Formula.Not(Formula.always()))
-                .toList());
+        return StateFormula.in(model.configurations().size(), configurations);
     }
 
     private void take(UndecidedProperty doubt, int entry, Verdict verdict) {

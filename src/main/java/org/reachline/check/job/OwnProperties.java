@@ -89,7 +89,7 @@ final class OwnProperties {
 
     private State replay(Property property, Verdict.Trace trace) {
         Interruption.poll();
-        String fault = new TraceCheck(interpreter, property.claim(), trace.moves(), trace.loop()).fault(0);
+        String fault = new TraceCheck(interpreter, property.claim(), trace).fault(0);
         checkState(fault == null, "the trace of property %s does not replay: %s", property.name(), fault);
         State state = interpreter.initial();
         for (Move move : trace.moves()) {

@@ -1,5 +1,6 @@
 package org.reachline.check.plan;
 
+import org.reachline.property.MoveFilter;
 import static java.util.Objects.requireNonNull;
 
 import java.math.BigInteger;
@@ -90,9 +91,9 @@ final class MarkingSets implements ReachableSets {
 
     /** Seeks it as the path to the violation of an invariant. */
     @Override
-    public Optional<List<Move>> path(State start, int through, int goal) {
+    public Optional<List<Move>> path(State start, int through, int goal, MoveFilter moves) {
         Model model = task.model();
-        if (through != ALL || !start.equals(State.declared(model, task.entries().getFirst()))) {
+        if (through != ALL || !moves.equals(MoveFilter.ALL) || task.entries().size() > 1 || !start.equals(State.declared(model, task.entries().getFirst()))) {
             throw GraphQuery.unsettled();
         }
         List<Configuration> nets = configurations()
@@ -115,7 +116,12 @@ final class MarkingSets implements ReachableSets {
     }
 
     @Override
-    public Stays stays(int set) {
+    public LongestStays longestStays(int set, MoveFilter moves) {
+        throw GraphQuery.unsettled();
+    }
+
+    @Override
+    public Stays shortestStays(int set, MoveFilter moves) {
         throw GraphQuery.unsettled();
     }
 

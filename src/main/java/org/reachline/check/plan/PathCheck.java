@@ -43,9 +43,9 @@ final class PathCheck {
 
     private static void verify(Interpreter interpreter, Claim claim, Verdict.Trace trace) {
         if (claim instanceof Claim.Free) {
-            requireEdges(interpreter, interpreter.initial(), trace.moves());
+            requireEdges(interpreter, State.declared(interpreter.model(), trace.entry()), trace.moves());
         } else {
-            String fault = new TraceCheck(interpreter, claim, trace.moves(), trace.loop()).fault(0);
+            String fault = new TraceCheck(interpreter, claim, trace).fault(0);
             checkState(fault == null, "the trace of a property does not replay: %s", fault);
         }
     }

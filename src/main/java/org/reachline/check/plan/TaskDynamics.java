@@ -1,5 +1,8 @@
 package org.reachline.check.plan;
 
+import com.google.common.primitives.Bytes;
+import org.reachline.model.Claim;
+import org.reachline.model.StateFormula;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -40,7 +43,16 @@ record TaskDynamics(byte[] bytes, CanonicalNumbering numbering, List<byte[]> cla
         return new TaskDynamics(
                 canonical.bytes(),
                 new CanonicalNumbering(own.configurations(), own.places(), own.transitions(), switches),
-                task.claims().stream().map(canonical::bytesOf).toList());
+                task.claims().stream().map(claim -> keyOf(claim, model, canonical)).toList());
+    }
+
+    /** Any switch that leaves the task ends a local wait, so that verdict also depends on where those are open. */
+    private static byte[] keyOf(Claim claim, Model model, CanonicalTask canonical) {
+        if (!(claim instanceof Claim.LeadsTo) || !claim.scope().isLocal()) {
+            return canonical.bytesOf(claim);
+        }
+        StateFormula exits = StateFormula.opening(model, index -> !includes(model.switches().get(index)));
+        return Bytes.concat(canonical.bytesOf(claim), canonical.bytesOf(new Claim.Count(exits)));
     }
 
     static boolean includes(Switch change) {

@@ -1,5 +1,6 @@
 package org.reachline.check.report;
 
+import org.reachline.model.task.Witness;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -92,8 +93,7 @@ public record PropertyReplay(@Nullable String fault, boolean confirmed) {
                 TraceCheck check = new TraceCheck(
                         new Interpreter(parsed.model()),
                         property.claim(),
-                        moves,
-                        Objects.requireNonNullElse(claim.loop(), Verdict.Trace.NO_LOOP));
+new Verdict.Trace(parsed.model().initial(), moves, Objects.requireNonNullElse(claim.loop(), Verdict.Trace.NO_LOOP), Witness.Path.WHOLE));
                 String fault = check.fault(LISTING_WORK);
                 return new PropertyReplay(fault, fault == null && check.isConfirmed());
             }

@@ -1,5 +1,6 @@
 package org.reachline.explore.backward;
 
+import org.reachline.property.MoveFilter;
 import static java.util.Objects.requireNonNull;
 import static org.reachline.states.clocks.Sets.EMPTY;
 
@@ -107,8 +108,8 @@ public final class BackwardClockSets implements BackwardShards {
         for (StoreCursor cursor = new StoreCursor(store); cursor.advance(); ) {
             markings.addOwn(cursor.markings, cursor.at, cursor.visited);
         }
-        BackwardPass.Ground ground =
-                new BackwardPass.Ground(graph, markings, graph.newPreimages(), graph.newMoves(), memory);
+        MovePreimages preimages = graph.newPreimages();
+        BackwardPass.Ground ground = new BackwardPass.Ground(graph, markings, preimages, new MoveLabels(graph, preimages, memory), graph.newMoves(), memory);
         return new BackwardClockSets(counted, ground, map.owners(), self, portions);
     }
 
@@ -131,18 +132,18 @@ public final class BackwardClockSets implements BackwardShards {
             case SetOrder.Select(int set, byte[] formulas) ->
                 compute(set, new SetOperation.Marking(FormulaBytes.read(formulas)));
             case SetOrder.Release(int set) -> then(() -> memory.free(sets.remove(set)));
-            case SetOrder.Stays(int set, int within) -> {
+            case SetOrder.Stays(int set, int within, MoveFilter moves, boolean longest) -> {
                 timedSets.add(set);
-                begin(set, new StayPass(ground, setOf(within)));
+                begin(set, new StayPass(ground, setOf(within), moves, longest));
             }
-            case SetOrder.Progressing(int set, int within, int ends, int row) ->
-                begin(set, new ProgressPass(ground, setOf(within), setOf(ends), row));
+            case SetOrder.Progressing(int set, int within, int ends, MoveFilter moves, int row) ->
+                begin(set, new ProgressPass(ground, setOf(within), setOf(ends), moves, row));
             case SetOrder.Lasting(int set, int stays, long time) -> {
                 IntUnaryOperator timed = setOf(stays);
                 fill(set, marking -> ground.preimages().lasting(timed.applyAsInt(marking), time));
             }
-            case SetOrder.Seek(State start, int through, int goal) ->
-                begin(ReachableSets.ALL, new PathPass(ground, start, setOf(through), setOf(goal)));
+            case SetOrder.Seek(State start, int through, int goal, MoveFilter moves) ->
+                begin(ReachableSets.ALL, new PathPass(ground, start, setOf(through), setOf(goal), moves));
             case SetOrder.Walk(State from) -> then(() -> walk(from));
             case SetOrder.Count(int set) -> {
                 IntUnaryOperator states = setOf(set);
@@ -163,18 +164,16 @@ public final class BackwardClockSets implements BackwardShards {
 
     private void compute(int set, SetOperation operation) {
         switch (operation) {
-            case SetOperation.Predecessors(int targets) ->
-                begin(set, new PredecessorPass(ground, setOf(targets), MovePreimages.Delay.ANY));
-            case SetOperation.ProgressPredecessors(int targets) ->
-                begin(set, new PredecessorPass(ground, setOf(targets), MovePreimages.Delay.POSITIVE));
+            case SetOperation.Predecessors(int targets, MoveFilter moves) ->
+                begin(set, new PredecessorPass(ground, setOf(targets), moves));
             case SetOperation.TimeLocked(int among) ->
                 begin(set, new TimeLockPass(ground, setOf(among), local.timeIsFree(among)));
             case SetOperation.EndlessSteps(int within) ->
                 begin(set, new EndlessStepsPass(ground, setOf(within), local.outside(within)));
-            case SetOperation.SomePath(int through, int goal) ->
-                begin(set, new SomePathPass(ground, setOf(through), setOf(goal)));
-            case SetOperation.EveryPath(int through, int goal) ->
-                begin(set, new EveryPathPass(ground, setOf(through), setOf(goal)));
+            case SetOperation.SomePath(int through, int goal, MoveFilter moves) ->
+                begin(set, new SomePathPass(ground, setOf(through), setOf(goal), moves));
+            case SetOperation.EveryPath(int through, int goal, MoveFilter moves) ->
+                begin(set, new EveryPathPass(ground, setOf(through), setOf(goal), moves));
             default -> fill(set, local.of(operation));
         }
     }

@@ -1,5 +1,7 @@
 package org.reachline.explore.backward;
 
+import org.reachline.property.MoveFilter;
+import java.util.BitSet;
 import static org.reachline.explore.backward.MarkingGraph.PAIR;
 import static org.reachline.states.clocks.Sets.EMPTY;
 import static org.reachline.states.symbolic.MovePreimages.EVERYTHING;
@@ -29,6 +31,8 @@ abstract class BackwardPass implements ClockSets.Roots {
     final ClockSets diagrams;
     final BackwardSets backward;
 
+    private final MoveLabels labels;
+    private final BitSet barred;
     private final LabelledSets sets;
     private final MemoryAccount memory;
     private final List<int[]> columns = new ArrayList<>();
@@ -42,7 +46,11 @@ abstract class BackwardPass implements ClockSets.Roots {
     private int turnsLeft = Integer.MAX_VALUE;
 
     /** What all passes of an owner work on. */
-    record Ground(SetGraph graph, MarkingGraph markings, MovePreimages preimages, Moves moves, MemoryAccount memory) {}
+    record Ground(SetGraph graph, MarkingGraph markings, MovePreimages preimages, MoveLabels labels, Moves moves, MemoryAccount memory) {
+ MoveFilter steps() {
+ return MoveFilter.stepsOf(graph.codec().nets().task().model());
+ }
+ }
 
     /**
      * Takes interned news for a copy that another owner has. The summary is an interned set that the subscriber needs
@@ -53,7 +61,10 @@ abstract class BackwardPass implements ClockSets.Roots {
         void send(int owner, int copy, int layer, int summary, int news);
     }
 
-    BackwardPass(Ground ground) {
+    /** It follows only the moves that a filter takes. */
+    BackwardPass(Ground ground, MoveFilter filter) {
+        labels = ground.labels();
+        barred = labels.barredBy(filter);
         markings = ground.markings();
         preimages = ground.preimages();
         sets = ground.graph().sets();
@@ -148,9 +159,21 @@ abstract class BackwardPass implements ClockSets.Roots {
         int first = entering.first()[marking];
         int limit = news == EMPTY ? first : entering.first()[marking + 1];
         for (int at = first; at < limit; at += PAIR) {
-            follow(entering.cells()[at], entering.cells()[at + 1], marking, news);
+            int label = entering.cells()[at + 1];
+            if (takes(label)) {
+                follow(entering.cells()[at], effectOf(label), marking, news);
+            }
         }
         return (limit - first) / PAIR;
+    }
+
+    /** Whether a path may take the moves with this label. */
+    final boolean takes(int label) {
+        return !barred.get(label);
+    }
+
+    final int effectOf(int label) {
+        return labels.effectOf(label);
     }
 
     final int sources(int marking, int set, int effect, int targets) {

@@ -1,5 +1,6 @@
 package org.reachline.explore.backward;
 
+import org.reachline.property.MoveFilter;
 import static org.reachline.states.clocks.Sets.EMPTY;
 
 import java.util.Arrays;
@@ -14,10 +15,26 @@ class EveryPathPass extends SomePathPass {
     /** The states of each marking and copy that are not news, as far as this owner has heard. */
     private final int[] doubtful = newColumn();
 
-    /** Each state that a path may pass has an edge. */
-    EveryPathPass(Ground ground, IntUnaryOperator through, IntUnaryOperator goal) {
-        super(ground, through, goal);
+    private final boolean mayLackMoves;
+
+    /** If it takes all moves, each state that a path may pass has one. */
+    EveryPathPass(Ground ground, IntUnaryOperator through, IntUnaryOperator goal, MoveFilter moves) {
+        this(ground, through, goal, moves, !moves.equals(MoveFilter.ALL));
+    }
+
+    EveryPathPass(Ground ground, IntUnaryOperator through, IntUnaryOperator goal, MoveFilter moves, boolean mayLackMoves) {
+        super(ground, through, goal, moves);
+        this.mayLackMoves = mayLackMoves;
         Arrays.fill(doubtful, MovePreimages.EVERYTHING);
+    }
+
+    /** No news would ever reach a state without moves, so each gets a first turn. */
+    @Override
+    void begin(int marking) {
+        super.begin(marking);
+        if (mayLackMoves) {
+            offer(marking, left[marking]);
+        }
     }
 
     @Override
@@ -30,7 +47,7 @@ class EveryPathPass extends SomePathPass {
                 at += MarkingGraph.PAIR) {
             if (takes(leaving.cells()[at + 1])) {
                 sure = backward.difference(
-                        sure, sources(marking, sure, leaving.cells()[at + 1], doubtful[leaving.cells()[at]]));
+                        sure, sources(marking, sure, effectOf(leaving.cells()[at + 1]), doubtful[leaving.cells()[at]]));
             }
         }
         int news = diagrams.intern(diagrams.union(inGoal, sure));

@@ -16,7 +16,7 @@ import org.reachline.states.symbolic.marking.MarkingCodec;
 final class MarkingGraph {
     static final int ABSENT = -1;
 
-    /** A move is the marking at its other end, and its effect. A subscriber is an owner, and its number for its copy. */
+    /** A move is the marking at its other end, and its {@link MoveLabels label}. A subscriber is an owner, and its number for its copy. */
     static final int PAIR = 2;
 
     /** Differs from those of the tables that the markings come from, which they leave in the order of their slots. */
@@ -99,9 +99,9 @@ final class MarkingGraph {
     }
 
     /** Adds a move of the first own marking that has not been {@link #endMoves ended}. */
-    void addMove(int target, int effect) {
+    void addMove(int target, int label) {
         leaving.add(target);
-        leaving.add(effect);
+        leaving.add(label);
     }
 
     void endMoves(int shape) {

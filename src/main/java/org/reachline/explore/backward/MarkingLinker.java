@@ -13,6 +13,7 @@ import org.reachline.states.symbolic.StateSets;
 final class MarkingLinker {
     private final SetGraph graph;
     private final MarkingGraph markings;
+    private final MoveLabels labels;
     private final short[] owners;
     private final BackwardMail mail;
     private final StateSets sources;
@@ -25,6 +26,7 @@ final class MarkingLinker {
         this.mail = mail;
         graph = ground.graph();
         markings = ground.markings();
+        labels = ground.labels();
         moves = ground.moves();
         sources = graph.newSources(StateSets.CAPACITY);
     }
@@ -47,7 +49,7 @@ final class MarkingLinker {
         for (int source = 0, index = 0; source < sources.size; source++) {
             for (; index < moves.size && bySource[index] >>> Integer.SIZE == source; index++) {
                 int move = (int) bySource[index];
-                markings.addMove(targetOf(move), MovePreimages.effectOf(moves, move));
+                markings.addMove(targetOf(move), labels.labelOf(sources.configuration(source), moves.step(move), MovePreimages.effectOf(moves, move)));
             }
             markings.endMoves(MovePreimages.shapeOf(sources, source));
         }

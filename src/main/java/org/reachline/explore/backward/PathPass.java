@@ -1,5 +1,7 @@
 package org.reachline.explore.backward;
 
+import org.reachline.property.MoveFilter;
+import org.reachline.states.symbolic.MovePreimages;
 import static org.reachline.states.clocks.Sets.EMPTY;
 
 import java.util.Arrays;
@@ -37,6 +39,8 @@ final class PathPass extends SomePathPass {
     private final SetGraph graph;
     private final MemoryAccount memory;
     private final IntUnaryOperator goal;
+    private final MoveFilter filter;
+    private final MoveLabels labels;
     private final IntColumn log;
     private final State start;
     private final int startMarking;
@@ -47,8 +51,10 @@ final class PathPass extends SomePathPass {
     /** The most that the owner has held at a time when it forgot. */
     private long mostHeldBytes;
 
-    PathPass(Ground ground, State start, IntUnaryOperator through, IntUnaryOperator goal) {
-        super(ground, through, goal);
+    PathPass(Ground ground, State start, IntUnaryOperator through, IntUnaryOperator goal, MoveFilter filter) {
+        super(ground, through, goal, filter);
+ this.filter = filter;
+ labels = ground.labels();
         this.goal = goal;
         graph = ground.graph();
         memory = ground.memory();
@@ -129,7 +135,7 @@ final class PathPass extends SomePathPass {
         graph.findImages(source, moves);
         for (int move = 0; move < moves.size; move++) {
             int common = preimages.common(moves.images[move], log.cells[log.size + NEWS]);
-            if (common != EMPTY) {
+            if (common != EMPTY && labels.takes(filter, state.configuration(), moves.step(move), MovePreimages.effectOf(moves, move))) {
                 source.size = 0;
                 source.add(markings.markings(), at, common);
                 return graph.pick(source, 0, common, _ -> true);

@@ -1,18 +1,19 @@
 package org.reachline.explore.backward;
 
+import org.reachline.property.MoveFilter;
 import java.util.function.IntUnaryOperator;
 import org.reachline.states.symbolic.MovePreimages;
 
-/** Finds the states with an edge into a set. Only the set's own states are ever news. */
+/** Finds the states with one of some moves into a set. Only the set's own states are ever news. */
 final class PredecessorPass extends BackwardPass {
     private final IntUnaryOperator targets;
-    private final MovePreimages.Delay delayOfSwitches;
+    private final MoveFilter.Delay delays;
     private final int[] left = newColumn();
 
-    PredecessorPass(Ground ground, IntUnaryOperator targets, MovePreimages.Delay delayOfSwitches) {
-        super(ground);
+    PredecessorPass(Ground ground, IntUnaryOperator targets, MoveFilter moves) {
+        super(ground, moves);
         this.targets = targets;
-        this.delayOfSwitches = delayOfSwitches;
+        delays = moves.delay();
     }
 
     @Override
@@ -28,7 +29,9 @@ final class PredecessorPass extends BackwardPass {
 
     @Override
     void follow(int source, int effect, int target, int news) {
-        MovePreimages.Delay delay = preimages.isSwitch(effect) ? delayOfSwitches : MovePreimages.Delay.ANY;
+        boolean mustWait = delays == MoveFilter.Delay.BEFORE_ALL
+                || (delays == MoveFilter.Delay.BEFORE_SWITCHES && preimages.isSwitch(effect));
+        MovePreimages.Delay delay = mustWait ? MovePreimages.Delay.POSITIVE : MovePreimages.Delay.ANY;
         int found = preimages.sources(left[source], markings.shapeOf(source), effect, news, delay);
         left[source] = diagrams.intern(backward.difference(left[source], found));
     }

@@ -1,5 +1,6 @@
 package org.reachline.explore.backward;
 
+import org.reachline.property.MoveFilter;
 import static org.reachline.states.clocks.Sets.EMPTY;
 
 import java.util.Arrays;
@@ -23,8 +24,8 @@ final class ProgressPass extends BackwardPass {
     private final BitSet shrunk = new BitSet();
 
     /** {@code row} is the most switches in a row that count. */
-    ProgressPass(Ground ground, IntUnaryOperator within, IntUnaryOperator ends, int row) {
-        super(ground);
+    ProgressPass(Ground ground, IntUnaryOperator within, IntUnaryOperator ends, MoveFilter moves, int row) {
+        super(ground, moves);
         this.within = within;
         this.ends = ends;
         layers = new int[row + 1][];
@@ -68,9 +69,9 @@ final class ProgressPass extends BackwardPass {
         for (int at = leaving.first()[marking];
                 left != EMPTY && at < leaving.first()[marking + 1];
                 at += MarkingGraph.PAIR) {
-            int effect = leaving.cells()[at + 1];
+            int effect = effectOf(leaving.cells()[at + 1]);
             boolean isSwitch = preimages.isSwitch(effect);
-            if (layer == 0 || isSwitch) {
+            if (takes(leaving.cells()[at + 1]) && (layer == 0 || isSwitch)) {
                 MovePreimages.Delay delay =
                         layer == 0 && isSwitch ? MovePreimages.Delay.POSITIVE : MovePreimages.Delay.ANY;
                 left = backward.difference(

@@ -1,5 +1,6 @@
 package org.reachline.explore.backward;
 
+import org.reachline.property.MoveFilter;
 import static org.reachline.states.clocks.Sets.EMPTY;
 
 import java.util.function.IntUnaryOperator;
@@ -13,8 +14,8 @@ class SomePathPass extends BackwardPass {
     private final IntUnaryOperator through;
     private final IntUnaryOperator goal;
 
-    SomePathPass(Ground ground, IntUnaryOperator through, IntUnaryOperator goal) {
-        super(ground);
+    SomePathPass(Ground ground, IntUnaryOperator through, IntUnaryOperator goal, MoveFilter moves) {
+        super(ground, moves);
         this.through = through;
         this.goal = goal;
     }
@@ -37,14 +38,9 @@ class SomePathPass extends BackwardPass {
 
     @Override
     void follow(int source, int effect, int target, int news) {
-        if (takes(effect) && left[source] != EMPTY && left[source] != pending(source)) {
+        if (left[source] != EMPTY && left[source] != pending(source)) {
             offer(source, sources(source, left[source], effect, news));
         }
-    }
-
-    /** Whether a path may take the moves with this effect. */
-    boolean takes(int effect) {
-        return true;
     }
 
     @Override

@@ -6,12 +6,7 @@ import java.util.function.IntUnaryOperator;
 final class TimeLockPass extends SomePathPass {
     /** {@code free} gives the states of the set in which time can pass, all clocks have stopped or an urgent switch is open. */
     TimeLockPass(Ground ground, IntUnaryOperator among, IntUnaryOperator free) {
-        super(ground, among, free);
-    }
-
-    @Override
-    boolean takes(int effect) {
-        return !preimages.isSwitch(effect);
+        super(ground, among, free, ground.steps());
     }
 
     @Override

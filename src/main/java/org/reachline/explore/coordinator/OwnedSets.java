@@ -1,5 +1,6 @@
 package org.reachline.explore.coordinator;
 
+import org.reachline.property.MoveFilter;
 import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -54,8 +55,8 @@ final class OwnedSets implements ProgressSets {
     }
 
     @Override
-    public void computeProgressing(int set, int within, int ends, int row) {
-        tell(new SetOrder.Progressing(set, within, ends, row));
+    public void computeProgressing(int set, int within, int ends, MoveFilter moves, int row) {
+        tell(new SetOrder.Progressing(set, within, ends, moves, row));
     }
 
     @Override
@@ -77,15 +78,16 @@ final class OwnedSets implements ProgressSets {
     }
 
     @Override
-    public Optional<List<Move>> path(State start, int through, int goal) {
+    public Optional<List<Move>> path(State start, int through, int goal, MoveFilter filter) {
         List<Move> moves = new ArrayList<>();
         long firings = 0;
         State end = start;
         for (int search = 0; search < mostSearches; search++) {
-            ask(new SetOrder.Seek(end, through, goal));
+            ask(new SetOrder.Seek(end, through, goal, filter));
             for (List<State> further = statesAfter(end); !further.isEmpty(); further = statesAfter(end)) {
                 for (State next : further) {
-                    moves.add(interpreter.moveBetween(end, next).orElseThrow());
+                    int configuration = end.configuration();
+ moves.add(interpreter.moveBetween(end, next, move -> filter.takes(configuration, move)).orElseThrow());
                     firings += moves.getLast().firings();
                     end = next;
                 }
@@ -110,33 +112,46 @@ final class OwnedSets implements ProgressSets {
     }
 
     @Override
-    public Stays stays(int within) {
-        int stays = --lastStays;
-        tell(new SetOrder.Stays(stays, within));
-        return new Stays() {
-            @Override
-            public long longest(int subset) {
-                long longest = numbers(new SetOrder.Longest(stays, subset), Math::max)[0];
-                return longest == LONGEST_STAY && numbers(new SetOrder.CutTimes(), Math::max)[0] > 0
-                        ? TOO_LONG
-                        : longest;
-            }
+    public LongestStays longestStays(int within, MoveFilter moves) {
+        return new OwnedStays(within, moves, true);
+    }
 
-            @Override
-            public void computeLasting(int set, long time) {
-                tell(new SetOrder.Lasting(set, stays, time));
-            }
+    @Override
+    public Stays shortestStays(int within, MoveFilter moves) {
+        return new OwnedStays(within, moves, false);
+    }
 
-            @Override
-            public long[] from(List<State> states) {
-                return numbers(new SetOrder.LookUp(stays, List.copyOf(states)), Math::max);
-            }
+    private final class OwnedStays implements LongestStays {
+        private final int stays = --lastStays;
+        private final boolean longest;
 
-            @Override
-            public void close() {
-                release(stays);
-            }
-        };
+        OwnedStays(int within, MoveFilter moves, boolean longest) {
+            this.longest = longest;
+            tell(new SetOrder.Stays(stays, within, moves, longest));
+        }
+
+        @Override
+        public long longest(int subset) {
+            long time = numbers(new SetOrder.Longest(stays, subset), Math::max)[0];
+            return time == LONGEST_STAY && numbers(new SetOrder.CutTimes(), Math::max)[0] > 0 ? TOO_LONG : time;
+        }
+
+        @Override
+        public void computeMeeting(int set, long time) {
+            tell(new SetOrder.Lasting(set, stays, longest ? time : LONGEST_STAY - time));
+        }
+
+        @Override
+        public long[] from(List<State> states) {
+            return Arrays.stream(numbers(new SetOrder.LookUp(stays, List.copyOf(states)), Math::max))
+                    .map(time -> longest ? time : time == 0 ? TOO_LONG : LONGEST_STAY - time)
+                    .toArray();
+        }
+
+        @Override
+        public void close() {
+            release(stays);
+        }
     }
 
     private long[] numbers(SetOrder question, LongBinaryOperator combine) {

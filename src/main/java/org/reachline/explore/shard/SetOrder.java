@@ -1,5 +1,6 @@
 package org.reachline.explore.shard;
 
+import org.reachline.property.MoveFilter;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import java.util.List;
 import org.reachline.model.State;
@@ -16,7 +17,6 @@ public sealed interface SetOrder {
         return switch (this) {
             case Compute compute ->
                 compute.operation() instanceof SetOperation.Predecessors
-                        || compute.operation() instanceof SetOperation.ProgressPredecessors
                         || compute.operation() instanceof SetOperation.TimeLocked
                         || compute.operation() instanceof SetOperation.EndlessSteps
                         || compute.operation() instanceof SetOperation.SomePath
@@ -36,20 +36,23 @@ public sealed interface SetOrder {
 
     record Release(int set) implements SetOrder {}
 
-    /** Makes a set of all states, each with the time of its longest stay {@code within} another. */
-    record Stays(int set, int within) implements SetOrder {}
+    /**
+     * Makes a set of all states, each with the time of its longest stay {@code within} another, or with what its shortest stay
+     * leaves of {@link org.reachline.property.ReachableSets#LONGEST_STAY}.
+     */
+    record Stays(int set, int within, MoveFilter moves, boolean longest) implements SetOrder {}
 
     /** See {@link org.reachline.property.ProgressSets#computeProgressing}. */
-    record Progressing(int set, int within, int ends, int row) implements SetOrder {}
+    record Progressing(int set, int within, int ends, MoveFilter moves, int row) implements SetOrder {}
 
-    /** Makes the set of the states whose stay is at least this long. */
+    /** Makes the set of the states whose time is at least this. */
     record Lasting(int set, int stays, long time) implements SetOrder {}
 
     /**
      * Searches back from a goal, for a {@link Walk} that follows at once. The start's owner answers with that state once it
      * has a path.
      */
-    record Seek(State start, int through, int goal) implements SetOrder {}
+    record Seek(State start, int through, int goal, MoveFilter moves) implements SetOrder {}
 
     /** Asks the owner of a state for the next few on its path. It answers with none at the goal, and where it has forgotten the way. */
     record Walk(State from) implements SetOrder {}

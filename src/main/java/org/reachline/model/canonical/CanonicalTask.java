@@ -26,13 +26,11 @@ import org.reachline.platform.store.NumberWriter;
  */
 public final class CanonicalTask {
     private final Model model;
-    private final int firstEntry;
     private final TaskOrder order;
     private final byte[] bytes;
 
     private CanonicalTask(Task task) {
         model = task.model();
-        firstEntry = task.entries().getFirst();
         order = TaskGraph.order(task);
         bytes = TaskWriter.write(task, order);
     }
@@ -74,7 +72,7 @@ public final class CanonicalTask {
                 IntStream.range(0, outcome.verdicts().size())
                         .mapToObj(original ->
                                 outcome.verdicts().get(order.claims().canonical(original)))
-                        .map(verdict -> verdict.mapMoves(moves -> restore(firstEntry, moves)))
+                        .map(verdict -> verdict.mapTrace(order.configurations()::original, (entry, moves) -> restore(order.configurations().original(entry), moves)))
                         .toList(),
                 outcome.knowsTimeLocks());
     }

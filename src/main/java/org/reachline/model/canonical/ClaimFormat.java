@@ -1,5 +1,6 @@
 package org.reachline.model.canonical;
 
+import org.reachline.model.ClaimScope;
 import java.util.List;
 import java.util.function.BiConsumer;
 import org.reachline.model.Claim;
@@ -10,8 +11,8 @@ import org.reachline.platform.store.NumberWriter;
 
 /** Writes and reads a task's claims. */
 final class ClaimFormat {
-    /** Each is written as its ordinal. */
-    private enum Kind {
+    /** Each is written as its ordinal. Their names colour the vertices of a {@link ClaimGraph}. */
+    enum Kind {
         HOLDS,
         LEADS_TO,
         COUNT,
@@ -31,14 +32,20 @@ final class ClaimFormat {
 
     private static final List<Claim.Fault> FAULTS = List.of(Claim.Fault.values());
 
+    private static final List<ClaimScope.Presence> PRESENCES = List.of(ClaimScope.Presence.values());
+
     private ClaimFormat() {}
 
     static void write(Claim claim, TaskOrder order, NumberWriter out) {
         switch (claim) {
-            case Claim.Holds holds -> write(Kind.HOLDS, List.of(holds.formula()), order, out);
+            case Claim.Holds holds -> {
+                write(Kind.HOLDS, List.of(holds.formula()), order, out);
+                write(holds.scope(), order, out);
+            }
             case Claim.LeadsTo leads -> {
                 write(Kind.LEADS_TO, List.of(leads.trigger(), leads.response()), order, out);
-                out.write(leads.limit());
+                out.write(leads.least() + 1).write(leads.limit());
+ write(leads.scope(), order, out);
             }
             case Claim.Count count -> write(Kind.COUNT, List.of(count.formula()), order, out);
             case Claim.Free free -> {
@@ -62,12 +69,26 @@ final class ClaimFormat {
         }
         List<StateFormula> operands = in.readList(() -> readFormula(in));
         return switch (kind) {
-            case HOLDS -> new Claim.Holds(operands.getFirst());
-            case LEADS_TO -> new Claim.LeadsTo(operands.getFirst(), operands.getLast(), in.readLong());
+            case HOLDS -> new Claim.Holds(operands.getFirst(), readScope(in));
+            case LEADS_TO -> new Claim.LeadsTo(operands.getFirst(), operands.getLast(), in.readLong() - 1, in.readLong(), readScope(in));
             case COUNT -> new Claim.Count(operands.getFirst());
             case FREE -> new Claim.Free(FAULTS.get(in.readInt()), operands.getFirst(), operands.getLast());
             default -> throw new IllegalArgumentException("a claim of the kind " + kind);
         };
+    }
+
+    private static void write(ClaimScope scope, TaskOrder order, NumberWriter out) {
+        List<ClaimScope.Presence> presence = scope.isLocal() ? order.configurations().reorder(scope.presence()) : List.of();
+        out.writeList(presence.stream().mapToInt(PRESENCES::indexOf).toArray())
+                .writeUnordered(scope.fair(), (steps, part) -> write(steps, order, part))
+                .writeUnordered(scope.rare(), (steps, part) -> write(steps, order, part));
+    }
+
+    private static ClaimScope readScope(NumberReader in) {
+        return new ClaimScope(
+                in.readList(() -> PRESENCES.get(in.readInt())),
+                in.readList(() -> (StateFormula.Fires) readFormula(in)),
+                in.readList(() -> (StateFormula.Fires) readFormula(in)));
     }
 
     private static void write(StateFormula formula, TaskOrder order, NumberWriter out) {

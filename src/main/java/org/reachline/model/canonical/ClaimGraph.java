@@ -1,5 +1,7 @@
 package org.reachline.model.canonical;
 
+import org.reachline.model.ClaimScope;
+import org.reachline.model.canonical.ClaimFormat.Kind;
 import java.util.List;
 import java.util.function.BiConsumer;
 import org.reachline.model.Claim;
@@ -9,48 +11,60 @@ import org.reachline.model.StateFormula;
 record ClaimGraph(LabelledGraph graph, List<NetGraph> nets) {
     /** Returns the claim's vertex. */
     int add(Claim claim) {
-        return switch (claim) {
-            case Claim.Holds holds -> inOrder(vertex(claim, 0), holds.formula());
-            case Claim.LeadsTo leads -> inOrder(vertex(claim, leads.limit()), leads.trigger(), leads.response());
-            case Claim.Count count -> inOrder(vertex(claim, 0), count.formula());
-            case Claim.Free free -> inOrder(vertex(claim, free.fault().name().hashCode()), free.among(), free.ends());
+        int vertex = switch (claim) {
+            case Claim.Holds holds -> inOrder(vertex(Kind.HOLDS, 0), holds.formula());
+            case Claim.LeadsTo leads ->
+                inOrder(vertex(Kind.LEADS_TO, Hashes.of(leads.least(), leads.limit())), leads.trigger(), leads.response());
+            case Claim.Count count -> inOrder(vertex(Kind.COUNT, 0), count.formula());
+            case Claim.Free free -> inOrder(vertex(Kind.FREE, free.fault().name().hashCode()), free.among(), free.ends());
             case Claim.Bound bound ->
                 inEachNet(
-                        vertex(claim, 0),
+                        vertex(Kind.BOUND, 0),
                         (net, part) -> nets.get(net).addSum(part, bound.sums().get(net), 0));
         };
+        addScope(vertex, claim.scope());
+        return vertex;
+    }
+
+    private void addScope(int claim, ClaimScope scope) {
+        for (int net = 0; net < scope.presence().size(); net++) {
+            if (scope.covers(net)) {
+                graph.addEdge(claim, nets.get(net).root(), Role.SOURCE.hash(scope.judges(net) ? 1 : 0));
+            }
+        }
+        scope.fair().forEach(steps -> graph.addEdge(claim, add(steps), Role.PART.hash(1)));
+        scope.rare().forEach(steps -> graph.addEdge(claim, add(steps), Role.PART.hash(2)));
     }
 
     private int add(StateFormula formula) {
-        int vertex = vertex(formula, 0);
         return switch (formula) {
             case StateFormula.Marking marking ->
                 inEachNet(
-                        vertex,
+                        vertex(Kind.MARKING, 0),
                         (net, part) -> nets.get(net)
                                 .addFormula(part, marking.formulas().get(net)));
             case StateFormula.Fires fires ->
                 inEachNet(
-                        vertex,
+                        vertex(Kind.FIRES, 0),
                         (net, part) -> fires.transitions()
                                 .get(net)
                                 .forEach(
                                         own -> graph.addEdge(part, nets.get(net).transition(own), Role.PART.hash())));
-            case StateFormula.Deadlock _ -> vertex;
-            case StateFormula.Not not -> inOrder(vertex, not.operand());
+            case StateFormula.Deadlock _ -> vertex(Kind.DEADLOCK, 0);
+            case StateFormula.Not not -> inOrder(vertex(Kind.NOT, 0), not.operand());
             case StateFormula.And and -> {
+                int vertex = vertex(Kind.AND, 0);
                 and.operands().forEach(operand -> graph.addEdge(vertex, add(operand), Role.PART.hash()));
                 yield vertex;
             }
-            case StateFormula.ExistsNext next -> inOrder(vertex, next.operand());
-            case StateFormula.ExistsUntil until -> inOrder(vertex, until.through(), until.goal());
-            case StateFormula.AllUntil until -> inOrder(vertex, until.through(), until.goal());
+            case StateFormula.ExistsNext next -> inOrder(vertex(Kind.EXISTS_NEXT, 0), next.operand());
+            case StateFormula.ExistsUntil until -> inOrder(vertex(Kind.EXISTS_UNTIL, 0), until.through(), until.goal());
+            case StateFormula.AllUntil until -> inOrder(vertex(Kind.ALL_UNTIL, 0), until.through(), until.goal());
         };
     }
 
-    private int vertex(Object kind, long detail) {
-        return graph.addVertex(
-                Role.CLAIM.hash(Hashes.of(kind.getClass().getSimpleName().hashCode(), detail)));
+    private int vertex(Kind kind, long detail) {
+        return graph.addVertex(Role.CLAIM.hash(Hashes.of(kind.name().hashCode(), detail)));
     }
 
     private int inOrder(int vertex, StateFormula... operands) {

@@ -1,5 +1,6 @@
 package org.reachline.model.task;
 
+import org.jspecify.annotations.Nullable;
 import com.google.common.collect.Streams;
 import com.google.common.math.LongMath;
 import java.math.BigInteger;
@@ -63,17 +64,17 @@ public record TimeScale(long unit) {
 
     /** Turns the verdicts of the shrunk task into those of the task, which has these claims. */
     public List<Verdict> stretch(List<Claim> claims, List<Verdict> verdicts) {
-        return Streams.zip(claims.stream(), verdicts.stream(), (claim, verdict) -> {
-                    BigInteger value = verdict.value();
-                    return new Verdict(
-                                    verdict.holds(),
-                                    value != null && claim instanceof Claim.LeadsTo
-                                            ? value.multiply(BigInteger.valueOf(unit))
-                                            : value,
-                                    verdict.trace())
-                            .mapMoves(this::stretch);
-                })
+        return Streams.zip(claims.stream(), verdicts.stream(), (claim, verdict) -> new Verdict(
+                                verdict.holds(),
+                                claim instanceof Claim.LeadsTo ? stretch(verdict.value()) : verdict.value(),
+                                stretch(verdict.least()),
+                                verdict.trace())
+                        .mapTrace(entry -> entry, (_, moves) -> stretch(moves)))
                 .toList();
+    }
+
+    private @Nullable BigInteger stretch(@Nullable BigInteger time) {
+        return time == null ? null : time.multiply(BigInteger.valueOf(unit));
     }
 
     private List<Move> stretch(List<Move> moves) {
@@ -82,7 +83,9 @@ public record TimeScale(long unit) {
 
     private Claim shrink(Claim claim) {
         return claim instanceof Claim.LeadsTo leads
-                ? new Claim.LeadsTo(leads.trigger(), leads.response(), leads.limit() / unit)
+                ? new Claim.LeadsTo(leads.trigger(), leads.response(),
+ leads.least() == Claim.LeadsTo.NO_LEAST ? leads.least() : Math.ceilDiv(leads.least(), unit),
+ leads.limit() == Claim.LeadsTo.NO_LIMIT ? leads.limit() : leads.limit() / unit, leads.scope())
                 : claim;
     }
 

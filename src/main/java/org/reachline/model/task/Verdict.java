@@ -1,5 +1,7 @@
 package org.reachline.model.task;
 
+import java.util.function.BiFunction;
+import java.util.function.IntUnaryOperator;
 import static java.util.Objects.requireNonNull;
 
 import java.math.BigInteger;
@@ -13,23 +15,29 @@ import org.reachline.model.Move;
  *
  * @param value the longest time, the number of states or the bound, if the claim has one. It is negative for
  *     a time that is only known to be {@link #atLeast} so long.
+ * @param least the shortest time, if the claim asks for it and the response can come
  * @param trace shows why the claim fails, or leads to a counted state; otherwise null
  */
 public record Verdict(
-        boolean holds, @Nullable BigInteger value, @Nullable Trace trace) {
+        boolean holds, @Nullable BigInteger value, @Nullable BigInteger least, @Nullable Trace trace) {
     /** Stands for a claim that could not be judged. One that fails has a trace, even if that is left out. */
     public static final Verdict UNDECIDED = new Verdict(false, null, null);
 
+    public Verdict(boolean holds, @Nullable BigInteger value, @Nullable Trace trace) {
+        this(holds, value, null, trace);
+    }
+
     /**
-     * A path from the task's entry.
+     * A path from one of the task's entries.
      *
+     * @param entry the configuration that it starts in, or {@link Witness#UNKNOWN_ENTRY} if it is left out
      * @param loop the index of the move whose source the last move leads back to, or {@link #NO_LOOP}
      */
-    public record Trace(List<Move> moves, int loop, Witness.Path path) {
+    public record Trace(int entry, List<Move> moves, int loop, Witness.Path path) {
         public static final int NO_LOOP = -1;
 
         public static Trace leftOut(Witness.Path why) {
-            return new Trace(List.of(), NO_LOOP, why);
+            return new Trace(Witness.UNKNOWN_ENTRY, List.of(), NO_LOOP, why);
         }
     }
 
@@ -50,16 +58,21 @@ public record Verdict(
 
     /** Returns the same verdict without its trace's moves, which are too many to keep. */
     public Verdict withoutMoves() {
-        return new Verdict(
-                holds,
-                value,
-                Trace.leftOut(Witness.Path.lackingRoom(requireNonNull(trace).moves())));
+        return withTrace(Trace.leftOut(Witness.Path.lackingRoom(requireNonNull(trace).moves())));
     }
 
-    /** Returns the same verdict with its trace's moves in other terms. */
-    public Verdict mapMoves(UnaryOperator<List<Move>> mapping) {
-        return trace == null
+    public Verdict withTrace(@Nullable Trace other) {
+        return new Verdict(holds, value, least, other);
+    }
+
+    /** Returns the same verdict with its trace in other terms. {@code moves} gets the old entry, and the old moves. */
+    public Verdict mapTrace(IntUnaryOperator entries, BiFunction<Integer, List<Move>, List<Move>> moves) {
+        return trace == null || trace.entry() == Witness.UNKNOWN_ENTRY
                 ? this
-                : new Verdict(holds, value, new Trace(mapping.apply(trace.moves()), trace.loop(), trace.path()));
+                : withTrace(new Trace(
+                        entries.applyAsInt(trace.entry()),
+                        moves.apply(trace.entry(), trace.moves()),
+                        trace.loop(),
+                        trace.path()));
     }
 }

@@ -122,6 +122,11 @@ public final class Interpreter {
      * edge leaves at one of those, or just when a clock gets the value that it has in the target.
      */
     public Optional<Move> moveBetween(State source, State target) {
+        return moveBetween(source, target, _ -> true);
+    }
+
+    /** Does the same among the steps and switches that a test accepts, whatever their waits. */
+    public Optional<Move> moveBetween(State source, State target, Predicate<Move> taken) {
         NavigableSet<Long> waits = bounds(source);
         if (source.configuration() == target.configuration()) {
             for (int place = 0; place < source.clocks().length; place++) {
@@ -136,7 +141,7 @@ public final class Interpreter {
             }
         }
         List<Move> found = new ArrayList<>();
-        Predicate<Edge> wanted = edge -> edge.target().equals(target) && found.add(edge.move());
+        Predicate<Edge> wanted = edge -> edge.target().equals(target) && taken.test(edge.move()) && found.add(edge.move());
         long lastMoment = lastMoment(source);
         if (source.configuration() != target.configuration()
                 || !anyStep(
@@ -240,6 +245,13 @@ public final class Interpreter {
                 && Arrays.stream(net(state).spontaneous())
                         .allMatch(transition ->
                                 Window.of(net(state), transition, state).opens() == Window.NEVER);
+    }
+
+    /** Whether an edge from a state is a step. */
+    public boolean hasStep(State state) {
+        long lastMoment = lastMoment(state);
+        return Arrays.stream(net(state).spontaneous())
+                .anyMatch(transition -> Window.of(net(state), transition, state).opens() <= lastMoment);
     }
 
     /** Whether an edge from a state fires a transition that falls due. */

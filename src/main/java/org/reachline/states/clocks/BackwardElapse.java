@@ -29,6 +29,9 @@ final class BackwardElapse {
     private long steps;
     private long mostWork;
 
+    /** That of the call at hand. */
+    private WaitEffect waits = WaitEffect.ADDS;
+
     BackwardElapse(
             NodeStore store, EntryStack stack, Unions unions, Intersections intersections, MemoryAccount memory) {
         this.store = store;
@@ -43,12 +46,17 @@ final class BackwardElapse {
     }
 
     /** See {@link BackwardSets#reaching}. Neither set is empty. */
-    int reaching(int set, int goal, WaitRule rule, long[] stops, boolean mustWait) {
+    int reaching(int set, int goal, WaitRule rule, long[] stops, boolean mustWait, WaitEffect effect) {
+        waits = effect;
         mostWork = work() + Math.min(store.size(set), Integer.MAX_VALUE) * stops.length * WORK_PER_VALUE;
         int base = stack.top;
         int result = sweep(set, goal, rule, mustWait);
         stack.top = base;
-        return result != GIVEN_UP ? result : new MemberWaits(store, stack, goal, rule, stops, mustWait).select(set, 0);
+        return result != GIVEN_UP ? result : new MemberWaits(store, stack, goal, rule, stops, mustWait, effect).select(set, 0);
+    }
+
+    private long key(int set, int rule) {
+        return OperationCache.key(set, rule) | (waits == WaitEffect.ADDS ? 0 : 1L << (Integer.SIZE - 1));
     }
 
     private long work() {
@@ -60,7 +68,7 @@ final class BackwardElapse {
         if (goal == EMPTY) {
             return EMPTY;
         }
-        long key = OperationCache.key(goal, rule.id + 1);
+        long key = key(goal, rule.id + 1);
         int slot = cache.slot(key);
         if (cache.holds(slot, key)) {
             return (int) cache.value(slot);
@@ -136,14 +144,15 @@ final class BackwardElapse {
             return set;
         }
         if (rule == WaitRule.END) {
-            return store.upTo(stack, end(store.lastEntry(set)));
+            long time = end(store.lastEntry(set)) - 1;
+            return waits == WaitEffect.ADDS ? store.upTo(stack, time + 1) : time == 0 ? EMPTY : store.upTo(stack, time - 1);
         }
         if (set >= LEAF && Sets.high(set) <= Math.min(rule.stop, rule.simpleEnd - 1)) {
             int low = Math.max(0, Sets.low(set) - 1);
             long high = Math.min(Sets.high(set) - (Sets.high(set) == rule.stop ? 0 : 1), rule.firstDue - 1);
             return low <= high ? Sets.leaf(low, (int) high) : EMPTY;
         }
-        long key = OperationCache.key(set, rule.id);
+        long key = key(set, rule.id);
         int slot = cache.slot(key);
         if (cache.holds(slot, key)) {
             return (int) cache.value(slot);

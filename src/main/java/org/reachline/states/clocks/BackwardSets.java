@@ -9,7 +9,7 @@ import org.reachline.platform.memory.MemoryAccount;
  * The operations of a {@link ClockSets} that only a backward search needs. Its thread uses it.
  *
  * <p>A set may be <i>timed</i>: it then has one more level at the bottom, with every number from 0 up to some time, such as
- * the longest that a path from that member takes. Unions keep the longer time, and waits add to it.
+ * the longest that a path from that member takes. Unions keep the longer time, and a wait has a {@link WaitEffect} on it.
  */
 public final class BackwardSets {
     private final NodeStore store;
@@ -47,9 +47,18 @@ public final class BackwardSets {
         return intersections.select(set, other, false);
     }
 
-    /** Returns all the values in a box, with the time 0 if they are to be timed. It may be too large to count or intern. */
-    public int setOf(Box box, boolean timed) {
-        int set = timed ? store.upTo(stack, 0) : UNIT;
+    /** Returns all the values in a box. They may be too many to count or intern. */
+    public int setOf(Box box) {
+        return above(box, UNIT);
+    }
+
+    /** Does the same, and gives each a time. */
+    public int setOf(Box box, long time) {
+        return above(box, store.upTo(stack, time));
+    }
+
+    private int above(Box box, int bottom) {
+        int set = bottom;
         for (Interval side : box.sides().reversed()) {
             set = store.above(stack, side.low(), side.high(), set);
         }
@@ -72,7 +81,7 @@ public final class BackwardSets {
      * @param stops those of the rule
      * @param mustWait whether only the moments after the first count
      */
-    public int reaching(int set, int goal, WaitRule rule, long[] stops, boolean mustWait) {
-        return set == EMPTY || goal == EMPTY ? EMPTY : elapse.reaching(set, goal, rule, stops, mustWait);
+    public int reaching(int set, int goal, WaitRule rule, long[] stops, boolean mustWait, WaitEffect waits) {
+        return set == EMPTY || goal == EMPTY ? EMPTY : elapse.reaching(set, goal, rule, stops, mustWait, waits);
     }
 }

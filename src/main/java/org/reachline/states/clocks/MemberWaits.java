@@ -16,10 +16,12 @@ final class MemberWaits {
     private final WaitRule rule;
     private final long shortest;
     private final boolean timed;
+    private final WaitEffect waits;
     private final long[] member;
     private final long[] stops;
 
-    MemberWaits(NodeStore store, EntryStack stack, int goal, WaitRule rule, long[] stops, boolean mustWait) {
+    MemberWaits(NodeStore store, EntryStack stack, int goal, WaitRule rule, long[] stops, boolean mustWait, WaitEffect waits) {
+ this.waits = waits;
         this.store = store;
         this.stack = stack;
         this.goal = goal;
@@ -69,13 +71,13 @@ final class MemberWaits {
         return due;
     }
 
-    /** Returns the most that one of some waits and the goal's time after it add up to. If the goal has no times, any will do. */
+    /** Returns the most that one of some waits makes of the goal's time after it. If the goal has no times, any will do. */
     private long longestTime(int set, int level, long from, long to) {
         if (set == EMPTY || from > to) {
             return NONE;
         }
         if (level == member.length) {
-            return timed ? to + end(store.lastEntry(set)) - 1 : to;
+            return timed ? Math.max(NONE, end(store.lastEntry(set)) - 1 + (waits == WaitEffect.ADDS ? to : -from)) : to;
         }
         long longest = NONE;
         for (long wait = from; wait <= to && (timed || longest == NONE); ) {

@@ -1,5 +1,6 @@
 package org.reachline.states.symbolic;
 
+import org.reachline.states.clocks.WaitEffect;
 import static java.util.Objects.requireNonNull;
 import static org.reachline.states.clocks.Sets.EMPTY;
 import static org.reachline.states.clocks.Sets.INFINITY;
@@ -62,21 +63,44 @@ public final class MovePreimages {
         return effects.get(effect).kind() == Effect.Kind.SWITCH;
     }
 
+    /** The effect is that of a switch. */
+    public int switchOf(int effect) {
+        return effects.get(effect).switchIndex();
+    }
+
     /**
-     * Returns the states of a set from which a move leads into a set of its target, or into {@link #EVERYTHING}. If that set is
-     * {@link BackwardSets timed}, so is the result. Here a switch may be taken at each of its moments.
+     * Returns the states of a set from which a move leads into a set of its target, or into {@link #EVERYTHING}. Here a switch
+     * may be taken at each of its moments.
      */
     public int sources(int set, int shape, int effect, int targets, Delay delay) {
+        return sources(set, shape, effect, targets, delay, WaitEffect.ADDS);
+    }
+
+    /** Does the same for targets that are {@link BackwardSets timed}. So is the result. */
+    public int sources(int set, int shape, int effect, int targets, WaitEffect waits) {
+        return sources(set, shape, effect, targets, Delay.ANY, waits);
+    }
+
+    /** Does the same as if all the target's states had one time. The set is not empty. */
+    public int timedSources(int set, int shape, int effect, long time, WaitEffect waits) {
+        ClockAction action = actionOf(set, shape, effect);
+        return action.guard == null
+                ? EMPTY
+                : waitingFor(set, shape, action, backward.setOf(action.guard, time), Delay.ANY, waits);
+    }
+
+    private int sources(int set, int shape, int effect, int targets, Delay delay, WaitEffect waits) {
         if (set == EMPTY || targets == EMPTY) {
             return EMPTY;
         }
         if (delay != Delay.ANY || !ClockSets.isInterned(set) || !ClockSets.isInterned(targets)) {
-            return computeSources(set, shape, effect, targets, delay);
+            return computeSources(set, shape, effect, targets, delay, waits);
         }
-        int sources = memo.get(set, targets, shape, effect);
+        int question = waits == WaitEffect.ADDS ? effect : -effect;
+        int sources = memo.get(set, targets, shape, question);
         if (sources == PreimageMemo.UNKNOWN) {
-            sources = sets.intern(computeSources(set, shape, effect, targets, delay));
-            memo.put(set, targets, shape, effect, sources);
+            sources = sets.intern(computeSources(set, shape, effect, targets, delay, waits));
+            memo.put(set, targets, shape, question, sources);
         }
         return sources;
     }
@@ -86,17 +110,26 @@ public final class MovePreimages {
         memo.clear();
     }
 
-    private int computeSources(int set, int shape, int effect, int targets, Delay delay) {
-        ClockAction action = labelled.actions.action(sets.labelOf(set), shapes.get(shape - 1), effect);
+    private int computeSources(int set, int shape, int effect, int targets, Delay delay, WaitEffect waits) {
+        ClockAction action = actionOf(set, shape, effect);
         if (action.guard == null) {
             return EMPTY;
         }
-        int goal = targets == EVERYTHING ? backward.setOf(action.guard, false) : momentsLeadingInto(targets, action);
+        int goal = targets == EVERYTHING ? backward.setOf(action.guard) : momentsLeadingInto(targets, action);
+        return waitingFor(set, shape, action, goal, delay, waits);
+    }
+
+    private ClockAction actionOf(int set, int shape, int effect) {
+        return labelled.actions.action(sets.labelOf(set), shapes.get(shape - 1), effect);
+    }
+
+    /** Returns the states of a set that can wait until some of the moments of an action. */
+    private int waitingFor(int set, int shape, ClockAction action, int moments, Delay delay, WaitEffect waits) {
         Timing timing = timingOf(set, shape);
-        if (timing.waits() && !action.waits) {
-            goal = backward.preimage(goal, dropping(timing.positionOf[ClockLayout.ZERO], Interval.ALL));
-        }
-        return reaching(set, goal, timing, delay);
+        int goal = timing.waits() && !action.waits
+                ? backward.preimage(moments, dropping(timing.positionOf[ClockLayout.ZERO], Interval.ALL))
+                : moments;
+        return reaching(set, goal, timing, delay, waits);
     }
 
     private int momentsLeadingInto(int targets, ClockAction action) {
@@ -125,12 +158,16 @@ public final class MovePreimages {
     }
 
     private int reaching(int set, int goal, Timing timing, Delay delay) {
+        return reaching(set, goal, timing, delay, WaitEffect.ADDS);
+    }
+
+    private int reaching(int set, int goal, Timing timing, Delay delay, WaitEffect waits) {
         int first = sets.project(sets.unlabel(set), timing.addZeros);
         int reaching;
         if (timing.rule == null || delay == Delay.NONE) {
             reaching = delay == Delay.POSITIVE ? EMPTY : backward.intersection(goal, first);
         } else {
-            reaching = backward.reaching(first, goal, timing.rule, timing.stops, delay == Delay.POSITIVE);
+            reaching = backward.reaching(first, goal, timing.rule, timing.stops, delay == Delay.POSITIVE, waits);
         }
         return sets.label(backward.preimage(reaching, timing.addZeros), sets.labelOf(set));
     }
@@ -148,7 +185,7 @@ public final class MovePreimages {
         return timing.rule == null
                 ? set
                 : reaching(
-                        set, backward.intersection(backward.setOf(stopped, false), notDue(timing)), timing, Delay.ANY);
+                        set, backward.intersection(backward.setOf(stopped), notDue(timing)), timing, Delay.ANY);
     }
 
     /** Returns the states of an interned set, which is not empty, in which time can pass or all clocks have stopped. */
@@ -175,7 +212,7 @@ public final class MovePreimages {
         Interval[] clocks = new Interval[layout.stops.length];
         Arrays.setAll(clocks, clock -> Interval.from(layout.stops[clock]));
         Box box = layout.boxOf(clocks);
-        return box == null ? EMPTY : backward.intersection(set, sets.label(backward.setOf(box, false), layout.id));
+        return box == null ? EMPTY : backward.intersection(set, sets.label(backward.setOf(box), layout.id));
     }
 
     /** Returns the states that two sets of a marking have in common, whatever their layouts. Neither is empty. */
@@ -183,10 +220,10 @@ public final class MovePreimages {
         return backward.intersection(labelled.fit(one, other), labelled.fit(other, one));
     }
 
-    /** Returns the states of a set, which is not empty, each with the time 0. */
-    public int withNoTime(int set) {
+    /** Returns the states of a set, which is not empty, each with a time. */
+    public int withTime(int set, long time) {
         ClockLayout layout = labelled.layoutOf(set);
-        return backward.intersection(sets.label(backward.setOf(Box.all(layout.levelCount()), true), layout.id), set);
+        return backward.intersection(sets.label(backward.setOf(Box.all(layout.levelCount()), time), layout.id), set);
     }
 
     /** Returns the states of a timed set that have at least some time, without their times. */
@@ -210,7 +247,7 @@ public final class MovePreimages {
     }
 
     private int notDue(Timing timing) {
-        return backward.earlier(backward.setOf(timing.everything(), false), requireNonNull(timing.rule));
+        return backward.earlier(backward.setOf(timing.everything()), requireNonNull(timing.rule));
     }
 
     private Timing timingOf(int set, int shape) {

@@ -20,7 +20,7 @@ final class OwnPropertiesInterruptionTest {
     void anInterruptionCostsTheTracesAndCausesButNoVerdict() {
         ParsedModel parsed = ModelReader.parse(Models.sources(ExtremeModels.stoppedStations(3)));
         Verdict failing =
-                new Verdict(false, null, new Verdict.Trace(List.of(), Verdict.Trace.NO_LOOP, Witness.Path.WHOLE));
+                new Verdict(false, null, new Verdict.Trace(0, List.of(), Verdict.Trace.NO_LOOP, Witness.Path.WHOLE));
         Supplier<List<PropertyResult>> worded =
                 () -> new OwnProperties(parsed, Collections.nCopies(3, failing), new TraceRoom()).results();
 

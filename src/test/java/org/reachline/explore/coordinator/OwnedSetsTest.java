@@ -113,8 +113,7 @@ class OwnedSetsTest {
                 assertThat(new TraceCheck(
                                         new Interpreter(task.model()),
                                         task.claims().get(index),
-                                        trace.moves(),
-                                        trace.loop())
+                                        trace)
                                 .fault(0))
                         .isNull();
             }

@@ -105,8 +105,8 @@ class BackwardSetsTest {
             WaitRule rule = plain.sets.waitRule(stops, due, due);
             int set = plain.diagram(vectors);
 
-            plain.assertMembers(backward.reaching(set, backward.setOf(wanted, false), rule, stops, mustWait), reaching);
-            plain.assertMembers(backward.reaching(set, backward.setOf(wanted, true), rule, stops, mustWait), timed);
+            plain.assertMembers(backward.reaching(set, backward.setOf(wanted), rule, stops, mustWait, WaitEffect.ADDS), reaching);
+            plain.assertMembers(backward.reaching(set, backward.setOf(wanted, 0), rule, stops, mustWait, WaitEffect.ADDS), timed);
         });
     }
 
@@ -119,10 +119,10 @@ class BackwardSetsTest {
         BackwardSets backward = plain.sets.backward();
         int reaching = backward.reaching(
                 plain.diagram(Set.of(List.of(0L, 5L), List.of(3L, 0L))),
-                backward.setOf(due.meet(0, Interval.from(end)), false),
+                backward.setOf(due.meet(0, Interval.from(end))),
                 plain.sets.waitRule(stops, List.of(due), List.of(due)),
                 stops,
-                false);
+                false, WaitEffect.ADDS);
 
         plain.assertMembers(reaching, Set.of(List.of(3L, 0L)));
         assertThat(plain.sets.work()).isLessThan(1_000);

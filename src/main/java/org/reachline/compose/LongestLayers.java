@@ -1,0 +1,81 @@
+package org.reachline.compose;
+
+import com.google.common.collect.Lists;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.function.Predicate;
+import org.reachline.compose.diagram.Forest;
+import org.reachline.model.State;
+import org.reachline.property.MoveFilter;
+import org.reachline.property.ReachableSets;
+import org.reachline.semantics.interpreter.Edge;
+import org.reachline.semantics.interpreter.Interpreter;
+
+/** The longest stays in a set. The layer at index k holds the moments from which more than k units can pass before a stay ends. */
+final class LongestLayers implements ReachableSets.LongestStays {
+    private final ComposedSets sets;
+    private final SymbolicTask task;
+    private final Forest forest;
+    private final TaskSet states;
+    private final MoveFilter moves;
+    private final List<TaskSet> layers = new ArrayList<>();
+
+    LongestLayers(ComposedSets sets, TaskSet states, MoveFilter moves) {
+        this.sets = sets;
+        this.states = states;
+        this.moves = moves;
+        task = sets.task;
+        forest = task.forest;
+        try (EdgePreimages preimages = sets.preimages.taking(moves);
+                TaskSet inside = preimages.waitingFrom(states)) {
+            for (TaskSet last = inside; !last.isEmpty(); last = layers.getLast()) {
+                TaskSet shorter = last;
+                layers.add(new TaskSet(task, mode -> preimages.unitBefore(mode, shorter.in(mode), shorter.in(mode))));
+                preimages.closeUnderActions(layers.getLast(), shorter, states);
+            }
+        }
+    }
+
+    @Override
+    public long longest(int subset) {
+        return layersWith(layer -> layer.meets(sets.get(subset)));
+    }
+
+    @Override
+    public void computeMeeting(int set, long time) {
+        sets.put(set, new TaskSet(task, mode -> lasting(mode, time)));
+    }
+
+    private int lasting(SymbolicConfiguration mode, long time) {
+        return time > layers.size()
+                ? Forest.EMPTY
+                : forest.intersection(states.in(mode), layers.get((int) time - 1).in(mode));
+    }
+
+    @Override
+    public long[] from(List<State> asked) {
+        return asked.stream()
+                .mapToLong(state -> states.contains(state) ? layersWith(layer -> layer.contains(state)) : 0)
+                .toArray();
+    }
+
+    @Override
+    public boolean anyCandidate(Interpreter interpreter, State source, long time, Predicate<Edge> wanted) {
+        TaskSet all = sets.preimages.states;
+        return sets.paths.anyCandidate(
+                        source, moves, (mode, delay) -> delay >= time ? all.in(mode) : lasting(mode, time - delay), wanted)
+                || sets.paths.anyCandidate(
+                        source, MoveFilter.ALL, (mode, delay) -> delay >= time ? all.in(mode) : Forest.EMPTY, wanted);
+    }
+
+    @Override
+    public void close() {
+        layers.forEach(TaskSet::close);
+    }
+
+    /** Each layer lies within those before it, so those that pass the test come first. */
+    private int layersWith(Predicate<TaskSet> test) {
+        return -1 - Collections.binarySearch(Lists.transform(layers, layer -> test.test(layer) ? -1 : 1), 0);
+    }
+}

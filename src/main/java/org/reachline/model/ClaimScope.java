@@ -1,0 +1,83 @@
+package org.reachline.model;
+
+import java.util.List;
+import java.util.stream.Stream;
+import org.reachline.model.StateFormula.Fires;
+
+/**
+ * Where a claim is judged, and which paths count for it.
+ *
+ * <p>A <i>local</i> claim belongs to one configuration. Its formulas see no switches, so it needs no more of the graph than
+ * the configurations that {@code keep} joins to that one.
+ *
+ * @param presence for each configuration, whether it has the property; empty if the claim is about the whole graph
+ * @param fair a path does not count if one of these can fire in infinitely many of its states but fires only finitely often,
+ *     or if it ends where one can fire
+ * @param rare a path does not count if one of these fires on it infinitely often
+ */
+public record ClaimScope(List<Presence> presence, List<Fires> fair, List<Fires> rare) {
+    /** All paths of the whole graph. */
+    public static final ClaimScope WHOLE_GRAPH = new ClaimScope(List.of(), List.of(), List.of());
+
+    /** What a configuration has to do with a local claim. */
+    public enum Presence {
+        ABSENT,
+        /** It has the same property, so a wait can go on there. Another claim judges it. */
+        SHARED,
+        JUDGED
+    }
+
+    /** Drops the assumptions about transitions that the claim cannot meet, so that they do not change its key. */
+    public ClaimScope {
+        presence = List.copyOf(presence);
+        fair = relevant(fair, presence);
+        rare = relevant(rare, presence);
+    }
+
+    public boolean isLocal() {
+        return !presence.isEmpty();
+    }
+
+    public boolean hasFairness() {
+        return !fair.isEmpty() || !rare.isEmpty();
+    }
+
+    /** Whether the claim's paths can pass through a configuration. */
+    public boolean covers(int configuration) {
+        return !isLocal() || presence.get(configuration) != Presence.ABSENT;
+    }
+
+    /** Whether the claim is about the states of a configuration. */
+    public boolean judges(int configuration) {
+        return !isLocal() || presence.get(configuration) == Presence.JUDGED;
+    }
+
+    public ClaimScope withoutFairness() {
+        return new ClaimScope(presence, List.of(), List.of());
+    }
+
+    /** Returns a scope that is equal for the claims of one property in all configurations that have it. */
+    public ClaimScope judgingAll() {
+        return new ClaimScope(
+                presence.stream()
+                        .map(own -> own == Presence.SHARED ? Presence.JUDGED : own)
+                        .toList(),
+                fair,
+                rare);
+    }
+
+    /** Returns the same scope for a model that has only these configurations, in this order. */
+    public ClaimScope select(List<Integer> configurations) {
+        return new ClaimScope(
+                isLocal() ? configurations.stream().map(presence::get).toList() : presence,
+                fair.stream().map(steps -> steps.select(configurations)).toList(),
+                rare.stream().map(steps -> steps.select(configurations)).toList());
+    }
+
+    private static List<Fires> relevant(List<Fires> assumptions, List<Presence> presence) {
+        Stream<Fires> covered = presence.isEmpty()
+                ? assumptions.stream()
+                : assumptions.stream().map(steps -> steps.onlyIn(index -> presence.get(index) != Presence.ABSENT));
+        return covered.filter(steps -> !steps.isEmpty()).distinct().toList();
+    }
+}

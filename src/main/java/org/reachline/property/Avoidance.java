@@ -1,0 +1,139 @@
+package org.reachline.property;
+
+import java.util.OptionalInt;
+import java.util.stream.IntStream;
+import org.reachline.model.Model;
+import org.reachline.model.StateFormula;
+
+/** Finds the states from which the response of a {@code leads to} need not come, and shows how. Its sets are made when first needed. */
+final class Avoidance {
+    private static final int UNKNOWN = -1;
+
+    private final FormulaSets formulas;
+    private final Model model;
+    private final SetAlgebra algebra;
+    private final ReachableSets sets;
+    private final StateFormula response;
+    private final WaitMoves wait;
+    private final MoveFilter moves;
+    private final boolean hasSwitches;
+
+    /** The states in which the response is still to come. */
+    final int waiting;
+
+    /** Those from which a path waits for ever or until it is at rest, be it unfair or only switching in no time. */
+    final int onSomePath;
+
+    private int onCountingPath = UNKNOWN;
+
+    Avoidance(FormulaSets formulas, ReachableSets sets, StateFormula response, WaitMoves wait) {
+        this.formulas = formulas;
+        this.sets = sets;
+        this.response = response;
+        this.wait = wait;
+        model = formulas.model;
+        algebra = formulas.algebra;
+        moves = wait.moves();
+        hasSwitches = IntStream.range(0, model.switches().size()).anyMatch(moves::takesSwitch);
+        boolean awaitsStep = response instanceof StateFormula.Fires;
+        int answered = awaitsStep ? formulas.complement(formulas.states) : formulas.satisfying(response);
+        waiting = awaitsStep ? formulas.states : formulas.complement(answered);
+        onSomePath = formulas.complement(algebra.everyPath(formulas.complement(algebra.atRest()), answered, moves));
+    }
+
+    /** Returns those states from which a path that counts waits for ever, or until it is at rest. */
+    int onCountingPath() {
+        if (onCountingPath == UNKNOWN) {
+            if (formulas.scope.hasFairness()) {
+                onCountingPath = fairCycles().lasting(onSomePath, ends());
+            } else {
+                onCountingPath = hasSwitches ? withoutIdleSwitching() : onSomePath;
+            }
+        }
+        return onCountingPath;
+    }
+
+    /** Goes on from one of the states {@link #onCountingPath}. */
+    void show(TraceBuilder trace) {
+        int avoiding = onCountingPath();
+        if (trace.endsIn(algebra.somePath(avoiding, resting(), moves))) {
+            trace.goTo(avoiding, resting(), moves);
+        } else if (hasSwitches && trace.endsIn(algebra.somePath(avoiding, trapped(), moves))) {
+            trace.goTo(avoiding, trapped(), moves);
+            trace.loop(() -> trace.take(moves, avoiding));
+        } else if (formulas.scope.hasFairness()) {
+            fairCycles().show(avoiding, trace);
+        } else if (hasSwitches) {
+            trace.loop(() -> {
+                trace.goTo(avoiding, progressing(algebra, avoiding), moves);
+                trace.take(moves.with(MoveFilter.Delay.BEFORE_SWITCHES), avoiding);
+            });
+        } else {
+            trace.loop(() -> trace.take(moves, avoiding));
+        }
+    }
+
+    private Cycles fairCycles() {
+        return formulas.fairCycles(moves, hasSwitches ? MoveFilter.Delay.BEFORE_SWITCHES : MoveFilter.Delay.ANY);
+    }
+
+    private int ends() {
+        return hasSwitches ? algebra.union(resting(), trapped()) : resting();
+    }
+
+    private int resting() {
+        return formulas.withoutFairSteps(algebra.intersection(waiting, algebra.atRest()));
+    }
+
+    /**
+     * Returns states from which every path fails, even one that only switches in no time, since the line can do nothing else.
+     * If all paths count, so do those from any other state that cannot reach the response, and their traces say more.
+     */
+    private int trapped() {
+        int wayOut = formulas.satisfying(response);
+        if (formulas.scope.isLocal()) {
+            wayOut = algebra.union(wayOut, formulas.satisfying(wait.endingSwitchOpen(model)));
+        }
+        if (formulas.scope.isLocal() || formulas.scope.hasFairness()) {
+            int stepping = algebra.predecessors(formulas.states, MoveFilter.stepsOf(model));
+            wayOut = algebra.union(wayOut, algebra.union(stepping, algebra.atRest()));
+        }
+        return formulas.complement(algebra.somePath(formulas.states, wayOut, moves));
+    }
+
+    /**
+     * Takes out the states that can avoid the response only by switching for ever in no time. Each that remains leads,
+     * through others that do, to one of the ends, or to a step or a wait after which it is still among them.
+     *
+     * <p>Each round takes out the states one step further from the response. If that goes on for long, and the sets can,
+     * one search does the rest. It costs about a round for each switch of the longest row.
+     */
+    private int withoutIdleSwitching() {
+        int ends = ends();
+        OptionalInt row = sets instanceof ProgressSets ? IdleSwitches.longestRow(model) : OptionalInt.empty();
+        SetAlgebra holder = algebra.scratch();
+        try {
+            for (int left = onSomePath, round = 0; ; round++) {
+                int known = left;
+                if (row.isPresent() && round > row.orElseThrow()) {
+                    return algebra.define(
+                            set -> ((ProgressSets) sets).computeProgressing(set, known, ends, moves, row.orElseThrow()));
+                }
+                SetAlgebra previous = holder;
+                holder = algebra.scratch();
+                try (previous) {
+                    left = holder.somePath(known, holder.union(ends, progressing(holder, known)), moves);
+                    if (sets.isEmpty(holder.difference(known, left))) {
+                        return algebra.copy(left);
+                    }
+                }
+            }
+        } finally {
+            holder.close();
+        }
+    }
+
+    private int progressing(SetAlgebra maker, int set) {
+        return maker.intersection(set, maker.predecessors(set, moves.with(MoveFilter.Delay.BEFORE_SWITCHES)));
+    }
+}

@@ -1,0 +1,123 @@
+package org.reachline.property;
+
+import java.util.HashMap;
+import java.util.IdentityHashMap;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.reachline.model.ClaimScope;
+import org.reachline.model.Model;
+import org.reachline.model.StateFormula;
+
+/**
+ * Gives formulas their sets within a scope, each once. For a local scope, the sets hold only states of the configurations that
+ * have the property, and paths take no switches. The sets last as long as the algebra.
+ */
+final class FormulaSets {
+    final Model model;
+    final ClaimScope scope;
+    final SetAlgebra algebra;
+
+    /** All states of the scope. */
+    final int states;
+
+    /** What the paths of a formula take. */
+    final MoveFilter moves;
+
+    private final IdentityHashMap<StateFormula, Integer> satisfying = new IdentityHashMap<>();
+    private final Map<Integer, Boolean> empty = new HashMap<>();
+
+    FormulaSets(Model model, ClaimScope scope, SetAlgebra algebra) {
+        this.model = model;
+        this.scope = scope;
+        this.algebra = algebra;
+        int configurations = model.configurations().size();
+        states = IntStream.range(0, configurations).allMatch(scope::covers)
+                ? ReachableSets.ALL
+                : algebra.where(StateFormula.in(configurations, scope::covers));
+        moves = scope.isLocal() ? MoveFilter.stepsOf(model) : MoveFilter.ALL;
+    }
+
+    int satisfying(StateFormula formula) {
+        Integer known = satisfying.get(formula);
+        if (known == null) {
+            known = evaluate(formula);
+            satisfying.put(formula, known);
+        }
+        return known;
+    }
+
+    private int evaluate(StateFormula formula) {
+        return switch (formula) {
+            case StateFormula.Marking marking -> algebra.intersection(states, algebra.where(marking));
+            case StateFormula.Fires fires -> algebra.firing(fires.onlyIn(scope::covers));
+            case StateFormula.Deadlock _ -> withoutMoves();
+            case StateFormula.Not not -> complement(satisfying(not.operand()));
+            case StateFormula.And and -> {
+                int common = states;
+                for (StateFormula operand : and.operands()) {
+                    common = operand instanceof StateFormula.Not(StateFormula excluded)
+                            ? algebra.difference(common, satisfying(excluded))
+                            : algebra.intersection(common, satisfying(operand));
+                }
+                yield common;
+            }
+            case StateFormula.ExistsNext next -> algebra.predecessors(satisfying(next.operand()), moves);
+            case StateFormula.ExistsUntil until ->
+                algebra.somePath(satisfying(until.through()), satisfying(until.goal()), moves);
+            case StateFormula.AllUntil until -> allUntil(until);
+        };
+    }
+
+    /** Fairness only leaves paths out, so it is looked at only where some path fails. */
+    private int allUntil(StateFormula.AllUntil until) {
+        int going = algebra.difference(satisfying(until.through()), withoutNeedToMove());
+        int sure = algebra.everyPath(going, satisfying(until.goal()), moves);
+        if (!scope.hasFairness()) {
+            return sure;
+        }
+        return complement(fairCycles(moves, MoveFilter.Delay.ANY).lasting(complement(sure), endsOf(until)));
+    }
+
+    /** Returns the states in which a path that has not met the goal has failed. */
+    int endsOf(StateFormula.AllUntil until) {
+        return algebra.union(complement(satisfying(until.through())), withoutFairSteps(withoutNeedToMove()));
+    }
+
+    private int withoutNeedToMove() {
+        return moves.equals(MoveFilter.ALL) ? algebra.atRest() : algebra.union(algebra.atRest(), withoutMoves());
+    }
+
+    private int withoutMoves() {
+        return complement(algebra.predecessors(states, moves));
+    }
+
+    /** Returns the states of a set in which no {@code fair} transition can fire. */
+    int withoutFairSteps(int set) {
+        int left = set;
+        for (StateFormula.Fires steps : scope.fair()) {
+            left = algebra.difference(left, algebra.firing(steps));
+        }
+        return left;
+    }
+
+    /** Returns the cycles of some moves that fairness leaves, and that have a move with some delay. */
+    Cycles fairCycles(MoveFilter taken, MoveFilter.Delay delay) {
+        return new Cycles(algebra, states, taken, delay, scope);
+    }
+
+    int complement(int set) {
+        return algebra.difference(states, set);
+    }
+
+    /** Remembers the answer, which the claims of one property share. */
+    boolean isEmpty(int set) {
+        return empty.computeIfAbsent(set, algebra::isEmpty);
+    }
+
+    /** Returns a set that has, of this scope's states, those that one claim is about. */
+    int judged(ClaimScope own, SetAlgebra maker) {
+        return own.presence().contains(ClaimScope.Presence.SHARED)
+                ? maker.where(StateFormula.in(model.configurations().size(), own::judges))
+                : ReachableSets.ALL;
+    }
+}

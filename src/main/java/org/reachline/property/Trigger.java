@@ -1,0 +1,63 @@
+package org.reachline.property;
+
+import static java.util.Objects.requireNonNull;
+
+import org.reachline.model.Claim;
+
+/** Where the waits of one {@code leads to} begin: in some states, or after some steps. Closing it releases its own sets. */
+final class Trigger implements AutoCloseable {
+    private final FormulaSets formulas;
+    private final SetAlgebra own;
+    private final WaitMoves wait;
+
+    /** The states with the trigger, or those in which it can be a step. */
+    private final int states;
+
+    Trigger(FormulaSets formulas, Claim.LeadsTo claim) {
+        this.formulas = formulas;
+        own = formulas.algebra.scratch();
+        wait = WaitMoves.of(formulas.model, claim);
+        int judged = formulas.judged(claim.scope(), own);
+        states = own.intersection(
+                judged, wait.beginning() == null ? formulas.satisfying(claim.trigger()) : formulas.states);
+    }
+
+    /** Whether the trigger is, or leads at once to, a state of a set. */
+    boolean beginsIn(int set) {
+        return !own.isEmpty(sources(set));
+    }
+
+    /** Returns the states of a set that have the trigger, or those from which it is a step into the set. */
+    int sources(int set) {
+        return sources(set, own);
+    }
+
+    int sources(int set, SetAlgebra maker) {
+        int among = maker.intersection(states, set);
+        return wait.beginning() == null ? among : maker.predecessors(among, wait.beginning());
+    }
+
+    /** Begins a trace with a path on which a wait {@link #beginsIn} a set. */
+    void show(int set, TraceBuilder trace) {
+        trace.reach(sources(set));
+        if (wait.beginning() != null) {
+            trace.take(wait.beginning(), set);
+        }
+    }
+
+    /** Whether one step can be both the trigger and the response. */
+    boolean isAnsweredAtOnce() {
+        return wait.answeredAtOnce() != null && !own.isEmpty(own.predecessors(states, wait.answeredAtOnce()));
+    }
+
+    void showAnswerAtOnce(TraceBuilder trace) {
+        MoveFilter both = requireNonNull(wait.answeredAtOnce());
+        trace.reach(own.predecessors(states, both));
+        trace.take(both, formulas.states);
+    }
+
+    @Override
+    public void close() {
+        own.close();
+    }
+}

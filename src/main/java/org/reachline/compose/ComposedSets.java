@@ -1,25 +1,21 @@
 package org.reachline.compose;
 
-import org.reachline.property.MoveFilter;
-import java.util.function.Function;
 import static java.util.Objects.requireNonNull;
 
-import com.google.common.collect.Lists;
 import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.BitSet;
-import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.IntBinaryOperator;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.reachline.compose.diagram.Arc;
 import org.reachline.compose.diagram.Forest;
-import org.reachline.compose.diagram.LabelledPaths;
 import org.reachline.compose.diagram.Relation;
 import org.reachline.compose.diagram.Relations;
 import org.reachline.compose.layout.Level;
@@ -29,6 +25,7 @@ import org.reachline.model.State;
 import org.reachline.model.task.Goal;
 import org.reachline.model.task.Witness;
 import org.reachline.platform.concurrent.Interruption;
+import org.reachline.property.MoveFilter;
 import org.reachline.property.ReachableSets;
 import org.reachline.property.SetOperation;
 import org.reachline.semantics.interpreter.Edge;
@@ -60,19 +57,23 @@ final class ComposedSets implements ReachableSets {
                         new TaskSet(
                                 task, mode -> satisfying(mode, preimages.states.in(mode), formulas.get(mode.index())));
                     case SetOperation.Fires(List<List<Integer>> transitions) ->
-                        preimages.statesWaitingInto(mode -> preimages.firing(mode, preimages.moments.in(mode), transitions.get(mode.index())));
+                        preimages.statesWaitingInto(mode ->
+                                preimages.firing(mode, preimages.moments.in(mode), transitions.get(mode.index())));
                     case SetOperation.AtRest() -> preimages.statesWaitingInto(this::resting);
                     case SetOperation.Intersection(int left, int right) -> combine(left, right, forest::intersection);
                     case SetOperation.Union(int left, int right) -> combine(left, right, forest::union);
                     case SetOperation.Difference(int left, int right) -> combine(left, right, forest::difference);
-                    case SetOperation.Predecessors(int targets, MoveFilter moves) -> taking(moves, taken -> taken.predecessors(get(targets)));
+                    case SetOperation.Predecessors(int targets, MoveFilter moves) ->
+                        taking(moves, taken -> taken.predecessors(get(targets)));
                     case SetOperation.TimeLocked(int among) ->
                         new TaskSet(task, mode -> timeLocked(mode, get(among).in(mode)));
                     case SetOperation.Frozen(int among) ->
                         new TaskSet(task, mode -> frozen(mode, get(among).in(mode)));
                     case SetOperation.EndlessSteps(int within) -> preimages.endlessSteps(get(within));
-                    case SetOperation.SomePath(int through, int goal, MoveFilter moves) -> taking(moves, taken -> taken.somePath(get(through), get(goal)));
-                    case SetOperation.EveryPath(int through, int goal, MoveFilter moves) -> taking(moves, taken -> taken.everyPath(get(through), get(goal)));
+                    case SetOperation.SomePath(int through, int goal, MoveFilter moves) ->
+                        taking(moves, taken -> taken.somePath(get(through), get(goal)));
+                    case SetOperation.EveryPath(int through, int goal, MoveFilter moves) ->
+                        taking(moves, taken -> taken.everyPath(get(through), get(goal)));
                 });
         forest.tidy();
     }
@@ -105,7 +106,8 @@ final class ComposedSets implements ReachableSets {
     }
 
     @Override
-    public boolean anyCandidate(Interpreter interpreter, State source, int set, MoveFilter moves, Predicate<Edge> wanted) {
+    public boolean anyCandidate(
+            Interpreter interpreter, State source, int set, MoveFilter moves, Predicate<Edge> wanted) {
         return paths.anyCandidate(source, moves, (mode, _) -> get(set).in(mode), wanted);
     }
 

@@ -1,14 +1,14 @@
 package org.reachline.compose;
 
-import org.reachline.property.MoveFilter;
 import java.util.List;
-import org.reachline.compose.diagram.LabelledPaths;
-import org.reachline.compose.diagram.Relation;
-import org.reachline.compose.diagram.Relations;
 import java.util.function.ToIntBiFunction;
 import java.util.function.ToIntFunction;
 import org.reachline.compose.diagram.BackwardTimeSaturation;
 import org.reachline.compose.diagram.Forest;
+import org.reachline.compose.diagram.LabelledPaths;
+import org.reachline.compose.diagram.Relation;
+import org.reachline.compose.diagram.Relations;
+import org.reachline.property.MoveFilter;
 
 /**
  * Follows a task's edges backward. An edge is a wait and then an <em>action</em>, a step or a switch; only the targets
@@ -107,7 +107,8 @@ final class EdgePreimages implements AutoCloseable {
             return switch (actions.filter.delay()) {
                 case ANY -> actingInto(mode, all, targets);
                 case BEFORE_SWITCHES ->
-                    forest.union(steppingInto(mode, all, targets), unitBefore(mode, all, switchingInto(mode, all, targets)));
+                    forest.union(
+                            steppingInto(mode, all, targets), unitBefore(mode, all, switchingInto(mode, all, targets)));
                 case BEFORE_ALL -> unitBefore(mode, all, actingInto(mode, all, targets));
             };
         });
@@ -134,7 +135,8 @@ final class EdgePreimages implements AutoCloseable {
                         mode -> new BackwardTimeSaturation(forest, actions.backward(mode))
                                 .close(
                                         safe.in(mode),
-                                        forest.intersection(safe.in(mode), leading.in(mode)), actions.tick(mode)));
+                                        forest.intersection(safe.in(mode), leading.in(mode)),
+                                        actions.tick(mode)));
                 addAll(found, mode -> forest.intersection(through.in(mode), leading.in(mode)));
             }
         }

@@ -28,7 +28,8 @@ final class FilteredActions implements AutoCloseable {
     Relation step(SymbolicConfiguration mode) {
         return takesAllSteps(mode)
                 ? mode.dynamics().step()
-                : steps.computeIfAbsent(mode.index(), _ -> narrowed(mode.dynamics().step(), mode));
+                : steps.computeIfAbsent(
+                        mode.index(), _ -> narrowed(mode.dynamics().step(), mode));
     }
 
     /** The filter only avoids some transitions and switches. */
@@ -47,11 +48,14 @@ final class FilteredActions implements AutoCloseable {
     /** What a saturation finds is cached under its relations, so one with fewer steps needs a tick of its own. */
     Relation tick(SymbolicConfiguration mode) {
         return ticks.computeIfAbsent(
-                mode.index(), _ -> LabelledPaths.without(mode.dynamics().tick(), filter.avoidedIn(mode.index()), relations));
+                mode.index(),
+                _ -> LabelledPaths.without(mode.dynamics().tick(), filter.avoidedIn(mode.index()), relations));
     }
 
     private boolean takesAllSteps(SymbolicConfiguration mode) {
-        return filter.steps() && filter.fired().isEmpty() && filter.avoidedIn(mode.index()).isEmpty();
+        return filter.steps()
+                && filter.fired().isEmpty()
+                && filter.avoidedIn(mode.index()).isEmpty();
     }
 
     private Relation narrowed(Relation all, SymbolicConfiguration mode) {

@@ -50,7 +50,8 @@ final class LongestLayers implements ReachableSets.LongestStays {
     private int lasting(SymbolicConfiguration mode, long time) {
         return time > layers.size()
                 ? Forest.EMPTY
-                : forest.intersection(states.in(mode), layers.get((int) time - 1).in(mode));
+                : forest.intersection(
+                        states.in(mode), layers.get((int) time - 1).in(mode));
     }
 
     @Override
@@ -64,7 +65,10 @@ final class LongestLayers implements ReachableSets.LongestStays {
     public boolean anyCandidate(Interpreter interpreter, State source, long time, Predicate<Edge> wanted) {
         TaskSet all = sets.preimages.states;
         return sets.paths.anyCandidate(
-                        source, moves, (mode, delay) -> delay >= time ? all.in(mode) : lasting(mode, time - delay), wanted)
+                        source,
+                        moves,
+                        (mode, delay) -> delay >= time ? all.in(mode) : lasting(mode, time - delay),
+                        wanted)
                 || sets.paths.anyCandidate(
                         source, MoveFilter.ALL, (mode, delay) -> delay >= time ? all.in(mode) : Forest.EMPTY, wanted);
     }

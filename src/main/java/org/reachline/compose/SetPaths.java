@@ -1,6 +1,5 @@
 package org.reachline.compose;
 
-import org.reachline.property.MoveFilter;
 import com.google.common.math.LongMath;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -15,6 +14,7 @@ import org.reachline.model.Move;
 import org.reachline.model.State;
 import org.reachline.model.task.Goal;
 import org.reachline.model.task.Witness;
+import org.reachline.property.MoveFilter;
 import org.reachline.semantics.interpreter.Edge;
 import org.reachline.semantics.interpreter.Interpreter;
 
@@ -43,7 +43,8 @@ final class SetPaths {
     }
 
     Optional<List<Move>> find(State start, TaskSet through, TaskSet goal, MoveFilter moves) {
-        boolean guided = through == preimages.states && moves.equals(MoveFilter.ALL)
+        boolean guided = through == preimages.states
+                && moves.equals(MoveFilter.ALL)
                 && task.entries.size() == 1
                 && start.equals(State.declared(task.model, task.entries.getFirst()));
         List<TaskSet> rings = new ArrayList<>(List.of(new TaskSet(task, goal::in)));
@@ -57,19 +58,24 @@ final class SetPaths {
                         .filter(found -> !found.traceLeftOut())
                         .map(Witness::moves);
             }
-            return tuning.tracesOnSets() ? task.traced(() -> inTurns(start, through, goal, moves, rings)) : Optional.empty();
+            return tuning.tracesOnSets()
+                    ? task.traced(() -> inTurns(start, through, goal, moves, rings))
+                    : Optional.empty();
         } finally {
             rings.forEach(TaskSet::close);
         }
     }
 
     /** Each guided search begins anew, so that the rings have all the memory. It keeps to states that lead to the goal. */
-    private Optional<List<Move>> inTurns(State start, TaskSet through, TaskSet goal, MoveFilter moves, List<TaskSet> rings) {
-        try (EdgePreimages taken = preimages.taking(moves); TaskSet leading = taken.somePath(through, goal)) {
+    private Optional<List<Move>> inTurns(
+            State start, TaskSet through, TaskSet goal, MoveFilter moves, List<TaskSet> rings) {
+        try (EdgePreimages taken = preimages.taking(moves);
+                TaskSet leading = taken.somePath(through, goal)) {
             for (long turn = tuning.guidedWitnessWork();
                     rings.size() <= Witness.MAX_MOVES;
                     turn = LongMath.saturatedMultiply(turn + 1, ComposedWitnessSearch.TURN_GROWTH)) {
-                Optional<List<Move>> path = ConfinedPaths.find(task, start, leading, goal, turn).filter(found -> takesAll(moves, start, found));
+                Optional<List<Move>> path = ConfinedPaths.find(task, start, leading, goal, turn)
+                        .filter(found -> takesAll(moves, start, found));
                 if (path.isPresent()) {
                     return path;
                 }
@@ -158,9 +164,13 @@ final class SetPaths {
             List<Edge> next = new ArrayList<>();
             int configuration = state.configuration();
             anyCandidate(
-                    state, filter,
+                    state,
+                    filter,
                     (mode, _) -> set.in(mode),
-                    edge -> !edge.leadsOutside() && filter.takes(configuration, edge.move()) && set.contains(edge.target()) && next.add(edge));
+                    edge -> !edge.leadsOutside()
+                            && filter.takes(configuration, edge.move())
+                            && set.contains(edge.target())
+                            && next.add(edge));
             moves.add(next.getFirst().move());
             state = next.getFirst().target();
         }
@@ -172,24 +182,29 @@ final class SetPaths {
      * are taken as a set, since they can be far too many to list.
      */
     boolean anyCandidate(
-            State source, MoveFilter moves, ToIntBiFunction<SymbolicConfiguration, Long> targetsAfter, Predicate<Edge> wanted) {
+            State source,
+            MoveFilter moves,
+            ToIntBiFunction<SymbolicConfiguration, Long> targetsAfter,
+            Predicate<Edge> wanted) {
         Optional<Move> first;
         try (FilteredActions actions = new FilteredActions(task, moves)) {
             first = firstStep(source, actions, targetsAfter);
         }
-        return first
-                        .filter(step -> wanted.test(
+        return first.filter(step -> wanted.test(
                                 new Edge(step, interpreter.follow(source, step).orElseThrow())))
                         .isPresent()
                 || interpreter.anySwitch(source, wanted);
     }
 
-    private Optional<Move> firstStep(State source, FilteredActions actions, ToIntBiFunction<SymbolicConfiguration, Long> targetsAfter) {
+    private Optional<Move> firstStep(
+            State source, FilteredActions actions, ToIntBiFunction<SymbolicConfiguration, Long> targetsAfter) {
         SymbolicConfiguration mode = task.modes.get(source.configuration());
         Relation step = actions.step(mode);
         int moment = forest.singleton(mode.vectorOf(source));
         for (long delay = 0; moment != Forest.EMPTY; delay++) {
-            int targets = delay == 0 && actions.filter.delay() == MoveFilter.Delay.BEFORE_ALL ? Forest.EMPTY : targetsAfter.applyAsInt(mode, delay);
+            int targets = delay == 0 && actions.filter.delay() == MoveFilter.Delay.BEFORE_ALL
+                    ? Forest.EMPTY
+                    : targetsAfter.applyAsInt(mode, delay);
             if (task.images.sources(moment, step, targets) != Forest.EMPTY) {
                 int[] target = forest.first(forest.intersection(task.images.image(moment, step), targets));
                 return Optional.of(new Move.Fire(delay, RelationImages.labels(step, forest.first(moment), target)));

@@ -70,7 +70,9 @@ final class ShortestLayers implements ReachableSets.Stays {
 
     @Override
     public long[] from(List<State> asked) {
-        return asked.stream().mapToLong(state -> states.contains(state) ? from(state) : 0).toArray();
+        return asked.stream()
+                .mapToLong(state -> states.contains(state) ? from(state) : 0)
+                .toArray();
     }
 
     private long from(State state) {
@@ -84,7 +86,10 @@ final class ShortestLayers implements ReachableSets.Stays {
     @Override
     public boolean anyCandidate(Interpreter interpreter, State source, long time, Predicate<Edge> wanted) {
         return sets.paths.anyCandidate(
-                        source, moves, (mode, delay) -> delay > time ? Forest.EMPTY : endingWithin(mode, time - delay), wanted)
+                        source,
+                        moves,
+                        (mode, delay) -> delay > time ? Forest.EMPTY : endingWithin(mode, time - delay),
+                        wanted)
                 || (!moves.avoided().isEmpty()
                         && sets.paths.anyCandidate(
                                 source,

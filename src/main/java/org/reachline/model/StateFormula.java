@@ -1,11 +1,11 @@
 package org.reachline.model;
 
-import java.util.stream.Stream;
-import java.util.Collections;
-import java.util.function.IntPredicate;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** A CTL formula over a model's states, in its fewest operators. Paths may end in any state at rest. */
 public sealed interface StateFormula {

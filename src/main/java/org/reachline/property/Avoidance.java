@@ -116,8 +116,8 @@ final class Avoidance {
             for (int left = onSomePath, round = 0; ; round++) {
                 int known = left;
                 if (row.isPresent() && round > row.orElseThrow()) {
-                    return algebra.define(
-                            set -> ((ProgressSets) sets).computeProgressing(set, known, ends, moves, row.orElseThrow()));
+                    return algebra.define(set ->
+                            ((ProgressSets) sets).computeProgressing(set, known, ends, moves, row.orElseThrow()));
                 }
                 SetAlgebra previous = holder;
                 holder = algebra.scratch();

@@ -2,12 +2,12 @@ package org.reachline.property;
 
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
-import java.util.HashMap;
-import java.util.Map;
 import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Predicate;
 import org.reachline.model.Claim;
 import org.reachline.model.Formula;

@@ -46,20 +46,24 @@ public final class CtlCheck {
         try (SetAlgebra own = algebra.scratch()) {
             int failing = own.intersection(broken, formulas.judged(scope, own));
             if (forbidden != null) {
-                return own.isEmpty(failing) ? new Verdict(true, null, null) : failure(() -> {
-                    trace.reach(failing);
-                    show(forbidden, true);
-                });
+                return own.isEmpty(failing)
+                        ? new Verdict(true, null, null)
+                        : failure(() -> {
+                            trace.reach(failing);
+                            show(forbidden, true);
+                        });
             }
             if (trace.beginIn(failing)) {
                 return failure(() -> show(formula, false));
             }
             int entering = own.predecessors(failing, MoveFilter.SWITCHES);
-            return own.isEmpty(entering) ? new Verdict(true, null, null) : failure(() -> {
-                trace.reach(entering);
-                trace.take(MoveFilter.SWITCHES, failing);
-                show(formula, false);
-            });
+            return own.isEmpty(entering)
+                    ? new Verdict(true, null, null)
+                    : failure(() -> {
+                        trace.reach(entering);
+                        trace.take(MoveFilter.SWITCHES, failing);
+                        show(formula, false);
+                    });
         }
     }
 

@@ -83,7 +83,8 @@ final class Cycles {
                 SetAlgebra previous = holder;
                 holder = algebra.scratch();
                 try (previous) {
-                    int endless = holder.difference(left, holder.everyPath(left, holder.difference(states, left), repeated));
+                    int endless =
+                            holder.difference(left, holder.everyPath(left, holder.difference(states, left), repeated));
                     left = endless;
                     for (Demand demand : holder.isEmpty(endless) ? List.<Demand>of() : demands) {
                         left = meeting(demand, left, holder);

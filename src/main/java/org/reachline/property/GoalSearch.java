@@ -1,6 +1,5 @@
 package org.reachline.property;
 
-import org.reachline.model.StateFormula;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -12,7 +11,7 @@ import org.reachline.model.Claim;
 import org.reachline.model.Formula;
 import org.reachline.model.Invariant;
 import org.reachline.model.Model;
-import org.reachline.model.State;
+import org.reachline.model.StateFormula;
 import org.reachline.model.Switch;
 import org.reachline.model.task.Goal;
 import org.reachline.model.task.ShortestTraces;
@@ -94,7 +93,7 @@ public final class GoalSearch {
     /** Judges a claim from the start of a trace. The sets are made in the caller's algebra. */
     Verdict judge(Claim.Free claim, SetAlgebra algebra, TraceBuilder trace) {
         FormulaSets formulas = new FormulaSets(model, claim.scope(), algebra);
- int among = formulas.satisfying(claim.among());
+        int among = formulas.satisfying(claim.among());
         int faulty = switch (claim.fault()) {
             case TIME_LOCK -> algebra.of(new SetOperation.TimeLocked(among));
             case ZERO_TIME_CYCLE ->
@@ -144,7 +143,8 @@ public final class GoalSearch {
     }
 
     private int opening(SetAlgebra algebra, Predicate<Switch> wanted) {
-        return algebra.where(StateFormula.opening(model, index -> wanted.test(model.switches().get(index))));
+        return algebra.where(StateFormula.opening(
+                model, index -> wanted.test(model.switches().get(index))));
     }
 
     private int within(SetAlgebra algebra, int configuration, Formula formula) {
@@ -163,7 +163,8 @@ public final class GoalSearch {
     }
 
     private Witness pathInto(SetAlgebra algebra, int set, Goal goal) {
-        TraceBuilder builder = new TraceBuilder(new Interpreter(model), sets, algebra, task.entries(), new ShortestTraces<>(), _ -> true);
+        TraceBuilder builder = new TraceBuilder(
+                new Interpreter(model), sets, algebra, task.entries(), new ShortestTraces<>(), _ -> true);
         Verdict.Trace trace = builder.build(() -> builder.reach(set));
         return new Witness(goal, builder.entry(), trace.moves(), trace.path());
     }

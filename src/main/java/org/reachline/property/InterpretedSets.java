@@ -1,9 +1,8 @@
 package org.reachline.property;
 
-import com.google.common.math.LongMath;
-import java.util.function.LongBinaryOperator;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.math.LongMath;
 import java.math.BigInteger;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -19,6 +18,7 @@ import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import java.util.function.IntUnaryOperator;
+import java.util.function.LongBinaryOperator;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.reachline.model.Formula;
@@ -103,7 +103,8 @@ public final class InterpretedSets implements ReachableSets {
                         where(state -> has(left, state) || has(right, state));
                     case SetOperation.Difference(int left, int right) ->
                         where(state -> has(left, state) && !has(right, state));
-                    case SetOperation.Predecessors(int targets, MoveFilter moves) -> sources(arc -> has(targets, arc.target) && takes(moves, arc));
+                    case SetOperation.Predecessors(int targets, MoveFilter moves) ->
+                        sources(arc -> has(targets, arc.target) && takes(moves, arc));
                     case SetOperation.TimeLocked(int among) -> {
                         TimeLockSearch locks = new TimeLockSearch(interpreter.model(), interpreter);
                         yield where(state -> has(among, state) && locks.isTimeLock(states.get(state)));
@@ -111,9 +112,12 @@ public final class InterpretedSets implements ReachableSets {
                     case SetOperation.Frozen(int among) ->
                         where(state -> has(among, state) && interpreter.longestWait(states.get(state)) == 0);
                     case SetOperation.EndlessSteps(int within) -> endlessSteps(get(within));
-                    case SetOperation.SomePath(int through, int goal, MoveFilter moves) -> closure(through, goal, moves, _ -> 1);
+                    case SetOperation.SomePath(int through, int goal, MoveFilter moves) ->
+                        closure(through, goal, moves, _ -> 1);
                     case SetOperation.EveryPath(int through, int goal, MoveFilter moves) ->
-                        closure(through, goal, moves, state -> (int) leaving.get(state).stream().filter(arc -> takes(moves, arc)).count());
+                        closure(through, goal, moves, state -> (int) leaving.get(state).stream()
+                                .filter(arc -> takes(moves, arc))
+                                .count());
                 });
     }
 
@@ -238,7 +242,8 @@ public final class InterpretedSets implements ReachableSets {
             for (Arc arc : entering.get(queue.remove())) {
                 if (!found.get(arc.source)
                         && has(through, arc.source)
-                        && takes(moves, arc) && --lacking[arc.source] == 0) {
+                        && takes(moves, arc)
+                        && --lacking[arc.source] == 0) {
                     found.set(arc.source);
                     queue.add(arc.source);
                 }

@@ -66,8 +66,11 @@ public record MoveFilter(
     MoveFilter avoiding(Fires unwanted) {
         List<List<Integer>> all = avoided.isEmpty()
                 ? unwanted.transitions()
-                : Streams.zip(avoided.stream(), unwanted.transitions().stream(), (one, other) ->
-                        Stream.concat(one.stream(), other.stream()).toList())
+                : Streams.zip(
+                                avoided.stream(),
+                                unwanted.transitions().stream(),
+                                (one, other) -> Stream.concat(one.stream(), other.stream())
+                                        .toList())
                         .toList();
         return unwanted.isEmpty() ? this : new MoveFilter(fired, all, steps, barredSwitches, delay);
     }

@@ -5,8 +5,8 @@ import static org.reachline.property.ReachableSets.Stays.TOO_LONG;
 
 import java.math.BigInteger;
 import java.util.Objects;
-import java.util.stream.Stream;
 import java.util.function.LongPredicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.reachline.model.Claim;
 import org.reachline.model.StateFormula;
@@ -133,7 +133,9 @@ final class ResponseCheck implements AutoCloseable {
         if (!trigger.beginsIn(algebra.somePath(formulas.states, formulas.satisfying(shared.response()), moves))) {
             return TOO_LONG;
         }
-        long time = 1 + Bisection.largest(-1, LONGEST_STAY - 1, meets(trigger, earliest()).negate());
+        long time = 1
+                + Bisection.largest(
+                        -1, LONGEST_STAY - 1, meets(trigger, earliest()).negate());
         return time == LONGEST_STAY ? TOO_LONG : time;
     }
 
@@ -150,7 +152,8 @@ final class ResponseCheck implements AutoCloseable {
             int bounded = algebra.difference(avoidance.waiting, unbounded);
             if (mayStopWithoutResponse()) {
                 // Only the states with time left to pass stay in the set, so every stay can end by leaving it.
-                int delaying = algebra.predecessors(formulas.states, MoveFilter.stepsOf(formulas.model).with(MoveFilter.Delay.BEFORE_ALL));
+                int delaying = algebra.predecessors(
+                        formulas.states, MoveFilter.stepsOf(formulas.model).with(MoveFilter.Delay.BEFORE_ALL));
                 bounded = algebra.somePath(bounded, algebra.intersection(bounded, delaying), moves);
             }
             latest = new WaitTimes(sets, sets.longestStays(bounded, moves), true, bounded, moves);
@@ -167,13 +170,16 @@ final class ResponseCheck implements AutoCloseable {
 
     private WaitTimes earliest() {
         if (earliest == null) {
-            earliest = new WaitTimes(sets, sets.shortestStays(avoidance.waiting, moves), false, avoidance.waiting, moves);
+            earliest =
+                    new WaitTimes(sets, sets.shortestStays(avoidance.waiting, moves), false, avoidance.waiting, moves);
         }
         return earliest;
     }
 
     @Override
     public void close() {
-        Stream.of(latest, earliest).filter(Objects::nonNull).forEach(times -> times.stays().close());
+        Stream.of(latest, earliest)
+                .filter(Objects::nonNull)
+                .forEach(times -> times.stays().close());
     }
 }

@@ -23,7 +23,8 @@ final class SharedCheck implements AutoCloseable {
     /** Returns what is equal for the claims that one check can judge. */
     static Claim sharedPart(Claim claim) {
         return switch (claim) {
-            case Claim.Holds holds -> new Claim.Holds(holds.formula(), claim.scope().judgingAll());
+            case Claim.Holds holds ->
+                new Claim.Holds(holds.formula(), claim.scope().judgingAll());
             case Claim.LeadsTo leads ->
                 new Claim.LeadsTo(
                         leads.trigger(),

@@ -1,28 +1,22 @@
 package org.reachline.property;
 
-import java.util.Comparator;
-import java.util.function.BiFunction;
-import java.util.function.BiPredicate;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Lists;
 import com.google.common.hash.HashCode;
 import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
-import java.math.BigInteger;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Queue;
 import java.util.Set;
+import java.util.function.BiFunction;
+import java.util.function.BiPredicate;
 import java.util.function.Predicate;
-import java.util.stream.IntStream;
-import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 import org.reachline.model.Move;
 import org.reachline.model.State;
 import org.reachline.model.task.ShortestTraces;
@@ -71,7 +65,7 @@ final class TraceBuilder {
             Interpreter interpreter,
             ReachableSets sets,
             SetAlgebra algebra,
- List<Integer> entries,
+            List<Integer> entries,
             ShortestTraces<?> rivals,
             Predicate<Verdict> mayBegin) {
         this.mayBegin = mayBegin;
@@ -80,7 +74,9 @@ final class TraceBuilder {
         maxMoves = rivals.mostMoves();
         maxFirings = rivals.mostFirings();
         this.algebra = algebra;
-        this.entries = entries.stream().map(index -> State.declared(interpreter.model(), index)).toList();
+        this.entries = entries.stream()
+                .map(index -> State.declared(interpreter.model(), index))
+                .toList();
         end = this.entries.getFirst();
         entry = end.configuration();
     }
@@ -106,8 +102,8 @@ final class TraceBuilder {
     }
 
     int length() {
- return moves.size();
- }
+        return moves.size();
+    }
 
     boolean isEmpty() {
         return moves.isEmpty();
@@ -141,7 +137,8 @@ final class TraceBuilder {
 
     void goTo(int through, int goal, MoveFilter filter) {
         if (!endsIn(goal)) {
-            for (Move move : sets.path(end, through, goal, filter).orElseThrow(() -> new LeftOut(Witness.Path.NOT_FOUND))) {
+            for (Move move :
+                    sets.path(end, through, goal, filter).orElseThrow(() -> new LeftOut(Witness.Path.NOT_FOUND))) {
                 take(new Edge(move, interpreter.follow(end, move).orElseThrow()));
             }
         }
@@ -191,9 +188,12 @@ final class TraceBuilder {
         while (true) {
             State source = end;
             seen.add(digest(source));
-            Optional<Edge> next = new EdgeSearch(interpreter, source, edges -> wanted.apply(source, edges).stream()
-                            .filter(edge -> isFinal.test(source, edge) || !seen.contains(digest(edge.target())))
-                            .min(Comparator.comparing(edge -> !isFinal.test(source, edge))))
+            Optional<Edge> next = new EdgeSearch(
+                            interpreter,
+                            source,
+                            edges -> wanted.apply(source, edges).stream()
+                                    .filter(edge -> isFinal.test(source, edge) || !seen.contains(digest(edge.target())))
+                                    .min(Comparator.comparing(edge -> !isFinal.test(source, edge))))
                     .among(test -> candidates.test(source, test), interpreter.lateSwitches(source));
             if (next.isPresent()) {
                 take(next.orElseThrow());
@@ -202,7 +202,9 @@ final class TraceBuilder {
                 }
             } else if (moves.size() > first) {
                 firings -= moves.removeLast().firings();
-                end = interpreter.replay(start, moves.subList(first, moves.size())).end();
+                end = interpreter
+                        .replay(start, moves.subList(first, moves.size()))
+                        .end();
             } else {
                 throw new LeftOut(Witness.Path.NOT_FOUND);
             }

@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.function.ObjIntConsumer;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -66,7 +65,8 @@ public final class TraceCheck {
             return "the last state is not the one from which the loop begins";
         }
         if (claim instanceof Claim.Holds && claim.scope().isLocal()) {
-            int entered = whole.whereMove((_, move) -> move instanceof Move.Reconfigure).length();
+            int entered = whole.whereMove((_, move) -> move instanceof Move.Reconfigure)
+                    .length();
             if (!claim.scope().judges(end.configuration()) || (whole.hasLoop() && loop < entered)) {
                 return "it does not end in the property's configuration";
             }
@@ -103,7 +103,10 @@ public final class TraceCheck {
             case Claim.Holds holds ->
                 shown(holds.formula(), false).get(0) ? null : "it does not show that the formula is false";
             case Claim.LeadsTo leads ->
-                new UnansweredTrace(trace, leads, this::possible).isShown() ? null : "it does not show that the response can be %slate or missing".formatted(leads.least() > 0 ? "early, " : "");
+                new UnansweredTrace(trace, leads, this::possible).isShown()
+                        ? null
+                        : "it does not show that the response can be %slate or missing"
+                                .formatted(leads.least() > 0 ? "early, " : "");
             case Claim.Count count ->
                 possible(count.formula(), true).get(last) ? null : "the formula is false in the last state";
             case Claim.Free _ -> "the job confirms a built-in fault in other ways";
@@ -119,7 +122,8 @@ public final class TraceCheck {
                     new SearchBudget(work),
                     new SearchBudget(Runtime.getRuntime().maxMemory() / 2));
             listed = sets;
-            formulas = new FormulaSets(interpreter.model(), claim.scope(), new SetAlgebra(sets, new AtomicInteger()::incrementAndGet));
+            formulas = new FormulaSets(
+                    interpreter.model(), claim.scope(), new SetAlgebra(sets, new AtomicInteger()::incrementAndGet));
             return true;
         } catch (NoVerdictException tooMany) {
             return false;
@@ -223,7 +227,9 @@ public final class TraceCheck {
     private BitSet endless(BitSet among) {
         int first = among.previousClearBit(last) + 1;
         BitSet endless = new BitSet();
-        boolean lasts = trace.hasLoop() ? first <= trace.loop() : trace.atRest().get(last) || isDeadlock(requireNonNull(trace.after(last)));
+        boolean lasts = trace.hasLoop()
+                ? first <= trace.loop()
+                : trace.atRest().get(last) || isDeadlock(requireNonNull(trace.after(last)));
         if (lasts && trace.isFair(claim.scope())) {
             endless.set(first, last + 1);
         }

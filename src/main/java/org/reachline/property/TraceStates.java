@@ -46,7 +46,8 @@ record TraceStates(Interpreter interpreter, State start, List<Move> moves, int l
         for (int position = 0; position < last(); position++) {
             positions.set(position, wanted.test(configuration, moves.get(position)));
             if (moves.get(position) instanceof Move.Reconfigure change) {
-                configuration = interpreter.model().switches().get(change.switchIndex()).target();
+                configuration =
+                        interpreter.model().switches().get(change.switchIndex()).target();
             }
         }
         return positions;
@@ -59,16 +60,20 @@ record TraceStates(Interpreter interpreter, State start, List<Move> moves, int l
     /** Whether fairness leaves the path that repeats the loop for ever, or else ends with the trace. */
     boolean isFair(ClaimScope scope) {
         int from = hasLoop() ? loop : last();
-        return scope.rare().stream().allMatch(steps -> whereMove(steps::isFiredBy).nextSetBit(from) < 0)
+        return scope.rare().stream()
+                        .allMatch(steps -> whereMove(steps::isFiredBy).nextSetBit(from) < 0)
                 && scope.fair().stream()
                         .allMatch(steps -> whereMove(steps::isFiredBy).nextSetBit(from) >= 0
-                                || where(state -> interpreter.canFire(state, steps.transitions().get(state.configuration())))
+                                || where(state -> interpreter.canFire(
+                                                        state,
+                                                        steps.transitions().get(state.configuration())))
                                                 .nextSetBit(from)
                                         < 0);
     }
 
     /** Returns the state after some moves, or null if one of them is not possible. */
-    @Nullable State after(int length) {
+    @Nullable
+    State after(int length) {
         return walk(length, (_, _) -> {});
     }
 

@@ -85,7 +85,8 @@ final class UnansweredTrace {
         if (claim.least() <= 0) {
             return false;
         }
-        if (wait.answeredAtOnce() != null && !trace.whereMove(wait.answeredAtOnce()::takes).isEmpty()) {
+        if (wait.answeredAtOnce() != null
+                && !trace.whereMove(wait.answeredAtOnce()::takes).isEmpty()) {
             return true;
         }
         BitSet answered = awaitsStep() ? new BitSet() : possible.apply(claim.response(), true);
@@ -116,7 +117,8 @@ final class UnansweredTrace {
         if (claim.scope().isLocal() || claim.scope().hasFairness()) {
             return hasWayOut(requireNonNull(trace.after(last)));
         }
-        return !possible.apply(StateFormula.existsFinally(claim.response()), false).get(last);
+        return !possible.apply(StateFormula.existsFinally(claim.response()), false)
+                .get(last);
     }
 
     /** Whether switches lead to a state that can do more than go on waiting by another switch. */
@@ -132,7 +134,10 @@ final class UnansweredTrace {
                     || interpreter.anyEdge(state, edge -> !goesOnBySwitch(state, edge))) {
                 return true;
             }
-            interpreter.edges(state).stream().map(Edge::target).filter(seen::add).forEach(pending::add);
+            interpreter.edges(state).stream()
+                    .map(Edge::target)
+                    .filter(seen::add)
+                    .forEach(pending::add);
         }
         return false;
     }

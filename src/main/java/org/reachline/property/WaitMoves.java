@@ -1,11 +1,9 @@
 package org.reachline.property;
 
-import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.reachline.model.Claim;
 import org.reachline.model.Model;
@@ -21,10 +19,14 @@ import org.reachline.model.Switch;
  * @param beginning the steps that begin it and are not the response themselves; null if a state begins it
  * @param answeredAtOnce the steps that are both the trigger and the response, and no cycle; null unless both sides are steps
  */
-record WaitMoves(MoveFilter moves, @Nullable MoveFilter beginning, @Nullable MoveFilter answeredAtOnce) {
+record WaitMoves(
+        MoveFilter moves,
+        @Nullable MoveFilter beginning,
+        @Nullable MoveFilter answeredAtOnce) {
     static WaitMoves of(Model model, Claim.LeadsTo claim) {
         MoveFilter moves = claim.scope().isLocal()
-                ? MoveFilter.stepsAnd(model, index -> carries(model, model.switches().get(index), claim))
+                ? MoveFilter.stepsAnd(
+                        model, index -> carries(model, model.switches().get(index), claim))
                 : MoveFilter.ALL;
         MoveFilter beginning = claim.trigger() instanceof Fires trigger
                 ? MoveFilter.ALL.firing(trigger.onlyIn(claim.scope()::judges))
@@ -36,8 +38,8 @@ record WaitMoves(MoveFilter moves, @Nullable MoveFilter beginning, @Nullable Mov
             return new WaitMoves(moves.avoiding(response), null, null);
         }
         List<List<Integer>> triggers = ((Fires) claim.trigger()).transitions();
-        Fires other = response.onlyIn(index ->
-                !Set.copyOf(triggers.get(index)).equals(Set.copyOf(response.transitions().get(index))));
+        Fires other = response.onlyIn(index -> !Set.copyOf(triggers.get(index))
+                .equals(Set.copyOf(response.transitions().get(index))));
         return new WaitMoves(moves.avoiding(response), beginning.avoiding(other), beginning.firing(other));
     }
 
@@ -47,7 +49,9 @@ record WaitMoves(MoveFilter moves, @Nullable MoveFilter beginning, @Nullable Mov
     }
 
     private static boolean carries(Model model, Switch change, Claim.LeadsTo claim) {
-        if (change.kept().isEmpty() || !claim.scope().covers(change.source()) || !claim.scope().covers(change.target())) {
+        if (change.kept().isEmpty()
+                || !claim.scope().covers(change.source())
+                || !claim.scope().covers(change.target())) {
             return false;
         }
         Set<Integer> lost = new HashSet<>();

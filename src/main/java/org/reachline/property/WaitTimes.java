@@ -1,7 +1,5 @@
 package org.reachline.property;
 
-import static java.util.Objects.requireNonNull;
-
 import com.google.common.collect.Lists;
 import com.google.common.math.LongMath;
 import java.util.ArrayList;
@@ -9,7 +7,6 @@ import java.util.BitSet;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.stream.IntStream;
 import org.reachline.model.Move;
 import org.reachline.model.State;
 import org.reachline.semantics.interpreter.Edge;

@@ -64,7 +64,11 @@ final class TracingMemoryTest {
         Task task = counters(16, "", "not");
         List<Move> moves = outcome.verdicts().getFirst().trace().moves();
         assertThat(moves).hasSizeGreaterThanOrEqualTo(15 * 160);
-        assertThat(new TraceCheck(new Interpreter(task.model()), task.claims().getFirst(), new Verdict.Trace(task.model().initial(), moves, Verdict.Trace.NO_LOOP, Witness.Path.WHOLE))
+        assertThat(new TraceCheck(
+                                new Interpreter(task.model()),
+                                task.claims().getFirst(),
+                                new Verdict.Trace(
+                                        task.model().initial(), moves, Verdict.Trace.NO_LOOP, Witness.Path.WHOLE))
                         .fault(0))
                 .isNull();
     }

@@ -103,8 +103,9 @@ final class ListedGraph {
     /** Returns the arcs of each largest component that a fair path can go round, taking all of them. */
     List<List<Arc>> fairCycles(Collection<Arc> arcs, ClaimScope scope) {
         List<List<Arc>> fair = new ArrayList<>();
-        for (List<Arc> cycle : components(
-                arcs.stream().filter(arc -> scope.rare().stream().noneMatch(arc::fires)).toList())) {
+        for (List<Arc> cycle : components(arcs.stream()
+                .filter(arc -> scope.rare().stream().noneMatch(arc::fires))
+                .toList())) {
             List<StateFormula.Fires> ignored = scope.fair().stream()
                     .filter(steps -> cycle.stream().noneMatch(arc -> arc.fires(steps)))
                     .toList();
@@ -136,7 +137,8 @@ final class ListedGraph {
                 .filter(source -> !roots.containsKey(source))
                 .toList());
         List<State> sources = arcs.stream().map(Arc::source).toList();
-        for (State root : ImmutableList.copyOf(forwards(arcs).depthFirstPostOrder(sources)).reversed()) {
+        for (State root : ImmutableList.copyOf(forwards(arcs).depthFirstPostOrder(sources))
+                .reversed()) {
             if (!roots.containsKey(root)) {
                 ImmutableList.copyOf(backwards.breadthFirst(root)).forEach(state -> roots.put(state, root));
             }
@@ -149,6 +151,7 @@ final class ListedGraph {
 
     private static Traverser<State> forwards(Collection<Arc> arcs) {
         ListMultimap<State, Arc> leaving = Multimaps.index(arcs, Arc::source);
-        return Traverser.forGraph(state -> leaving.get(state).stream().map(Arc::target).toList());
+        return Traverser.forGraph(
+                state -> leaving.get(state).stream().map(Arc::target).toList());
     }
 }

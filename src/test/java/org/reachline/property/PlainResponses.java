@@ -55,7 +55,8 @@ final class PlainResponses {
                 starts.add(arc.target());
             }
         }
-        waiting = ListedGraph.reachedFrom(starts, all.stream().filter(this::goesOn).toList());
+        waiting = ListedGraph.reachedFrom(
+                starts, all.stream().filter(this::goesOn).toList());
         ways = all.stream().filter(arc -> waiting.contains(arc.source())).toList();
         goingOn = ways.stream().filter(this::goesOn).toList();
     }
@@ -101,7 +102,8 @@ final class PlainResponses {
             for (Arc arc : ways.reversed()) {
                 long rest = goesOn(arc) ? times.get(arc.target()) : answers(arc) ? 0 : guess;
                 long known = times.get(arc.source());
-                long time = better.applyAsLong(known, rest == NEVER ? NEVER : arc.move().delay() + rest);
+                long time = better.applyAsLong(
+                        known, rest == NEVER ? NEVER : arc.move().delay() + rest);
                 times.put(arc.source(), time);
                 changed |= time != known;
             }
@@ -126,7 +128,12 @@ final class PlainResponses {
             }
             if (endless) {
                 return rest.stream().allMatch(this::goesOn)
-                        && (loop < 0 ? graph.atRest(path.isEmpty() ? graph.initial : path.getLast().target()) : position <= loop);
+                        && (loop < 0
+                                ? graph.atRest(
+                                        path.isEmpty()
+                                                ? graph.initial
+                                                : path.getLast().target())
+                                : position <= loop);
             }
             return !rest.isEmpty()
                     && rest.subList(0, rest.size() - 1).stream().allMatch(this::goesOn)
@@ -153,12 +160,15 @@ final class PlainResponses {
         int configuration = trigger.source().configuration();
         boolean isCycle = claim.response() instanceof Fires response
                 && Set.copyOf(response.transitions().get(configuration))
-                        .equals(Set.copyOf(((Fires) claim.trigger()).transitions().get(configuration)));
+                        .equals(Set.copyOf(
+                                ((Fires) claim.trigger()).transitions().get(configuration)));
         return answers(trigger) && !isCycle;
     }
 
     private boolean answers(Arc arc) {
-        return claim.response() instanceof Fires steps ? arc.fires(steps) : !ends(arc) && answered.contains(arc.target());
+        return claim.response() instanceof Fires steps
+                ? arc.fires(steps)
+                : !ends(arc) && answered.contains(arc.target());
     }
 
     private boolean goesOn(Arc arc) {
@@ -179,7 +189,12 @@ final class PlainResponses {
                     marking.formulas().get(taken.source()).places().forEach(read::add);
                 } else if (part instanceof Fires steps) {
                     for (int transition : steps.transitions().get(taken.source())) {
-                        model.configurations().get(taken.source()).transitions().get(transition).touchedPlaces().forEach(read::add);
+                        model.configurations()
+                                .get(taken.source())
+                                .transitions()
+                                .get(transition)
+                                .touchedPlaces()
+                                .forEach(read::add);
                     }
                 }
             }

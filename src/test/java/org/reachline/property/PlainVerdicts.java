@@ -100,8 +100,12 @@ public final class PlainVerdicts {
         List<State> states = new ArrayList<>(List.of(graph.initial));
         List<Arc> path = new ArrayList<>();
         for (Move move : trace.moves()) {
-            List<Arc> allowed = claim instanceof Claim.LeadsTo ? graph.ways(states.getLast()) : graph.edges(states.getLast());
-            path.add(allowed.stream().filter(arc -> arc.move().equals(move)).findAny().orElseThrow());
+            List<Arc> allowed =
+                    claim instanceof Claim.LeadsTo ? graph.ways(states.getLast()) : graph.edges(states.getLast());
+            path.add(allowed.stream()
+                    .filter(arc -> arc.move().equals(move))
+                    .findAny()
+                    .orElseThrow());
             states.add(path.getLast().target());
         }
         if (trace.loop() != Verdict.Trace.NO_LOOP) {
@@ -120,9 +124,11 @@ public final class PlainVerdicts {
     private Set<State> satisfying(StateFormula formula) {
         return switch (formula) {
             case StateFormula.Marking marking ->
-                graph.where(state -> marking.formulas().get(state.configuration()).holds(state.marking()));
+                graph.where(
+                        state -> marking.formulas().get(state.configuration()).holds(state.marking()));
             case StateFormula.Fires fires -> graph.where(state -> graph.canFire(state, fires));
-            case StateFormula.Deadlock _ -> graph.where(state -> seen(state).findAny().isEmpty());
+            case StateFormula.Deadlock _ ->
+                graph.where(state -> seen(state).findAny().isEmpty());
             case StateFormula.Not not -> graph.where(Predicate.not(satisfying(not.operand())::contains));
             case StateFormula.And and -> {
                 Set<State> common = graph.where(_ -> true);
@@ -151,7 +157,8 @@ public final class PlainVerdicts {
         Set<State> failed = new HashSet<>(waiting);
         failed.removeIf(state -> through.contains(state)
                 && !((graph.atRest(state) || seen(state).findAny().isEmpty()) && graph.isFairToEndIn(state, scope)));
-        graph.fairCycles(arcs, scope).forEach(cycle -> failed.add(cycle.getFirst().source()));
+        graph.fairCycles(arcs, scope)
+                .forEach(cycle -> failed.add(cycle.getFirst().source()));
         return ListedGraph.leadingTo(failed, arcs);
     }
 

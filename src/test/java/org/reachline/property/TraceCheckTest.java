@@ -1,6 +1,5 @@
 package org.reachline.property;
 
-import org.reachline.model.task.Witness;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
@@ -12,6 +11,7 @@ import org.reachline.model.Move;
 import org.reachline.model.language.ModelReader;
 import org.reachline.model.language.ParsedModel;
 import org.reachline.model.task.Verdict;
+import org.reachline.model.task.Witness;
 import org.reachline.platform.concurrent.Interruption;
 import org.reachline.semantics.interpreter.Interpreter;
 import org.reachline.testing.Models;
@@ -69,8 +69,10 @@ final class TraceCheckTest {
         Interpreter interpreter = new Interpreter(parsed.model());
         List<Move> moves =
                 List.of(interpreter.edges(interpreter.initial()).getFirst().move());
-        TraceCheck check =
-                new TraceCheck(interpreter, parsed.properties().getFirst().claim(), new Verdict.Trace(parsed.model().initial(), moves, Verdict.Trace.NO_LOOP, Witness.Path.WHOLE));
+        TraceCheck check = new TraceCheck(
+                interpreter,
+                parsed.properties().getFirst().claim(),
+                new Verdict.Trace(parsed.model().initial(), moves, Verdict.Trace.NO_LOOP, Witness.Path.WHOLE));
         // Each replay of the trace polls once.
         AtomicInteger polls = new AtomicInteger();
 

@@ -1,13 +1,13 @@
 package org.reachline.testing;
 
 import java.util.ArrayList;
-import org.reachline.model.ClaimScope;
-import org.reachline.model.ClaimScope.Presence;
 import java.util.List;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.reachline.model.Claim;
+import org.reachline.model.ClaimScope;
+import org.reachline.model.ClaimScope.Presence;
 import org.reachline.model.Configuration;
 import org.reachline.model.Formula;
 import org.reachline.model.Model;
@@ -39,7 +39,8 @@ public final class RandomClaims {
     /** Returns the task of a whole model with a dozen plain claims, and those of six further properties. */
     public static Task task(Model model, long seed) {
         RandomClaims claims = new RandomClaims(model, seed);
-        List<Claim> all = new ArrayList<>(Stream.generate(claims::claim).limit(12).toList());
+        List<Claim> all =
+                new ArrayList<>(Stream.generate(claims::claim).limit(12).toList());
         for (int count = 0; count < 6; count++) {
             all.addAll(claims.requirement(count % 2 == 0));
         }
@@ -53,19 +54,31 @@ public final class RandomClaims {
                 task.model(),
                 task.entries(),
                 false,
-                IntStream.range(0, 6).boxed().flatMap(_ -> claims.requirement(true).stream()).toList());
+                IntStream.range(0, 6)
+                        .boxed()
+                        .flatMap(_ -> claims.requirement(true).stream())
+                        .toList());
     }
 
     /** Returns the claims of one property that may have steps, a least time and fairness. */
     private List<Claim> requirement(boolean local) {
-        List<Boolean> has = model.configurations().stream().map(_ -> dice.chance(0.85)).toList();
-        List<StateFormula.Fires> fair = Stream.generate(() -> fires(1)).limit(dice.chance(0.5) ? dice.between(1, 5) : 0).toList();
-        List<StateFormula.Fires> rare = Stream.generate(() -> fires(1)).limit(dice.chance(0.3) ? dice.between(1, 2) : 0).toList();
+        List<Boolean> has =
+                model.configurations().stream().map(_ -> dice.chance(0.85)).toList();
+        List<StateFormula.Fires> fair = Stream.generate(() -> fires(1))
+                .limit(dice.chance(0.5) ? dice.between(1, 5) : 0)
+                .toList();
+        List<StateFormula.Fires> rare = Stream.generate(() -> fires(1))
+                .limit(dice.chance(0.3) ? dice.between(1, 2) : 0)
+                .toList();
         Stream<List<Presence>> presences = !local
                 ? Stream.of(List.of())
-                : IntStream.range(0, has.size()).filter(has::get).mapToObj(judged -> IntStream.range(0, has.size())
-                        .mapToObj(index -> index == judged ? Presence.JUDGED : has.get(index) ? Presence.SHARED : Presence.ABSENT)
-                        .toList());
+                : IntStream.range(0, has.size())
+                        .filter(has::get)
+                        .mapToObj(judged -> IntStream.range(0, has.size())
+                                .mapToObj(index -> index == judged
+                                        ? Presence.JUDGED
+                                        : has.get(index) ? Presence.SHARED : Presence.ABSENT)
+                                .toList());
         Stream<ClaimScope> scopes = presences.map(presence -> new ClaimScope(presence, fair, rare));
         if (dice.chance(0.3)) {
             StateFormula inner = dice.chance(0.5) ? formula(2) : StateFormula.allFinally(formula(0));
@@ -77,7 +90,9 @@ public final class RandomClaims {
         return scopes.<Claim>map(scope -> new Claim.LeadsTo(
                         trigger,
                         response,
-                        trigger instanceof StateFormula.Fires && dice.chance(0.7) ? dice.between(0, 4) : Claim.LeadsTo.NO_LEAST,
+                        trigger instanceof StateFormula.Fires && dice.chance(0.7)
+                                ? dice.between(0, 4)
+                                : Claim.LeadsTo.NO_LEAST,
                         dice.chance(0.4) ? dice.between(0, 6) : Claim.LeadsTo.NO_LIMIT,
                         scope))
                 .toList();

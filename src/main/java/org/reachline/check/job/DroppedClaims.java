@@ -1,6 +1,5 @@
 package org.reachline.check.job;
 
-import org.reachline.model.ClaimScope;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
@@ -12,6 +11,7 @@ import java.util.Optional;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.reachline.model.Claim;
+import org.reachline.model.ClaimScope;
 import org.reachline.model.Formula;
 import org.reachline.model.Invariant;
 import org.reachline.model.Location;
@@ -43,7 +43,8 @@ final class DroppedClaims {
         verdicts = new ArrayList<>(known);
         for (int index = 0; index < claims.size(); index++) {
             if (isOpen(known.get(index))
-                    && claims.get(index) instanceof Claim.Holds(StateFormula formula, ClaimScope scope) && !scope.isLocal()
+                    && claims.get(index) instanceof Claim.Holds(StateFormula formula, ClaimScope scope)
+                    && !scope.isLocal()
                     && atoms(formula).allMatch(DroppedClaims::isReach)) {
                 reaches.put(index, formula);
                 for (StateFormula atom : atoms(formula).toList()) {
@@ -111,7 +112,7 @@ final class DroppedClaims {
                 false,
                 null,
                 new Verdict.Trace(
- model.initial(),
+                        model.initial(),
                         met.map(Witness::moves).orElse(List.of()),
                         Verdict.Trace.NO_LOOP,
                         met.map(Witness::path).orElse(Witness.Path.WHOLE)));

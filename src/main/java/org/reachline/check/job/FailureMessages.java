@@ -1,6 +1,5 @@
 package org.reachline.check.job;
 
-import org.reachline.model.ClaimScope;
 import java.util.Collections;
 import java.util.List;
 import java.util.Set;
@@ -8,6 +7,7 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.reachline.model.Claim;
+import org.reachline.model.ClaimScope;
 import org.reachline.model.Move;
 import org.reachline.model.State;
 import org.reachline.model.StateFormula;
@@ -37,7 +37,8 @@ record FailureMessages(
                 until.goal() instanceof StateFormula.Not(StateFormula.ExistsUntil again) && isFinally(again)
                         ? neverAgain(again.goal())
                         : "a reachable state breaks it";
-            case Claim.Holds(StateFormula.ExistsUntil until, ClaimScope _) when isFinally(until) -> "no reachable state satisfies it";
+            case Claim.Holds(StateFormula.ExistsUntil until, ClaimScope _)
+            when isFinally(until) -> "no reachable state satisfies it";
             default -> "it is false in the initial state";
         };
     }

@@ -138,8 +138,9 @@ record ModelPart(Set<Integer> entries, List<Integer> configurations, List<Intege
             reuse.put(configurations.get(index), reuse(answer, index));
         }
         List<Verdict> verdicts = outcome.verdicts().stream()
-                .map(verdict ->
-                        verdict.mapTrace(configurations::get, (_, moves) -> moves.stream().map(this::lift).toList()))
+                .map(verdict -> verdict.mapTrace(
+                        configurations::get,
+                        (_, moves) -> moves.stream().map(this::lift).toList()))
                 .toList();
         return new PartAnswer(
                 this, shares, reuse, lift(outcome.witnesses().stream(), traces), verdicts, outcome.knowsTimeLocks());

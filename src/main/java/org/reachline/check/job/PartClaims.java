@@ -96,7 +96,8 @@ final class PartClaims {
             }
             entry = exit.entry();
         }
-        return new Verdict.Trace(model.initial(), List.copyOf(backwards.reversed()), Verdict.Trace.NO_LOOP, Witness.Path.WHOLE);
+        return new Verdict.Trace(
+                model.initial(), List.copyOf(backwards.reversed()), Verdict.Trace.NO_LOOP, Witness.Path.WHOLE);
     }
 
     private static int entryOf(PartAnswer answer) {

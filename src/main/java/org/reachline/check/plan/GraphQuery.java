@@ -123,7 +123,9 @@ final class GraphQuery {
                     task.model(), task.entries(), false, List.of(task.claims().get(index)));
             verdicts.add(
                     same != null
-                            ? same.mapTrace(renumbering::configuration, (entry, moves) -> renumbering.moves(keptModel, entry, moves))
+                            ? same.mapTrace(
+                                    renumbering::configuration,
+                                    (entry, moves) -> renumbering.moves(keptModel, entry, moves))
                             : ClaimJudge.judge(asking, new MarkingSets(task, List.of(markings), tracer))
                                     .getFirst());
         }

@@ -1,6 +1,5 @@
 package org.reachline.check.plan;
 
-import org.reachline.property.MoveFilter;
 import static java.util.Objects.requireNonNull;
 
 import java.math.BigInteger;
@@ -25,6 +24,7 @@ import org.reachline.model.task.Goal;
 import org.reachline.model.task.Task;
 import org.reachline.model.task.Witness;
 import org.reachline.platform.failure.NoVerdictException;
+import org.reachline.property.MoveFilter;
 import org.reachline.property.ReachableSets;
 import org.reachline.property.SetOperation;
 import org.reachline.states.markings.MarkingDiagram.Kind;
@@ -93,7 +93,10 @@ final class MarkingSets implements ReachableSets {
     @Override
     public Optional<List<Move>> path(State start, int through, int goal, MoveFilter moves) {
         Model model = task.model();
-        if (through != ALL || !moves.equals(MoveFilter.ALL) || task.entries().size() > 1 || !start.equals(State.declared(model, task.entries().getFirst()))) {
+        if (through != ALL
+                || !moves.equals(MoveFilter.ALL)
+                || task.entries().size() > 1
+                || !start.equals(State.declared(model, task.entries().getFirst()))) {
             throw GraphQuery.unsettled();
         }
         List<Configuration> nets = configurations()

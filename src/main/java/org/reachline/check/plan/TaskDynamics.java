@@ -1,13 +1,13 @@
 package org.reachline.check.plan;
 
 import com.google.common.primitives.Bytes;
-import org.reachline.model.Claim;
-import org.reachline.model.StateFormula;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.reachline.model.Claim;
 import org.reachline.model.Configuration;
 import org.reachline.model.Model;
+import org.reachline.model.StateFormula;
 import org.reachline.model.Switch;
 import org.reachline.model.canonical.CanonicalNumbering;
 import org.reachline.model.canonical.CanonicalTask;
@@ -43,7 +43,9 @@ record TaskDynamics(byte[] bytes, CanonicalNumbering numbering, List<byte[]> cla
         return new TaskDynamics(
                 canonical.bytes(),
                 new CanonicalNumbering(own.configurations(), own.places(), own.transitions(), switches),
-                task.claims().stream().map(claim -> keyOf(claim, model, canonical)).toList());
+                task.claims().stream()
+                        .map(claim -> keyOf(claim, model, canonical))
+                        .toList());
     }
 
     /** Any switch that leaves the task ends a local wait, so that verdict also depends on where those are open. */
@@ -51,7 +53,8 @@ record TaskDynamics(byte[] bytes, CanonicalNumbering numbering, List<byte[]> cla
         if (!(claim instanceof Claim.LeadsTo) || !claim.scope().isLocal()) {
             return canonical.bytesOf(claim);
         }
-        StateFormula exits = StateFormula.opening(model, index -> !includes(model.switches().get(index)));
+        StateFormula exits =
+                StateFormula.opening(model, index -> !includes(model.switches().get(index)));
         return Bytes.concat(canonical.bytesOf(claim), canonical.bytesOf(new Claim.Count(exits)));
     }
 

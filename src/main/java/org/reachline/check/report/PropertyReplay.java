@@ -1,6 +1,5 @@
 package org.reachline.check.report;
 
-import org.reachline.model.task.Witness;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -15,6 +14,7 @@ import org.reachline.model.State;
 import org.reachline.model.language.ParsedModel;
 import org.reachline.model.language.text.Allowance;
 import org.reachline.model.task.Verdict;
+import org.reachline.model.task.Witness;
 import org.reachline.platform.failure.NoVerdictException;
 import org.reachline.property.TraceCheck;
 import org.reachline.semantics.interpreter.Interpreter;
@@ -93,7 +93,11 @@ public record PropertyReplay(@Nullable String fault, boolean confirmed) {
                 TraceCheck check = new TraceCheck(
                         new Interpreter(parsed.model()),
                         property.claim(),
-new Verdict.Trace(parsed.model().initial(), moves, Objects.requireNonNullElse(claim.loop(), Verdict.Trace.NO_LOOP), Witness.Path.WHOLE));
+                        new Verdict.Trace(
+                                parsed.model().initial(),
+                                moves,
+                                Objects.requireNonNullElse(claim.loop(), Verdict.Trace.NO_LOOP),
+                                Witness.Path.WHOLE));
                 String fault = check.fault(LISTING_WORK);
                 return new PropertyReplay(fault, fault == null && check.isConfirmed());
             }

@@ -1,6 +1,5 @@
 package org.reachline.explore.backward;
 
-import org.reachline.property.MoveFilter;
 import static java.util.Objects.requireNonNull;
 import static org.reachline.states.clocks.Sets.EMPTY;
 
@@ -31,6 +30,7 @@ import org.reachline.explore.tables.StoreCursor;
 import org.reachline.model.State;
 import org.reachline.model.canonical.FormulaBytes;
 import org.reachline.platform.memory.MemoryAccount;
+import org.reachline.property.MoveFilter;
 import org.reachline.property.ReachableSets;
 import org.reachline.property.SetOperation;
 import org.reachline.states.clocks.ClockSets;
@@ -109,7 +109,8 @@ public final class BackwardClockSets implements BackwardShards {
             markings.addOwn(cursor.markings, cursor.at, cursor.visited);
         }
         MovePreimages preimages = graph.newPreimages();
-        BackwardPass.Ground ground = new BackwardPass.Ground(graph, markings, preimages, new MoveLabels(graph, preimages, memory), graph.newMoves(), memory);
+        BackwardPass.Ground ground = new BackwardPass.Ground(
+                graph, markings, preimages, new MoveLabels(graph, preimages, memory), graph.newMoves(), memory);
         return new BackwardClockSets(counted, ground, map.owners(), self, portions);
     }
 

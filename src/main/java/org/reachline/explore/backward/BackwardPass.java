@@ -1,16 +1,16 @@
 package org.reachline.explore.backward;
 
-import org.reachline.property.MoveFilter;
-import java.util.BitSet;
 import static org.reachline.explore.backward.MarkingGraph.PAIR;
 import static org.reachline.states.clocks.Sets.EMPTY;
 import static org.reachline.states.symbolic.MovePreimages.EVERYTHING;
 
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.function.IntUnaryOperator;
 import org.reachline.platform.memory.MemoryAccount;
+import org.reachline.property.MoveFilter;
 import org.reachline.states.clocks.BackwardSets;
 import org.reachline.states.clocks.ClockSets;
 import org.reachline.states.symbolic.LabelledSets;
@@ -46,11 +46,17 @@ abstract class BackwardPass implements ClockSets.Roots {
     private int turnsLeft = Integer.MAX_VALUE;
 
     /** What all passes of an owner work on. */
-    record Ground(SetGraph graph, MarkingGraph markings, MovePreimages preimages, MoveLabels labels, Moves moves, MemoryAccount memory) {
- MoveFilter steps() {
- return MoveFilter.stepsOf(graph.codec().nets().task().model());
- }
- }
+    record Ground(
+            SetGraph graph,
+            MarkingGraph markings,
+            MovePreimages preimages,
+            MoveLabels labels,
+            Moves moves,
+            MemoryAccount memory) {
+        MoveFilter steps() {
+            return MoveFilter.stepsOf(graph.codec().nets().task().model());
+        }
+    }
 
     /**
      * Takes interned news for a copy that another owner has. The summary is an interned set that the subscriber needs

@@ -1,6 +1,5 @@
 package org.reachline.explore.backward;
 
-import org.reachline.property.MoveFilter;
 import java.util.function.IntUnaryOperator;
 
 /** Finds the states of a set from which steps can go on within it for ever. The news are the states from which they cannot. */

@@ -1,10 +1,10 @@
 package org.reachline.explore.backward;
 
-import org.reachline.property.MoveFilter;
 import static org.reachline.states.clocks.Sets.EMPTY;
 
 import java.util.Arrays;
 import java.util.function.IntUnaryOperator;
+import org.reachline.property.MoveFilter;
 import org.reachline.states.symbolic.MovePreimages;
 
 /**
@@ -22,7 +22,8 @@ class EveryPathPass extends SomePathPass {
         this(ground, through, goal, moves, !moves.equals(MoveFilter.ALL));
     }
 
-    EveryPathPass(Ground ground, IntUnaryOperator through, IntUnaryOperator goal, MoveFilter moves, boolean mayLackMoves) {
+    EveryPathPass(
+            Ground ground, IntUnaryOperator through, IntUnaryOperator goal, MoveFilter moves, boolean mayLackMoves) {
         super(ground, through, goal, moves);
         this.mayLackMoves = mayLackMoves;
         Arrays.fill(doubtful, MovePreimages.EVERYTHING);

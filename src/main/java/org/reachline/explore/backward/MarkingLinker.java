@@ -49,7 +49,10 @@ final class MarkingLinker {
         for (int source = 0, index = 0; source < sources.size; source++) {
             for (; index < moves.size && bySource[index] >>> Integer.SIZE == source; index++) {
                 int move = (int) bySource[index];
-                markings.addMove(targetOf(move), labels.labelOf(sources.configuration(source), moves.step(move), MovePreimages.effectOf(moves, move)));
+                markings.addMove(
+                        targetOf(move),
+                        labels.labelOf(
+                                sources.configuration(source), moves.step(move), MovePreimages.effectOf(moves, move)));
             }
             markings.endMoves(MovePreimages.shapeOf(sources, source));
         }

@@ -1,7 +1,5 @@
 package org.reachline.explore.backward;
 
-import org.reachline.property.MoveFilter;
-import org.reachline.states.symbolic.MovePreimages;
 import static org.reachline.states.clocks.Sets.EMPTY;
 
 import java.util.Arrays;
@@ -10,6 +8,8 @@ import java.util.function.IntUnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.reachline.model.State;
 import org.reachline.platform.memory.MemoryAccount;
+import org.reachline.property.MoveFilter;
+import org.reachline.states.symbolic.MovePreimages;
 import org.reachline.states.symbolic.Moves;
 import org.reachline.states.symbolic.SetGraph;
 import org.reachline.states.symbolic.StateSets;
@@ -53,8 +53,8 @@ final class PathPass extends SomePathPass {
 
     PathPass(Ground ground, State start, IntUnaryOperator through, IntUnaryOperator goal, MoveFilter filter) {
         super(ground, through, goal, filter);
- this.filter = filter;
- labels = ground.labels();
+        this.filter = filter;
+        labels = ground.labels();
         this.goal = goal;
         graph = ground.graph();
         memory = ground.memory();
@@ -135,7 +135,9 @@ final class PathPass extends SomePathPass {
         graph.findImages(source, moves);
         for (int move = 0; move < moves.size; move++) {
             int common = preimages.common(moves.images[move], log.cells[log.size + NEWS]);
-            if (common != EMPTY && labels.takes(filter, state.configuration(), moves.step(move), MovePreimages.effectOf(moves, move))) {
+            if (common != EMPTY
+                    && labels.takes(
+                            filter, state.configuration(), moves.step(move), MovePreimages.effectOf(moves, move))) {
                 source.size = 0;
                 source.add(markings.markings(), at, common);
                 return graph.pick(source, 0, common, _ -> true);

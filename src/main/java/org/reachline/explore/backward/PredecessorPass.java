@@ -1,7 +1,7 @@
 package org.reachline.explore.backward;
 
-import org.reachline.property.MoveFilter;
 import java.util.function.IntUnaryOperator;
+import org.reachline.property.MoveFilter;
 import org.reachline.states.symbolic.MovePreimages;
 
 /** Finds the states with one of some moves into a set. Only the set's own states are ever news. */

@@ -1,11 +1,11 @@
 package org.reachline.explore.backward;
 
-import org.reachline.property.MoveFilter;
 import static org.reachline.states.clocks.Sets.EMPTY;
 
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.function.IntUnaryOperator;
+import org.reachline.property.MoveFilter;
 import org.reachline.states.symbolic.MovePreimages;
 
 /**

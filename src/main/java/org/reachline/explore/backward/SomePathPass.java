@@ -1,9 +1,9 @@
 package org.reachline.explore.backward;
 
-import org.reachline.property.MoveFilter;
 import static org.reachline.states.clocks.Sets.EMPTY;
 
 import java.util.function.IntUnaryOperator;
+import org.reachline.property.MoveFilter;
 import org.reachline.states.symbolic.MovePreimages;
 
 /** Finds the states from which some path leads through a set into a goal. */

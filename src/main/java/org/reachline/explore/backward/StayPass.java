@@ -40,7 +40,9 @@ final class StayPass extends BackwardPass {
                 at += MarkingGraph.PAIR) {
             int label = leaving.cells()[at + 1];
             if (!takes(label) && !preimages.isSwitch(effectOf(label))) {
-                offer(marking, preimages.timedSources(inside, markings.shapeOf(marking), effectOf(label), ended, waits));
+                offer(
+                        marking,
+                        preimages.timedSources(inside, markings.shapeOf(marking), effectOf(label), ended, waits));
             }
         }
     }

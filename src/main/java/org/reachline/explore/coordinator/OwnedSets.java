@@ -1,6 +1,5 @@
 package org.reachline.explore.coordinator;
 
-import org.reachline.property.MoveFilter;
 import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -17,6 +16,7 @@ import org.reachline.model.Move;
 import org.reachline.model.State;
 import org.reachline.model.canonical.FormulaBytes;
 import org.reachline.model.task.Witness;
+import org.reachline.property.MoveFilter;
 import org.reachline.property.ProgressSets;
 import org.reachline.property.SetOperation;
 import org.reachline.semantics.interpreter.Interpreter;
@@ -87,7 +87,9 @@ final class OwnedSets implements ProgressSets {
             for (List<State> further = statesAfter(end); !further.isEmpty(); further = statesAfter(end)) {
                 for (State next : further) {
                     int configuration = end.configuration();
- moves.add(interpreter.moveBetween(end, next, move -> filter.takes(configuration, move)).orElseThrow());
+                    moves.add(interpreter
+                            .moveBetween(end, next, move -> filter.takes(configuration, move))
+                            .orElseThrow());
                     firings += moves.getLast().firings();
                     end = next;
                 }

@@ -1,9 +1,9 @@
 package org.reachline.explore.shard;
 
-import org.reachline.property.MoveFilter;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import java.util.List;
 import org.reachline.model.State;
+import org.reachline.property.MoveFilter;
 import org.reachline.property.SetOperation;
 
 /**

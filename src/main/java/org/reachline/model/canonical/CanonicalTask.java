@@ -72,7 +72,9 @@ public final class CanonicalTask {
                 IntStream.range(0, outcome.verdicts().size())
                         .mapToObj(original ->
                                 outcome.verdicts().get(order.claims().canonical(original)))
-                        .map(verdict -> verdict.mapTrace(order.configurations()::original, (entry, moves) -> restore(order.configurations().original(entry), moves)))
+                        .map(verdict -> verdict.mapTrace(
+                                order.configurations()::original,
+                                (entry, moves) -> restore(order.configurations().original(entry), moves)))
                         .toList(),
                 outcome.knowsTimeLocks());
     }

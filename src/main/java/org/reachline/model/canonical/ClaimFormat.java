@@ -1,9 +1,9 @@
 package org.reachline.model.canonical;
 
-import org.reachline.model.ClaimScope;
 import java.util.List;
 import java.util.function.BiConsumer;
 import org.reachline.model.Claim;
+import org.reachline.model.ClaimScope;
 import org.reachline.model.StateFormula;
 import org.reachline.model.canonical.TaskOrder.NetOrder;
 import org.reachline.platform.store.NumberReader;
@@ -45,7 +45,7 @@ final class ClaimFormat {
             case Claim.LeadsTo leads -> {
                 write(Kind.LEADS_TO, List.of(leads.trigger(), leads.response()), order, out);
                 out.write(leads.least() + 1).write(leads.limit());
- write(leads.scope(), order, out);
+                write(leads.scope(), order, out);
             }
             case Claim.Count count -> write(Kind.COUNT, List.of(count.formula()), order, out);
             case Claim.Free free -> {
@@ -70,7 +70,9 @@ final class ClaimFormat {
         List<StateFormula> operands = in.readList(() -> readFormula(in));
         return switch (kind) {
             case HOLDS -> new Claim.Holds(operands.getFirst(), readScope(in));
-            case LEADS_TO -> new Claim.LeadsTo(operands.getFirst(), operands.getLast(), in.readLong() - 1, in.readLong(), readScope(in));
+            case LEADS_TO ->
+                new Claim.LeadsTo(
+                        operands.getFirst(), operands.getLast(), in.readLong() - 1, in.readLong(), readScope(in));
             case COUNT -> new Claim.Count(operands.getFirst());
             case FREE -> new Claim.Free(FAULTS.get(in.readInt()), operands.getFirst(), operands.getLast());
             default -> throw new IllegalArgumentException("a claim of the kind " + kind);
@@ -78,7 +80,8 @@ final class ClaimFormat {
     }
 
     private static void write(ClaimScope scope, TaskOrder order, NumberWriter out) {
-        List<ClaimScope.Presence> presence = scope.isLocal() ? order.configurations().reorder(scope.presence()) : List.of();
+        List<ClaimScope.Presence> presence =
+                scope.isLocal() ? order.configurations().reorder(scope.presence()) : List.of();
         out.writeList(presence.stream().mapToInt(PRESENCES::indexOf).toArray())
                 .writeUnordered(scope.fair(), (steps, part) -> write(steps, order, part))
                 .writeUnordered(scope.rare(), (steps, part) -> write(steps, order, part));

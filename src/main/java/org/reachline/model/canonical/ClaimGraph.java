@@ -1,11 +1,11 @@
 package org.reachline.model.canonical;
 
-import org.reachline.model.ClaimScope;
-import org.reachline.model.canonical.ClaimFormat.Kind;
 import java.util.List;
 import java.util.function.BiConsumer;
 import org.reachline.model.Claim;
+import org.reachline.model.ClaimScope;
 import org.reachline.model.StateFormula;
+import org.reachline.model.canonical.ClaimFormat.Kind;
 
 /** The claims' part of a task's graph. They tell equal instances apart, as invariants do. */
 record ClaimGraph(LabelledGraph graph, List<NetGraph> nets) {
@@ -14,9 +14,13 @@ record ClaimGraph(LabelledGraph graph, List<NetGraph> nets) {
         int vertex = switch (claim) {
             case Claim.Holds holds -> inOrder(vertex(Kind.HOLDS, 0), holds.formula());
             case Claim.LeadsTo leads ->
-                inOrder(vertex(Kind.LEADS_TO, Hashes.of(leads.least(), leads.limit())), leads.trigger(), leads.response());
+                inOrder(
+                        vertex(Kind.LEADS_TO, Hashes.of(leads.least(), leads.limit())),
+                        leads.trigger(),
+                        leads.response());
             case Claim.Count count -> inOrder(vertex(Kind.COUNT, 0), count.formula());
-            case Claim.Free free -> inOrder(vertex(Kind.FREE, free.fault().name().hashCode()), free.among(), free.ends());
+            case Claim.Free free ->
+                inOrder(vertex(Kind.FREE, free.fault().name().hashCode()), free.among(), free.ends());
             case Claim.Bound bound ->
                 inEachNet(
                         vertex(Kind.BOUND, 0),

@@ -1,10 +1,10 @@
 package org.reachline.model.task;
 
-import org.jspecify.annotations.Nullable;
 import com.google.common.collect.Streams;
 import com.google.common.math.LongMath;
 import java.math.BigInteger;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.reachline.model.Claim;
 import org.reachline.model.Configuration;
 import org.reachline.model.Model;
@@ -64,12 +64,15 @@ public record TimeScale(long unit) {
 
     /** Turns the verdicts of the shrunk task into those of the task, which has these claims. */
     public List<Verdict> stretch(List<Claim> claims, List<Verdict> verdicts) {
-        return Streams.zip(claims.stream(), verdicts.stream(), (claim, verdict) -> new Verdict(
-                                verdict.holds(),
-                                claim instanceof Claim.LeadsTo ? stretch(verdict.value()) : verdict.value(),
-                                stretch(verdict.least()),
-                                verdict.trace())
-                        .mapTrace(entry -> entry, (_, moves) -> stretch(moves)))
+        return Streams.zip(
+                        claims.stream(),
+                        verdicts.stream(),
+                        (claim, verdict) -> new Verdict(
+                                        verdict.holds(),
+                                        claim instanceof Claim.LeadsTo ? stretch(verdict.value()) : verdict.value(),
+                                        stretch(verdict.least()),
+                                        verdict.trace())
+                                .mapTrace(entry -> entry, (_, moves) -> stretch(moves)))
                 .toList();
     }
 
@@ -83,9 +86,12 @@ public record TimeScale(long unit) {
 
     private Claim shrink(Claim claim) {
         return claim instanceof Claim.LeadsTo leads
-                ? new Claim.LeadsTo(leads.trigger(), leads.response(),
- leads.least() == Claim.LeadsTo.NO_LEAST ? leads.least() : Math.ceilDiv(leads.least(), unit),
- leads.limit() == Claim.LeadsTo.NO_LIMIT ? leads.limit() : leads.limit() / unit, leads.scope())
+                ? new Claim.LeadsTo(
+                        leads.trigger(),
+                        leads.response(),
+                        leads.least() == Claim.LeadsTo.NO_LEAST ? leads.least() : Math.ceilDiv(leads.least(), unit),
+                        leads.limit() == Claim.LeadsTo.NO_LIMIT ? leads.limit() : leads.limit() / unit,
+                        leads.scope())
                 : claim;
     }
 

@@ -1,12 +1,11 @@
 package org.reachline.model.task;
 
-import java.util.function.BiFunction;
-import java.util.function.IntUnaryOperator;
 import static java.util.Objects.requireNonNull;
 
 import java.math.BigInteger;
 import java.util.List;
-import java.util.function.UnaryOperator;
+import java.util.function.BiFunction;
+import java.util.function.IntUnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.reachline.model.Move;
 
@@ -19,7 +18,10 @@ import org.reachline.model.Move;
  * @param trace shows why the claim fails, or leads to a counted state; otherwise null
  */
 public record Verdict(
-        boolean holds, @Nullable BigInteger value, @Nullable BigInteger least, @Nullable Trace trace) {
+        boolean holds,
+        @Nullable BigInteger value,
+        @Nullable BigInteger least,
+        @Nullable Trace trace) {
     /** Stands for a claim that could not be judged. One that fails has a trace, even if that is left out. */
     public static final Verdict UNDECIDED = new Verdict(false, null, null);
 
@@ -58,7 +60,8 @@ public record Verdict(
 
     /** Returns the same verdict without its trace's moves, which are too many to keep. */
     public Verdict withoutMoves() {
-        return withTrace(Trace.leftOut(Witness.Path.lackingRoom(requireNonNull(trace).moves())));
+        return withTrace(
+                Trace.leftOut(Witness.Path.lackingRoom(requireNonNull(trace).moves())));
     }
 
     public Verdict withTrace(@Nullable Trace other) {

@@ -141,7 +141,8 @@ public final class Interpreter {
             }
         }
         List<Move> found = new ArrayList<>();
-        Predicate<Edge> wanted = edge -> edge.target().equals(target) && taken.test(edge.move()) && found.add(edge.move());
+        Predicate<Edge> wanted =
+                edge -> edge.target().equals(target) && taken.test(edge.move()) && found.add(edge.move());
         long lastMoment = lastMoment(source);
         if (source.configuration() != target.configuration()
                 || !anyStep(

@@ -52,7 +52,9 @@ final class BackwardElapse {
         int base = stack.top;
         int result = sweep(set, goal, rule, mustWait);
         stack.top = base;
-        return result != GIVEN_UP ? result : new MemberWaits(store, stack, goal, rule, stops, mustWait, effect).select(set, 0);
+        return result != GIVEN_UP
+                ? result
+                : new MemberWaits(store, stack, goal, rule, stops, mustWait, effect).select(set, 0);
     }
 
     private long key(int set, int rule) {
@@ -145,7 +147,9 @@ final class BackwardElapse {
         }
         if (rule == WaitRule.END) {
             long time = end(store.lastEntry(set)) - 1;
-            return waits == WaitEffect.ADDS ? store.upTo(stack, time + 1) : time == 0 ? EMPTY : store.upTo(stack, time - 1);
+            return waits == WaitEffect.ADDS
+                    ? store.upTo(stack, time + 1)
+                    : time == 0 ? EMPTY : store.upTo(stack, time - 1);
         }
         if (set >= LEAF && Sets.high(set) <= Math.min(rule.stop, rule.simpleEnd - 1)) {
             int low = Math.max(0, Sets.low(set) - 1);

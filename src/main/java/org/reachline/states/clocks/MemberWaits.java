@@ -20,8 +20,15 @@ final class MemberWaits {
     private final long[] member;
     private final long[] stops;
 
-    MemberWaits(NodeStore store, EntryStack stack, int goal, WaitRule rule, long[] stops, boolean mustWait, WaitEffect waits) {
- this.waits = waits;
+    MemberWaits(
+            NodeStore store,
+            EntryStack stack,
+            int goal,
+            WaitRule rule,
+            long[] stops,
+            boolean mustWait,
+            WaitEffect waits) {
+        this.waits = waits;
         this.store = store;
         this.stack = stack;
         this.goal = goal;

@@ -1,6 +1,5 @@
 package org.reachline.states.symbolic;
 
-import org.reachline.states.clocks.WaitEffect;
 import static java.util.Objects.requireNonNull;
 import static org.reachline.states.clocks.Sets.EMPTY;
 import static org.reachline.states.clocks.Sets.INFINITY;
@@ -14,6 +13,7 @@ import org.reachline.states.clocks.Box;
 import org.reachline.states.clocks.ClockSets;
 import org.reachline.states.clocks.Interval;
 import org.reachline.states.clocks.Projection;
+import org.reachline.states.clocks.WaitEffect;
 
 /**
  * Selects states of a marking by what they can do: which moves they have, where those lead, and whether time passes. Every
@@ -184,8 +184,7 @@ public final class MovePreimages {
         }
         return timing.rule == null
                 ? set
-                : reaching(
-                        set, backward.intersection(backward.setOf(stopped), notDue(timing)), timing, Delay.ANY);
+                : reaching(set, backward.intersection(backward.setOf(stopped), notDue(timing)), timing, Delay.ANY);
     }
 
     /** Returns the states of an interned set, which is not empty, in which time can pass or all clocks have stopped. */

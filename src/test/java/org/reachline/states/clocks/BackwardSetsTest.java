@@ -105,8 +105,10 @@ class BackwardSetsTest {
             WaitRule rule = plain.sets.waitRule(stops, due, due);
             int set = plain.diagram(vectors);
 
-            plain.assertMembers(backward.reaching(set, backward.setOf(wanted), rule, stops, mustWait, WaitEffect.ADDS), reaching);
-            plain.assertMembers(backward.reaching(set, backward.setOf(wanted, 0), rule, stops, mustWait, WaitEffect.ADDS), timed);
+            plain.assertMembers(
+                    backward.reaching(set, backward.setOf(wanted), rule, stops, mustWait, WaitEffect.ADDS), reaching);
+            plain.assertMembers(
+                    backward.reaching(set, backward.setOf(wanted, 0), rule, stops, mustWait, WaitEffect.ADDS), timed);
         });
     }
 
@@ -122,7 +124,8 @@ class BackwardSetsTest {
                 backward.setOf(due.meet(0, Interval.from(end))),
                 plain.sets.waitRule(stops, List.of(due), List.of(due)),
                 stops,
-                false, WaitEffect.ADDS);
+                false,
+                WaitEffect.ADDS);
 
         plain.assertMembers(reaching, Set.of(List.of(3L, 0L)));
         assertThat(plain.sets.work()).isLessThan(1_000);

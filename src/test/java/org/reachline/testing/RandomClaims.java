@@ -16,6 +16,8 @@ import org.reachline.model.task.Task;
 
 /** Seeded claims of every kind about any model. */
 public final class RandomClaims {
+    private static final int PLAIN_CLAIMS = 12;
+
     private final Model model;
     private final Dice dice;
 
@@ -40,11 +42,17 @@ public final class RandomClaims {
     public static Task task(Model model, long seed) {
         RandomClaims claims = new RandomClaims(model, seed);
         List<Claim> all =
-                new ArrayList<>(Stream.generate(claims::claim).limit(12).toList());
+                new ArrayList<>(Stream.generate(claims::claim).limit(PLAIN_CLAIMS).toList());
         for (int count = 0; count < 6; count++) {
             all.addAll(claims.requirement(count % 2 == 0));
         }
         return new Task(model, List.of(model.initial()), false, all);
+    }
+
+    /** Returns the same task with only the dozen plain claims. */
+    public static Task plainTask(Model model, long seed) {
+        Task all = task(model, seed);
+        return new Task(model, all.entries(), false, all.claims().subList(0, PLAIN_CLAIMS));
     }
 
     /** Returns the same task with a few local properties instead. */

@@ -93,7 +93,7 @@ class LocalExplorerTest {
     @ParameterizedTest
     @ValueSource(ints = {1, 3})
     void tooLittleMemoryGivesNoVerdictOnClaimsAndJustEnoughGivesTheRightOnes(int threads) {
-        byte[] bytes = CanonicalTask.of(RandomClaims.task(Models.parse(Models.PALLET_LOOP), threads))
+        byte[] bytes = CanonicalTask.of(RandomClaims.plainTask(Models.parse(Models.PALLET_LOOP), threads))
                 .bytes();
         Task task = CanonicalTask.decode(bytes);
         Interpreter interpreter = new Interpreter(task.model());

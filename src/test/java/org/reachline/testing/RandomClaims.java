@@ -41,8 +41,8 @@ public final class RandomClaims {
     /** Returns the task of a whole model with a dozen plain claims, and those of six further properties. */
     public static Task task(Model model, long seed) {
         RandomClaims claims = new RandomClaims(model, seed);
-        List<Claim> all =
-                new ArrayList<>(Stream.generate(claims::claim).limit(PLAIN_CLAIMS).toList());
+        List<Claim> all = new ArrayList<>(
+                Stream.generate(claims::claim).limit(PLAIN_CLAIMS).toList());
         for (int count = 0; count < 6; count++) {
             all.addAll(claims.requirement(count % 2 == 0));
         }

@@ -15,6 +15,7 @@ packages as they were called at the time; [twelve-packages.md](twelve-packages.m
 
 - [Kept graphs, and stages of a keep group](kept-graphs.md)
 - [Finding a line's history](a-lines-history.md)
+- [A store that follows its nodes](a-store-that-follows-its-nodes.md)
 - [Choosing between composition and search](choosing-a-method.md)
 - [Where the night's gain comes from](where-the-nights-gain-comes-from.md)
 - [What a night spends beside composing](a-nights-overheads.md)

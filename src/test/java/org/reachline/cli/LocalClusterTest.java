@@ -369,19 +369,7 @@ class LocalClusterTest {
     }
 
     private Run up(int nodes) throws Exception {
-        return reachline(
-                "cluster",
-                "up",
-                "--nodes",
-                nodes,
-                "--port",
-                firstPort,
-                "--threads",
-                1,
-                "--memory",
-                "200m",
-                "--data",
-                "cluster");
+        return Run.clusterUp(folder, nodes, firstPort);
     }
 
     private Run upWithRetention(int days) throws Exception {
@@ -402,8 +390,6 @@ class LocalClusterTest {
     }
 
     private Run reachline(Object... arguments) throws Exception {
-        return Run.launch(
-                folder,
-                Stream.concat(Stream.of(Main.launcher()), Stream.of(arguments)).toArray());
+        return Run.reachline(folder, arguments);
     }
 }

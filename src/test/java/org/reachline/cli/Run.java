@@ -47,6 +47,31 @@ record Run(int exitCode, String out, String err) {
         return new Run(process.exitValue(), Files.readString(out), Files.readString(err));
     }
 
+    /** Runs the checkout's launcher in a folder. */
+    static Run reachline(Path folder, Object... arguments) throws IOException, InterruptedException {
+        return launch(
+                folder,
+                Stream.concat(Stream.of(Main.launcher()), Stream.of(arguments)).toArray());
+    }
+
+    /** Starts small nodes in the folder's subfolder {@code cluster}. */
+    static Run clusterUp(Path folder, int nodes, int firstPort) throws IOException, InterruptedException {
+        return reachline(
+                folder,
+                "cluster",
+                "up",
+                "--nodes",
+                nodes,
+                "--port",
+                firstPort,
+                "--threads",
+                1,
+                "--memory",
+                "200m",
+                "--data",
+                "cluster");
+    }
+
     Run expect(int expectedExitCode) {
         assertThat(exitCode).as("the exit code of %s", this).isEqualTo(expectedExitCode);
         return this;

@@ -79,7 +79,7 @@ public final class CheckingEngine implements Engine, AutoCloseable {
 
     @Override
     public void useStoreNodes(List<Peer> nodes) {
-        storeNodes = nodes;
+        storeNodes = List.copyOf(nodes);
         explorer.useStandIns(nodes);
     }
 

@@ -1,13 +1,9 @@
 package org.reachline.cluster.leader;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
-import com.google.common.hash.Hashing;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.List;
-import java.util.SortedMap;
-import java.util.TreeMap;
 import java.util.function.Supplier;
 import org.reachline.catalog.Catalog;
 import org.reachline.catalog.leftover.Leftover;
@@ -31,8 +27,6 @@ import org.reachline.platform.transport.Peer;
  * <p>Call {@link #flush} after each batch of events, and {@link #tick} about ten times a second.
  */
 public final class Leader {
-    /** Few enough that each node keeps its links to all of them, and enough to share a night's look-ups. */
-    private static final int STORE_NODES = 32;
 
     private static final long HOUSEKEEPING_MILLIS = 500;
 
@@ -116,21 +110,12 @@ public final class Leader {
             }
             // Store nodes that were chosen from the first workers to return would hold little of the store.
             if (scheduler.settled() || sessions.metNewProcess()) {
-                sessions.publish(new LeaderOrder.Directory(lead.catalogMembers().get(), storeNodes()));
+                sessions.publish(new LeaderOrder.Directory(
+                        lead.catalogMembers().get(),
+                        scheduler.backgroundNodes().stream()
+                                .sorted(Comparator.comparing(Peer::name))
+                                .toList()));
             }
         }
-    }
-
-    /** Chooses by a hash of the name, so that the choice outlasts restarts and changes little as nodes come and go. */
-    private List<Peer> storeNodes() {
-        SortedMap<Long, Peer> byHash = new TreeMap<>();
-        scheduler
-                .backgroundNodes()
-                .forEach(peer -> byHash.put(
-                        Hashing.farmHashFingerprint64()
-                                .hashString(peer.name(), UTF_8)
-                                .asLong(),
-                        peer));
-        return byHash.values().stream().limit(STORE_NODES).toList();
     }
 }

@@ -22,18 +22,23 @@ final class EntryFormat {
                 .array();
     }
 
-    /** Returns the value, if the entry is whole and is for exactly this key. */
-    static Optional<byte[]> read(byte[] entry, byte[] key) {
-        int valueStart = HEADER_BYTES + key.length;
+    record Entry(byte[] key, byte[] value) {}
+
+    /** Returns nothing unless the entry is whole and of this version. */
+    static Optional<Entry> read(byte[] entry) {
+        ByteBuffer bytes = ByteBuffer.wrap(entry);
         int valueEnd = entry.length - Integer.BYTES;
-        if (valueStart > valueEnd
-                || !Arrays.equals(entry, 0, HEADER_BYTES, header(key), 0, HEADER_BYTES)
-                || !Arrays.equals(entry, HEADER_BYTES, valueStart, key, 0, key.length)) {
+        if (valueEnd < HEADER_BYTES || bytes.getInt() != VERSION) {
             return Optional.empty();
         }
-        byte[] value = Arrays.copyOfRange(entry, valueStart, valueEnd);
-        boolean whole = ByteBuffer.wrap(entry).getInt(valueEnd) == Checksum.of(header(key), key, value);
-        return whole ? Optional.of(value) : Optional.empty();
+        int keyBytes = bytes.getInt();
+        if (keyBytes < 0 || keyBytes > valueEnd - HEADER_BYTES) {
+            return Optional.empty();
+        }
+        byte[] key = Arrays.copyOfRange(entry, HEADER_BYTES, HEADER_BYTES + keyBytes);
+        byte[] value = Arrays.copyOfRange(entry, HEADER_BYTES + keyBytes, valueEnd);
+        boolean whole = bytes.getInt(valueEnd) == Checksum.of(header(key), key, value);
+        return whole ? Optional.of(new Entry(key, value)) : Optional.empty();
     }
 
     private static byte[] header(byte[] key) {

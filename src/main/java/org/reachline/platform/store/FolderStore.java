@@ -1,17 +1,25 @@
 package org.reachline.platform.store;
 
+import static com.google.common.base.Preconditions.checkArgument;
+
+import com.google.common.io.MoreFiles;
 import com.google.common.util.concurrent.Striped;
 import java.io.IOException;
+import java.nio.file.DirectoryIteratorException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.attribute.FileTime;
+import java.time.Duration;
 import java.time.Instant;
+import java.util.Arrays;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReadWriteLock;
 import java.util.function.Function;
+import org.reachline.platform.store.StoreRequest.Offered;
 import org.slf4j.LoggerFactory;
 
 /**
@@ -36,7 +44,7 @@ public final class FolderStore implements Store {
 
     /** The folder is made when the first value is stored. */
     public FolderStore(Path folder, long limitBytes) {
-        this(folder, limitBytes, key -> Fingerprints.of(key).toString());
+        this(folder, limitBytes, EntryNames::of);
     }
 
     /** Names the files by another fingerprint, which may collide at any rate. */
@@ -49,15 +57,15 @@ public final class FolderStore implements Store {
     @Override
     public Optional<byte[]> get(byte[] key) {
         Path file = entry(key);
-        Optional<byte[]> value = Optional.empty();
         Lock unlessPublishing = publishing.get(file).readLock();
         unlessPublishing.lock();
         try {
-            value = EntryFormat.read(Files.readAllBytes(file), key);
-            Files.setLastModifiedTime(file, FileTime.from(Instant.now()));
+            Optional<byte[]> value =
+                    read(file).filter(entry -> Arrays.equals(entry.key(), key)).map(EntryFormat.Entry::value);
+            setLastUse(file, Instant.now());
             return value;
-        } catch (IOException missingOrReadOnly) {
-            return value;
+        } catch (IOException missing) {
+            return Optional.empty();
         } finally {
             unlessPublishing.unlock();
         }
@@ -90,9 +98,85 @@ public final class FolderStore implements Store {
         }
     }
 
+    /** Returns the values that can be listed now. */
+    List<Offered> list() {
+        Instant now = Instant.now();
+        try {
+            return limit.list().stream()
+                    .filter(file -> file.path().toString().endsWith(ENTRY_SUFFIX))
+                    .map(file -> new Offered(
+                            MoreFiles.getNameWithoutExtension(file.path()),
+                            Math.max(0, Duration.between(file.used(), now).toMillis())))
+                    .filter(value -> EntryNames.isValid(value.name()))
+                    .toList();
+        } catch (IOException | DirectoryIteratorException missingOrFailing) {
+            return List.of();
+        }
+    }
+
+    boolean holds(String name) {
+        return Files.exists(entry(name));
+    }
+
+    boolean wouldKeep(Offered value) {
+        return limit.wouldKeep(Instant.now().minusMillis(value.unusedMillis()));
+    }
+
+    /** Returns the bytes from which another store can {@link #adopt} a value. */
+    Optional<byte[]> export(String name) {
+        try {
+            return read(entry(name)).map(entry -> EntryFormat.write(entry.key(), entry.value()));
+        } catch (IOException missing) {
+            return Optional.empty();
+        }
+    }
+
+    /** Takes another store's value if it is whole, and replaces none that has been put meanwhile. Returns whether it holds one now. */
+    boolean adopt(Offered value, byte[] exported) {
+        Path file = entry(value.name());
+        byte[] key = EntryFormat.read(exported).map(EntryFormat.Entry::key).orElse(null);
+        Lock hidden = publishing.get(file).writeLock();
+        hidden.lock();
+        try {
+            if (key != null && entry(key).equals(file) && !Files.exists(file) && write(file, exported)) {
+                setLastUse(file, Instant.now().minusMillis(value.unusedMillis()));
+            }
+            return Files.exists(file);
+        } finally {
+            hidden.unlock();
+        }
+    }
+
+    /** Puts a value first in line for eviction, until it is used again. */
+    void evictFirst(String name) {
+        setLastUse(entry(name), Instant.EPOCH);
+    }
+
     /** Tells whether the last write failed, as on a full disk. */
     boolean isFailing() {
         return failing;
+    }
+
+    /** Deletes a damaged file, which would otherwise pass for a copy. */
+    private static Optional<EntryFormat.Entry> read(Path file) throws IOException {
+        Optional<EntryFormat.Entry> entry = EntryFormat.read(Files.readAllBytes(file));
+        if (entry.isEmpty()) {
+            Files.deleteIfExists(file);
+        }
+        return entry;
+    }
+
+    private static void setLastUse(Path file, Instant time) {
+        try {
+            Files.setLastModifiedTime(file, FileTime.from(time));
+        } catch (IOException evictedOrReadOnly) {
+            // That changes only the order of eviction.
+        }
+    }
+
+    private Path entry(String name) {
+        checkArgument(EntryNames.isValid(name), "not the name of a value: %s", name);
+        return folder.resolve(name + ENTRY_SUFFIX);
     }
 
     private boolean write(Path file, byte[] entry) {

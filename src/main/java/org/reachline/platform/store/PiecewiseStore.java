@@ -8,14 +8,17 @@ import java.util.Optional;
 import java.util.UUID;
 
 /**
- * Stores large values in pieces, which a cluster's store spreads over its nodes. Thread-safe.
+ * Stores large values in pieces, which a cluster's store spreads over all its nodes. Thread-safe.
  *
- * <p>The first piece is written last, and names the others by a number that is new for each value. So a value is seen
+ * <p>The head is written last, and names the pieces by a number that is new for each value. So a value is seen
  * only if all its pieces are there, and never with those of another.
  */
 public final class PiecewiseStore implements Store {
     private static final int NAME_BYTES = 2 * Long.BYTES;
     private static final int HEADER_BYTES = NAME_BYTES + Integer.BYTES;
+
+    /** A small value is all in its head. No head is larger, since heads share a few nodes with all other small values. */
+    private static final int MOST_HEAD_BYTES = 256 << 10;
 
     private final Store store;
     private final int pieceBytes;
@@ -44,10 +47,11 @@ public final class PiecewiseStore implements Store {
                 .putLong(name.getLeastSignificantBits())
                 .putInt(value.length)
                 .array();
-        for (int start = pieceBytes; start < value.length; start += pieceBytes) {
-            store.put(pieceKey(key, header, start), piece(value, start));
+        int headBytes = Math.min(pieceBytes, MOST_HEAD_BYTES);
+        for (int start = headBytes; start < value.length; start += pieceBytes) {
+            store.put(pieceKey(key, header, start), piece(value, start, pieceBytes));
         }
-        store.put(key, Bytes.concat(header, piece(value, 0)));
+        store.put(key, Bytes.concat(header, piece(value, 0, headBytes)));
     }
 
     private Optional<byte[]> join(byte[] key, byte[] first) {
@@ -63,11 +67,11 @@ public final class PiecewiseStore implements Store {
         return Optional.of(value.array());
     }
 
-    private byte[] piece(byte[] value, int start) {
-        return Arrays.copyOfRange(value, start, start + Math.min(pieceBytes, value.length - start));
+    private static byte[] piece(byte[] value, int start, int mostBytes) {
+        return Arrays.copyOfRange(value, start, start + Math.min(mostBytes, value.length - start));
     }
 
     private static byte[] pieceKey(byte[] key, byte[] header, int start) {
-        return Bytes.concat(key, Arrays.copyOf(header, NAME_BYTES), Ints.toByteArray(start));
+        return EntryNames.pieceKey(Bytes.concat(key, Arrays.copyOf(header, NAME_BYTES), Ints.toByteArray(start)));
     }
 }

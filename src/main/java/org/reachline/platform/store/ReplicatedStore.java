@@ -1,6 +1,7 @@
 package org.reachline.platform.store;
 
 import com.google.common.base.Stopwatch;
+import com.google.common.base.Ticker;
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import com.google.common.collect.Maps;
@@ -33,6 +34,8 @@ import org.slf4j.LoggerFactory;
  * <p>A value is first synced, unseen, on two machines (on two nodes where there is one machine), and only then shown. A
  * node remembers what it has lately read or written. A slow or dead holder costs a short wait, and is then passed over
  * for a while. The next nodes in line take the place of one that cannot write, and readers follow them there.
+ *
+ * <p>When the nodes change, values follow by {@link OutgoingOffers}. Until one has, its new home sends readers to a node that holds it.
  */
 public final class ReplicatedStore implements Store, AutoCloseable {
     /** When neither holder answers, this node is more likely the slow one, and a false miss may cost a large search. */
@@ -52,9 +55,11 @@ public final class ReplicatedStore implements Store, AutoCloseable {
     private static final int DISK_THREADS = 4;
     private static final int MAX_QUEUED_REQUESTS = 1024;
 
-    private final Transport transport;
+    private static final Duration LOOK_AT_NODES = Duration.ofMillis(100);
     private final FolderStore local;
-    private final Homes homes;
+    private final StoreNodes nodes;
+    private final IncomingOffers incoming;
+    private final ExecutorService offerer = ThreadPools.queueing("store-offer-", 1);
     private final RateLimiter warnings = RateLimiter.create(1.0 / 60);
     private final Cache<ByteBuffer, byte[]> recent = CacheBuilder.newBuilder()
             .maximumWeight(RECENT_BYTES)
@@ -66,16 +71,34 @@ public final class ReplicatedStore implements Store, AutoCloseable {
     private final ExecutorService writers = ThreadPools.refusing("store-write-", DISK_THREADS, MAX_QUEUED_REQUESTS);
 
     private ReplicatedStore(Transport transport, FolderStore local, Supplier<List<Peer>> peers) {
-        this.transport = transport;
+
         this.local = local;
-        this.homes = new Homes(peers);
+        nodes = new StoreNodes(transport, peers);
+        incoming = new IncomingOffers(nodes, local);
     }
 
     /** Starts to serve other nodes. {@code peers} gives the nodes that hold values, alike on every node. */
     public static ReplicatedStore start(Transport transport, FolderStore local, Supplier<List<Peer>> peers) {
+        return start(transport, local, peers, Ticker.systemTicker());
+    }
+
+    /** The clock says when values are offered. */
+    static ReplicatedStore start(Transport transport, FolderStore local, Supplier<List<Peer>> peers, Ticker clock) {
         ReplicatedStore store = new ReplicatedStore(transport, local, peers);
         transport.serve(Topic.STORE, store::serve);
+        store.offerer.execute(() -> keepOffering(new OutgoingOffers(store.nodes, local, clock)));
         return store;
+    }
+
+    private static void keepOffering(OutgoingOffers offers) {
+        try {
+            while (true) {
+                offers.advance();
+                Thread.sleep(LOOK_AT_NODES);
+            }
+        } catch (InterruptedException closing) {
+            Thread.currentThread().interrupt();
+        }
     }
 
     @Override
@@ -101,7 +124,7 @@ public final class ReplicatedStore implements Store, AutoCloseable {
         Set<Peer> failed = new HashSet<>();
         Stopwatch time = Stopwatch.createStarted();
         do {
-            Homes.Choice choice = homes.choose(key, failed);
+            StoreLayout.Choice choice = nodes.choose(key, failed);
             if (!choice.durable() || choice.holders().isEmpty()) {
                 break;
             }
@@ -121,6 +144,9 @@ public final class ReplicatedStore implements Store, AutoCloseable {
 
     @Override
     public void close() {
+        offerer.shutdownNow();
+        offerer.close();
+        incoming.close();
         readers.close();
         writers.close();
     }
@@ -129,7 +155,7 @@ public final class ReplicatedStore implements Store, AutoCloseable {
     private Optional<byte[]> fetch(byte[] key) {
         Set<Peer> failing = ConcurrentHashMap.newKeySet();
         while (true) {
-            List<Peer> holders = homes.choose(key, failing).holders();
+            List<Peer> holders = nodes.choose(key, failing).holders();
             Optional<byte[]> value = fetch(key, holders, failing);
             if (value.isPresent() || holders.isEmpty() || !failing.containsAll(holders)) {
                 return value;
@@ -140,7 +166,7 @@ public final class ReplicatedStore implements Store, AutoCloseable {
     private Optional<byte[]> fetch(byte[] key, List<Peer> holders, Set<Peer> failing) {
         CompletableFuture<Optional<byte[]>> value = new CompletableFuture<>();
         CompletableFuture<?>[] replies = holders.stream()
-                .map(holder -> ask(holder, new StoreRequest.Get(key), READ_TIMEOUT)
+                .map(holder -> lookUp(holder, new StoreRequest.Get(key))
                         .thenAccept(reply -> reply.ifPresent(answered -> {
                             if (answered.failing()) {
                                 failing.add(holder);
@@ -157,6 +183,17 @@ public final class ReplicatedStore implements Store, AutoCloseable {
         return value.join();
     }
 
+    /** Asks a home, and then the node that it names if the value has not reached it yet. */
+    private CompletableFuture<Optional<Reply>> lookUp(Peer home, StoreRequest.Get get) {
+        return ask(home, get, READ_TIMEOUT)
+                .thenCompose(reply -> reply.map(Reply::elsewhere)
+                        .filter(holder -> !nodes.isSilent(holder))
+                        .map(holder -> ask(holder, get, READ_TIMEOUT)
+                                .thenApply(second -> second.filter(found -> found.value() != null)
+                                        .or(() -> reply)))
+                        .orElseGet(() -> CompletableFuture.completedFuture(reply)));
+    }
+
     /** Adds the holders that did not write to the failed ones. */
     private boolean writeToAll(List<Peer> holders, StoreRequest request, Set<Peer> failed) {
         List<Peer> refusing = Maps.toMap(holders, holder -> ask(holder, request, WRITE_TIMEOUT)).entrySet().stream()
@@ -169,13 +206,7 @@ public final class ReplicatedStore implements Store, AutoCloseable {
 
     /** Completes with nothing if the holder does not answer. */
     private CompletableFuture<Optional<Reply>> ask(Peer holder, StoreRequest request, Duration timeout) {
-        return transport
-                .call(holder, Topic.STORE, Cbor.write(request), timeout)
-                .thenApply(reply -> Optional.of(Cbor.read(reply, Reply.class)))
-                .exceptionally(_ -> {
-                    homes.suspect(holder);
-                    return Optional.empty();
-                });
+        return nodes.ask(holder, request, Reply.class, timeout);
     }
 
     private CompletableFuture<byte[]> serve(byte[] payload) {
@@ -188,9 +219,17 @@ public final class ReplicatedStore implements Store, AutoCloseable {
         }
     }
 
-    private Reply answer(StoreRequest request) {
+    private Record answer(StoreRequest request) {
         return switch (request) {
-            case StoreRequest.Get get -> new Reply(local.get(get.key()).orElse(null), local.isFailing());
+            case StoreRequest.Get get -> {
+                // In this order, since the offer is forgotten once the value is here.
+                Peer elsewhere = incoming.holderOf(get.key());
+                byte[] value = local.get(get.key()).orElse(null);
+                yield new Reply(value, local.isFailing(), value == null ? elsewhere : null);
+            }
+            case StoreRequest.Fetch fetch ->
+                new Reply(local.export(fetch.name()).orElse(null), local.isFailing());
+            case StoreRequest.Offer offer -> incoming.take(offer);
             case StoreRequest.Stage stage -> Reply.written(local.stage(stage.key(), stage.value(), stage.ticket()));
             case StoreRequest.Publish publish -> Reply.written(local.publish(publish.key(), publish.ticket()));
         };

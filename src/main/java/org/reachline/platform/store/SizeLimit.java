@@ -1,5 +1,6 @@
 package org.reachline.platform.store;
 
+import com.google.common.collect.Comparators;
 import java.io.IOException;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
@@ -31,7 +32,10 @@ final class SizeLimit {
     private final Path ledger;
     private final long limitBlocks;
 
-    private record StoredFile(Path path, long blocks, Instant used) {}
+    /** The last use of the newest value that this process has evicted. */
+    private volatile Instant evictedUpTo = Instant.MIN;
+
+    record FileUse(Path path, long blocks, Instant used) {}
 
     SizeLimit(Path folder, long limitBytes) {
         this.folder = folder;
@@ -55,23 +59,29 @@ final class SizeLimit {
         return true;
     }
 
+    /** Whether a value that was last used then is newer than all that have had to go. */
+    boolean wouldKeep(Instant used) {
+        return used.isAfter(evictedUpTo);
+    }
+
     private void sweep(long keptBlocks) throws IOException {
-        List<StoredFile> files = list();
-        files.sort(Comparator.comparing(StoredFile::used).reversed());
+        List<FileUse> files = list();
+        files.sort(Comparator.comparing(FileUse::used).reversed());
         Instant leftoverBefore = Instant.now().minus(LEFTOVER_AGE);
         long blocks = 0;
-        for (StoredFile file : files) {
+        for (FileUse file : files) {
             boolean leftover = file.path().toString().endsWith(DurableFiles.PARTIAL_SUFFIX)
                     && file.used().isBefore(leftoverBefore);
             blocks += leftover ? 0 : file.blocks();
             if (leftover || blocks > keptBlocks) {
                 Files.deleteIfExists(file.path());
+                evictedUpTo = leftover ? evictedUpTo : Comparators.max(evictedUpTo, file.used());
             }
         }
     }
 
-    private List<StoredFile> list() throws IOException {
-        List<StoredFile> files = new ArrayList<>();
+    List<FileUse> list() throws IOException {
+        List<FileUse> files = new ArrayList<>();
         String ownFiles = "*{" + FolderStore.ENTRY_SUFFIX + "," + DurableFiles.PARTIAL_SUFFIX + "}";
         try (DirectoryStream<Path> paths = Files.newDirectoryStream(folder, ownFiles)) {
             for (Path path : paths) {
@@ -81,12 +91,12 @@ final class SizeLimit {
         return files;
     }
 
-    private static Optional<StoredFile> describe(Path path) throws IOException {
+    private static Optional<FileUse> describe(Path path) throws IOException {
         try {
             BasicFileAttributes attributes = Files.readAttributes(path, BasicFileAttributes.class);
             long blocks = Math.ceilDiv(attributes.size(), BLOCK_BYTES);
             return Optional.of(
-                    new StoredFile(path, blocks, attributes.lastModifiedTime().toInstant()));
+                    new FileUse(path, blocks, attributes.lastModifiedTime().toInstant()));
         } catch (NoSuchFileException renamedOrSweptMeanwhile) {
             return Optional.empty();
         }

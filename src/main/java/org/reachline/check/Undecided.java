@@ -7,9 +7,11 @@ import org.jspecify.annotations.Nullable;
 import org.reachline.model.Claim;
 import org.reachline.model.Location;
 import org.reachline.model.Property;
+import org.reachline.model.language.pnml.UnreadToolData;
 
 /**
- * A property or a denied kind of warning that a complete check has neither found to fail nor to hold. It is no pass.
+ * A property or a denied kind of warning that a complete check has neither found to fail nor to hold, or a part of the
+ * model that it could not read. It is no pass.
  *
  * @param configuration null for one of the model's own properties
  * @param message says why, and how to decide or waive it
@@ -35,6 +37,16 @@ public record Undecided(
                 null,
                 query,
                 "a query takes the place of the model's own properties; check the model for a verdict");
+    }
+
+    /** The counts and findings are those of the net without that data. */
+    public static Undecided of(UnreadToolData data) {
+        return new Undecided(
+                "tool_data " + data.tool(),
+                null,
+                data.location(),
+                "the net has data that is not read and may change its behaviour: %s; if it is only layout, name that tool with --ignore-tool-data"
+                        .formatted(String.join(", ", data.words())));
     }
 
     /** Returns what it would be if it failed. */

@@ -53,7 +53,7 @@ class KnownIssueExtensionTest {
         noMethods()
                 .that()
                 .areDeclaredInClassesThat()
-                .haveNameNotMatching(".*\\.(catalog\\..*|PnmlTest)")
+                .haveNameNotMatching(".*\\.(catalog\\..*)")
                 .should()
                 .beAnnotatedWith(ExpectedToFail.class)
                 .because("@KnownIssue names the failure to expect")

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
+import com.google.common.collect.Streams;
 import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -101,7 +102,10 @@ final class Verdicts {
                                         .judge(warnings, lostEvents, doubts).stream(),
                                 own.results().stream())
                         .toList(),
-                Stream.concat(Undecided.ofQuery(parsed.properties()), undecided.stream())
+                Streams.concat(
+                                Undecided.ofQuery(parsed.properties()),
+                                parsed.unreadToolData().stream().map(Undecided::of),
+                                undecided.stream())
                         .toList(),
                 warnings,
                 label.timed(work),

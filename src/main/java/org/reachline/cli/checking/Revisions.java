@@ -5,6 +5,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.reachline.cli.option.ConstantValues;
@@ -30,6 +31,12 @@ public final class Revisions {
             description = "Also say what was edited since this model, and which findings are new, known or fixed.")
     private @Nullable Path against;
 
+    @Option(
+            names = "--ignore-tool-data",
+            paramLabel = "TOOL",
+            description = "Take this tool's unknown data in a PNML net for layout. May be repeated.")
+    private List<String> ignoredTools = new ArrayList<>();
+
     @Mixin
     private KnownByName knownByName;
 
@@ -41,7 +48,7 @@ public final class Revisions {
 
     /** Returns a model's files together with those that every model is to have. */
     public Sources complete(Sources model) {
-        return constants.addTo(knownByName.addTo(formulas.addTo(model)));
+        return constants.addTo(knownByName.addTo(formulas.addTo(model))).ignoringToolData(ignoredTools);
     }
 
     public List<Path> files(PrintWriter err) throws IOException {

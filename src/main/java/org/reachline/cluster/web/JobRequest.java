@@ -43,14 +43,15 @@ record JobRequest(
     }
 
     private static Stream<@Nullable String> texts(Sources sources) {
-        Questions questions = sources.questions();
+        Questions questions = sources.asked();
         return Streams.concat(
                 Stream.of(sources.main()),
                 sources.files().keySet().stream(),
                 sources.links().keySet().stream(),
                 sources.links().values().stream(),
-                questions == null ? Stream.empty() : Stream.of(questions.formulas(), questions.query()),
-                questions == null ? Stream.empty() : questions.constants().keySet().stream(),
+                Stream.of(questions.formulas(), questions.query()),
+                questions.ignoreToolData().stream(),
+                questions.constants().keySet().stream(),
                 sources.against() == null ? Stream.empty() : texts(sources.against()));
     }
 }

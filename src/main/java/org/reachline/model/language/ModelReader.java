@@ -69,19 +69,16 @@ public final class ModelReader {
         if (!questions.constants().isEmpty()) {
             throw new ModelException(main.name(), "a PNML net has no constants that could be set");
         }
-        Model net = readPnml(main);
+        PnmlReader.ReadNet net = readPnml(main, questions);
+        List<Property> properties = List.of();
         if (query != null) {
-            return new ParsedModel(net, List.of(new PropertyResolver(net).query(query)));
+            properties = List.of(new PropertyResolver(net.model()).query(query));
+        } else if (formulas != null) {
+            SourceFile file = files.find(formulas)
+                    .orElseThrow(() -> new ModelException(formulas, "the formula file is not among the model's files"));
+            properties = readFormulas(file, net.model());
         }
-        return new ParsedModel(
-                net,
-                formulas == null
-                        ? List.of()
-                        : readFormulas(
-                                files.find(formulas)
-                                        .orElseThrow(() -> new ModelException(
-                                                formulas, "the formula file is not among the model's files")),
-                                net));
+        return new ParsedModel(net.model(), properties, net.unread());
     }
 
     /** Whether the files parse and declare something, but no configuration: they are there to be imported. */
@@ -111,7 +108,8 @@ public final class ModelReader {
         FileIndex files = new FileIndex(sources);
         SourceFile main = files.main();
         return main.isXml()
-                ? Definitions.ofNet(readPnml(main).configurations().getFirst())
+                ? Definitions.ofNet(
+                        readPnml(main, sources.asked()).model().configurations().getFirst())
                 : Definitions.of(declarations(files, main, sources.asked().constants()));
     }
 
@@ -156,8 +154,8 @@ public final class ModelReader {
         return constants;
     }
 
-    private static Model readPnml(SourceFile file) {
-        return readXml(file, content -> PnmlReader.read(file.name(), content));
+    private static PnmlReader.ReadNet readPnml(SourceFile file, Questions questions) {
+        return readXml(file, content -> PnmlReader.read(file.name(), content, questions.ignoreToolData()));
     }
 
     private static List<Property> readFormulas(SourceFile file, Model net) {
@@ -181,7 +179,8 @@ public final class ModelReader {
                 builder.droppedInvariants(),
                 builder.bases(),
                 builder.findingRules(),
-                builder.properties(model, questions.query()));
+                builder.properties(model, questions.query()),
+                List.of());
     }
 
     /** Saves parsing nearly every model. The word is reserved, and neither a comment nor a string starts with it. */

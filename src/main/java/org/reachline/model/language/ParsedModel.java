@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.Map;
 import org.reachline.model.Model;
 import org.reachline.model.Property;
+import org.reachline.model.language.pnml.UnreadToolData;
 import org.reachline.model.language.text.DroppedInvariant;
 import org.reachline.model.language.text.FindingRules;
 import org.reachline.model.language.text.OpenInput;
@@ -21,7 +22,8 @@ public record ParsedModel(
         List<DroppedInvariant> droppedInvariants,
         Map<String, String> bases,
         FindingRules findingRules,
-        List<Property> properties) {
+        List<Property> properties,
+        List<UnreadToolData> unreadToolData) {
     public ParsedModel {
         openInputs = List.copyOf(openInputs);
         requiredEvents = List.copyOf(requiredEvents);
@@ -35,6 +37,10 @@ public record ParsedModel(
     }
 
     public ParsedModel(Model model, List<Property> properties) {
-        this(model, List.of(), List.of(), List.of(), Map.of(), FindingRules.DEFAULT, properties);
+        this(model, properties, List.of());
+    }
+
+    ParsedModel(Model model, List<Property> properties, List<UnreadToolData> unreadToolData) {
+        this(model, List.of(), List.of(), List.of(), Map.of(), FindingRules.DEFAULT, properties, unreadToolData);
     }
 }

@@ -5,6 +5,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import java.text.Normalizer;
 import java.util.Collections;
+import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -17,23 +18,27 @@ import org.jspecify.annotations.Nullable;
  * @param query a formula whose states are to be counted, in place of judging any property
  * @param knownByName whether a finding that the old model has too is known even if its line has changed
  * @param constants values that replace those of the model's constants. They are sorted, since a job's identity has them.
+ * @param ignoreToolData the tools whose unknown data in a PNML net is taken for layout
  */
 @JsonInclude(JsonInclude.Include.NON_NULL)
 public record Questions(
         @Nullable String formulas,
         @Nullable String query,
         @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean knownByName,
-        @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<String, Integer> constants) {
-    public static final Questions NONE = new Questions(null, null, false, Map.of());
+        @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<String, Integer> constants,
+        @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> ignoreToolData) {
+    public static final Questions NONE = new Questions(null, null, false, Map.of(), List.of());
 
     public Questions(
             @Nullable String formulas,
             @Nullable String query,
             boolean knownByName,
-            @Nullable Map<String, Integer> constants) {
+            @Nullable Map<String, Integer> constants,
+            @Nullable List<String> ignoreToolData) {
         this.formulas = formulas;
         this.query = query;
         this.knownByName = knownByName;
+        this.ignoreToolData = ignoreToolData == null ? List.of() : List.copyOf(ignoreToolData);
         SortedMap<String, Integer> sorted = new TreeMap<>();
         if (constants != null) {
             constants.forEach((name, value) -> {
@@ -49,18 +54,22 @@ public record Questions(
     }
 
     Questions withFormulas(String file) {
-        return new Questions(file, query, knownByName, constants);
+        return new Questions(file, query, knownByName, constants, ignoreToolData);
     }
 
     public Questions withKnownByName() {
-        return new Questions(formulas, query, true, constants);
+        return new Questions(formulas, query, true, constants, ignoreToolData);
+    }
+
+    Questions ignoring(List<String> tools) {
+        return new Questions(formulas, query, knownByName, constants, tools);
     }
 
     /** The values replace any that were set for the same constants. */
     Questions withConstants(Map<String, Integer> values) {
         Map<String, Integer> all = new TreeMap<>(constants);
-        all.putAll(new Questions(null, null, false, values).constants);
-        return new Questions(formulas, query, knownByName, all);
+        all.putAll(new Questions(null, null, false, values, null).constants);
+        return new Questions(formulas, query, knownByName, all, ignoreToolData);
     }
 
     /** Returns a name in the form that it has in a model's text. */

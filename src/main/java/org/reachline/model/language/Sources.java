@@ -9,6 +9,7 @@ import com.google.common.collect.Maps;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -68,12 +69,17 @@ public record Sources(
 
     /** Returns the same model with a query, and compared with no other. */
     public Sources withQuery(String formula) {
-        return new Sources(main, files, links, null, new Questions(null, formula, false, asked().constants()));
+        return new Sources(main, files, links, null, new Questions(null, formula, false, asked().constants(), null));
     }
 
     /** Returns the same model with other values for some constants. */
     public Sources withConstants(Map<String, Integer> values) {
         return values.isEmpty() ? this : asking(asked().withConstants(values));
+    }
+
+    /** Returns the same net, with the unknown data of some tools taken for layout. */
+    public Sources ignoringToolData(List<String> tools) {
+        return tools.isEmpty() ? this : asking(asked().ignoring(tools));
     }
 
     public Questions asked() {

@@ -8,6 +8,7 @@ import java.nio.charset.Charset;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -16,9 +17,9 @@ import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.reachline.model.Model;
 import org.reachline.model.language.diagnostic.ModelException;
+import org.reachline.model.language.pnml.UnreadToolData;
 import org.reachline.model.task.Share;
 import org.reachline.testing.Models;
 import org.reachline.testing.PlainExplorer;
@@ -137,6 +138,10 @@ class PnmlTest {
                 <toolspecific tool='e'><arc ref='x'><weight><text>2</text></weight></arc></toolspecific> | weight in tool data
                 <toolspecific tool='e'><transition ref='t' guard='x'/></toolspecific> | guard in tool data
                 <toolspecific tool='e'><place ref='a' tokens='2'/></toolspecific> | marking in tool data
+                <toolspecific tool='e'><place id='a' tokens='2'/></toolspecific> | marking in tool data
+                <toolspecific tool='e'><arc id='x'><type>inhibitor</type></arc></toolspecific><arc id='x' source='a' target='t'/> | inhibitor arc in tool data
+                <toolspecific tool='e'><arc source='a' target='t' weight='2'/></toolspecific> | weight in tool data
+                <transition id='u'><toolspecific tool='e'><place id='a' capacity='5'/></toolspecific></transition> | capacity in tool data
                 <toolspecific tool='e' inhibitorArcs='x'/> | inhibitor arc in tool data
                 <name><toolspecific tool='e'><inhibitorArc/></toolspecific></name> | inhibitor arc in tool data
                 <arc source='a' target='t' isInhibitor='true'></arc> | inhibitor arc in an attribute
@@ -240,12 +245,63 @@ class PnmlTest {
                 .isEqualTo("2/1");
     }
 
-    @Test
-    @ExpectedToFail(value = "an unknown name cannot be told from layout", withExceptions = AssertionError.class)
-    void aWeightUnderAnUnknownNameIsNotPassedOver() {
-        String arc = "<arc source='a' target='t'><toolspecific tool='e'><gewicht>2</gewicht></toolspecific></arc>";
+    /** Each line is what a net holds beside its nodes, then the tool and the words that are not read. */
+    static Stream<Arguments> unread() {
+        return table("""
+                <arc source='a' target='t'><toolspecific tool='e'><gewicht>2</gewicht></toolspecific></arc> | e: <gewicht>
+                <arc source='a' target='t'><toolspecific tool='e' gewicht='2'/></arc> | e: gewicht=
+                <arc source='a' target='t'><toolspecific>hemmend</toolspecific></arc> | unnamed: bare text
+                <arc source='a' target='t' gewicht='2'/> | unnamed: gewicht=
+                <arc source='a' target='t'><inscription faktor='x'><text>1</text></inscription></arc> | unnamed: faktor=
+                <place id='b' value='2'/> | unnamed: value=
+                <place id='b'><name><toolspecific tool='e'><rate>2</rate></toolspecific></name></place> | e: <rate>
+                <transition id='u'><toolspecific tool='WoPeD'><time>0</time><vorrang/></toolspecific></transition> | WoPeD: <vorrang>
+                <transition id='u'><toolspecific tool='StochasticPetriNet'><property key='vorrang'/></toolspecific></transition> | StochasticPetriNet: key="vorrang"
+                <toolspecific tool='e'><size places='1'/></toolspecific> | e: <size>, places=
+                <toolspecific tool='e'><place id='own'><initialMarking><text>3</text></initialMarking></place></toolspecific> | e: <place>, id=, <initialMarking>, <text>
+                <toolspecific tool='e'><place id='a'><initialMarking><text>3</text></initialMarking></place></toolspecific> | e: <place>, id=, <initialMarking>, <text>
+                <toolspecific tool='e'><net><arc id='own'><type>inhibitor</type></arc></net></toolspecific> | e: <net>, <arc>, id=, <type>
+                <place id='b'><toolspecific tool='e'><place id='own'><initialMarking>3</initialMarking></place></toolspecific></place> | e: <place>, id=, <initialMarking>
+                <transition id='u'><toolspecific tool='e'><place id='own'><capacity>3</capacity></place></toolspecific></transition> | e: <place>, id=
+                """);
+    }
 
-        assertThatThrownBy(() -> Models.parse(document(NODES + arc))).isInstanceOf(ModelException.class);
+    @ParameterizedTest
+    @MethodSource("unread")
+    void whatIsNotKnownToBeHarmlessIsNamedUnlessItsToolIsIgnored(String content, String expected) {
+        Sources sources = Models.sources(document(NODES + content));
+
+        List<UnreadToolData> unread = ModelReader.parse(sources).unreadToolData();
+
+        assertThat(unread)
+                .map(data -> data.tool() + ": " + String.join(", ", data.words()))
+                .containsExactly(expected);
+        assertThat(unreadIgnoring(sources, "another")).isEqualTo(unread);
+        assertThat(unreadIgnoring(sources, unread.getFirst().tool())).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "<toolspecific tool='nupn' version='1.1'><structure units='1' root='u' safe='true'><unit id='u'><places>a</places><subunits/></unit></structure></toolspecific>",
+                "<place id='b' positionX='1' xmlns:g='urn:g'><graphics><glow level='3'/></graphics><toolspecific tool='e' version='1'/></place>",
+                "<place id='b'><toolspecific tool='e'><capacity><text>2</text></capacity></toolspecific></place>"
+            })
+    void harmlessDataIsNotNamed(String content) {
+        assertThat(unreadIgnoring(Models.sources(document(NODES + content)), "another"))
+                .isEmpty();
+    }
+
+    @Test
+    void aKnownWordIsRefusedAlsoIfItsToolIsIgnored() {
+        Sources sources = Models.sources(
+                document(NODES + "<arc source='a' target='t'><toolspecific tool='e' weight='2'/></arc>"));
+
+        assertThatThrownBy(() -> unreadIgnoring(sources, "e")).hasMessageContaining("weight in tool data");
+    }
+
+    private static List<UnreadToolData> unreadIgnoring(Sources sources, String tool) {
+        return ModelReader.parse(sources.ignoringToolData(List.of(tool))).unreadToolData();
     }
 
     @Test

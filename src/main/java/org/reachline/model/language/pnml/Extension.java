@@ -7,7 +7,7 @@ import java.util.regex.Pattern;
 
 /**
  * What editors add to place/transition nets in their {@link Setting}s, by the words that they use for it. A setting
- * with none of these words is taken for layout or bookkeeping.
+ * with none of these words is {@link HarmlessData} or {@link UnreadToolData}.
  */
 enum Extension {
     CAPACITY(

@@ -2,10 +2,12 @@ package org.reachline.model.language.pnml;
 
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.reachline.model.Configuration;
 import org.reachline.model.Instance;
 import org.reachline.model.Model;
@@ -21,6 +23,7 @@ final class NetBuilder {
     private final List<TransitionNode> transitions = new ArrayList<>();
     private final List<ArcNode> arcs = new ArrayList<>();
     private final Map<String, Node> nodes = new HashMap<>();
+    private final Set<@Nullable String> arcIds = new HashSet<>();
     private final TokenCounts counts = new TokenCounts();
     private final LimitedTotal elements = new LimitedTotal(Limit.ELEMENTS);
 
@@ -49,8 +52,16 @@ final class NetBuilder {
                 Extension.refuse(node, Setting.of(node, Set.of("id", "name", "ref")), Extension.values());
                 declare(node, new Alias(node.required("ref")));
             }
-            default -> arcs.add(ArcNode.of(node, counts));
+            default -> {
+                arcs.add(ArcNode.of(node, counts));
+                arcIds.add(node.attributes().get("id"));
+            }
         }
+    }
+
+    /** Whether a node or an arc has this id. */
+    boolean has(String id) {
+        return nodes.containsKey(id) || arcIds.contains(id);
     }
 
     Model build(Element net) {

@@ -2,6 +2,7 @@ package org.reachline.model.language.pnml;
 
 import java.io.InputStream;
 import java.util.List;
+import java.util.Set;
 import java.util.regex.Pattern;
 import javax.xml.stream.XMLStreamException;
 import org.reachline.model.Model;
@@ -13,14 +14,26 @@ public final class PnmlReader {
 
     private final XmlCursor xml;
     private final NetBuilder builder = new NetBuilder();
+    private final ForeignNodes foreignNodes = new ForeignNodes();
+
+    /** A net, and what its file says beyond it. */
+    public record ReadNet(Model model, List<UnreadToolData> unread) {}
 
     private PnmlReader(XmlCursor xml) {
         this.xml = xml;
     }
 
-    /** Throws {@link ModelException} for anything else. The caller limits the length of the content. */
-    public static Model read(String file, InputStream content) {
-        return XmlCursor.read(file, content, xml -> new PnmlReader(xml).document());
+    /**
+     * Throws {@link ModelException} for anything else. The caller limits the length of the content.
+     *
+     * @param ignoredTools those whose unknown data is taken for layout
+     */
+    public static ReadNet read(String file, InputStream content, List<String> ignoredTools) {
+        ToolDataWatcher watcher = new ToolDataWatcher(Set.copyOf(ignoredTools));
+        return XmlCursor.read(file, content, xml -> {
+            xml.watchWith(watcher);
+            return new ReadNet(new PnmlReader(xml).document(), watcher.unread());
+        });
     }
 
     private Model document() throws XMLStreamException {
@@ -44,6 +57,7 @@ public final class PnmlReader {
         if (net == null) {
             throw root.error("the file holds no <net>");
         }
+        foreignNodes.refuseThoseOf(builder::has);
         return builder.build(net);
     }
 
@@ -61,7 +75,8 @@ public final class PnmlReader {
         while (xml.nextChild()) {
             switch (xml.name()) {
                 case "page" -> page(xml.start());
-                case "place", "transition", "arc", "referencePlace", "referenceTransition" -> builder.add(xml.read());
+                case "place", "transition", "arc", "referencePlace", "referenceTransition" ->
+                    builder.add(foreignNodes.takeFrom(xml.read()));
                 case String name
                 when name.equals(Labels.TOOL_DATA) || Labels.isNetData(name) -> xml.seekToolData(() -> toolData(page));
                 default -> throw Labels.refusal(xml.start(), page.toString());
@@ -73,7 +88,7 @@ public final class PnmlReader {
         String tool = Setting.toolOf(xml.start());
         var _ = xml.scan(List.of(), (data, around) -> {
             Element owner = new Element(page.name(), page.attributes(), "", List.of(), data.location());
-            Extension.refuseInToolData(owner, Setting.ofToolData(data, around, tool));
+            foreignNodes.judge(owner, data, around, tool);
         });
     }
 }

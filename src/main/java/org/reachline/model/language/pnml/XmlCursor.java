@@ -31,6 +31,7 @@ final class XmlCursor {
 
     private final String file;
     private final XMLStreamReader reader;
+    private @Nullable Watcher watcher;
 
     /** Makes something of a whole document. */
     interface DocumentReader<T> {
@@ -40,6 +41,17 @@ final class XmlCursor {
     /** Reads the element just entered to its end. */
     interface ElementReader {
         void read() throws XMLStreamException;
+    }
+
+    /** Is told of all that the cursor passes, whoever reads or skips it. */
+    interface Watcher {
+        /** Takes the element without its content. */
+        void enter(Element element);
+
+        /** The open element has text other than white space. */
+        void text();
+
+        void leave();
     }
 
     private XmlCursor(String file, InputStream content) throws XMLStreamException {
@@ -76,6 +88,10 @@ final class XmlCursor {
         return factory;
     }
 
+    void watchWith(Watcher all) {
+        watcher = all;
+    }
+
     /** Moves into the next child of the open element. If there is none, closes that element and returns false. */
     boolean nextChild() throws XMLStreamException {
         return nextChild(null, new LimitedTotal(Limit.XML_NODE));
@@ -83,7 +99,7 @@ final class XmlCursor {
 
     private boolean nextChild(@Nullable StringBuilder text, LimitedTotal size) throws XMLStreamException {
         while (true) {
-            switch (reader.next()) {
+            switch (next()) {
                 case XMLStreamConstants.START_ELEMENT -> {
                     return true;
                 }
@@ -100,6 +116,23 @@ final class XmlCursor {
                 default -> {} // Comments and processing instructions mean nothing.
             }
         }
+    }
+
+    private int next() throws XMLStreamException {
+        int event = reader.next();
+        if (watcher != null) {
+            switch (event) {
+                case XMLStreamConstants.START_ELEMENT -> watcher.enter(start());
+                case XMLStreamConstants.END_ELEMENT -> watcher.leave();
+                case XMLStreamConstants.CHARACTERS, XMLStreamConstants.CDATA -> {
+                    if (!reader.isWhiteSpace()) {
+                        watcher.text();
+                    }
+                }
+                default -> {}
+            }
+        }
+        return event;
     }
 
     /** A default is quoted in an attribute list, or comes from a parameter entity. */

@@ -10,7 +10,6 @@ import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -146,14 +145,9 @@ final class FindingLines {
                     .filter(loss -> loss.change().source() == site)
                     .forEach(loss -> form.label(site, finding.name(), loss.harmless()));
         } else if (builtIn(finding) == Allowance.NO_EVENT_LOST) {
-            Function<List<Integer>, List<String>> names = indexes -> indexes.stream()
-                    .map(index -> net.transitions().get(index).name())
-                    .sorted()
-                    .toList();
             side.parsed.requiredEvents().stream()
                     .filter(event -> event.configuration() == site)
-                    .forEach(event -> form.label(
-                            site, names.apply(event.drivers()) + " require " + names.apply(event.reactions())));
+                    .forEach(form::add);
         } else if (builtIn(finding) == Allowance.NO_INVARIANT_DROPPED) {
             side.parsed.droppedInvariants().stream()
                     .filter(dropped -> dropped.configuration().equals(net.name()))

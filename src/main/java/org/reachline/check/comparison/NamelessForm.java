@@ -10,6 +10,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Function;
 import org.reachline.model.Claim;
 import org.reachline.model.Configuration;
 import org.reachline.model.Formula;
@@ -20,6 +21,7 @@ import org.reachline.model.Property;
 import org.reachline.model.Switch;
 import org.reachline.model.Transition;
 import org.reachline.model.canonical.CanonicalTask;
+import org.reachline.model.language.text.RequiredEvent;
 import org.reachline.model.task.Task;
 
 /**
@@ -51,6 +53,17 @@ final class NamelessForm {
 
     void add(Property property) {
         claims.add(property.claim().select(configurations));
+    }
+
+    /** A label cannot point at transitions, so a form with a required event is like another only under the same names. */
+    void add(RequiredEvent event) {
+        List<Transition> transitions =
+                model.configurations().get(event.configuration()).transitions();
+        Function<List<Integer>, List<String>> names = indexes -> indexes.stream()
+                .map(index -> transitions.get(index).name())
+                .sorted()
+                .toList();
+        label(event.configuration(), names.apply(event.drivers()) + " require " + names.apply(event.reactions()));
     }
 
     /** Large, very regular nets may be taken for different although they are alike, but never the other way. */

@@ -61,6 +61,7 @@ final class SameModel {
         NamelessForm form = new NamelessForm(
                 side.model(), IntStream.range(0, side.nets().size()).boxed().toList());
         side.parsed.properties().forEach(form::add);
+        side.parsed.requiredEvents().forEach(form::add);
         KeepLoss.in(side.model())
                 .forEach(loss -> form.label(loss.change().source(), KeepLoss.PROPERTY, loss.harmless()));
         FindingRules rules = side.parsed.findingRules();

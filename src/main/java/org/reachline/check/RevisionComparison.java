@@ -3,6 +3,7 @@ package org.reachline.check;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.annotation.JsonPropertyOrder;
+import java.math.BigInteger;
 import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
@@ -25,6 +26,7 @@ import org.reachline.semantics.warning.Warning;
  * @param weakened where the revision asks less of itself, in words
  * @param undecided what the revision's check has left undecided, named as findings are
  * @param lineChanged the findings of both whose line has changed. They are also unchecked, or else known by name.
+ * @param grown the properties whose value, such as a longest time, is larger than the old model's
  * @param error says why the old model has no verdict, so that a finding may be older than it looks
  */
 @JsonPropertyOrder({"modules", "edits", "new", "known", "fixed"})
@@ -39,6 +41,7 @@ public record RevisionComparison(
         List<String> weakened,
         @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> undecided,
         @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> lineChanged,
+        @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Growth> grown,
         @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String error) {
     /** Whether the revision has broken anything. */
     public enum Verdict {
@@ -48,13 +51,17 @@ public record RevisionComparison(
         UNSURE
     }
 
-    /** Results that an earlier release stored lack the last five lists. */
+    /** The value of one property in the old model and in the revision. It is a remark, and no finding. */
+    public record Growth(String name, BigInteger from, BigInteger to) {}
+
+    /** Results that an earlier release stored lack the last six lists. */
     public RevisionComparison {
         unchecked = Objects.requireNonNullElse(unchecked, List.of());
         newWarnings = Objects.requireNonNullElse(newWarnings, List.of());
         weakened = Objects.requireNonNullElse(weakened, List.of());
         undecided = Objects.requireNonNullElse(undecided, List.of());
         lineChanged = Objects.requireNonNullElse(lineChanged, List.of());
+        grown = Objects.requireNonNullElse(grown, List.of());
     }
 
     /** Returns what the comparison shows, given the status of its result. */
@@ -73,7 +80,18 @@ public record RevisionComparison(
 
     public RevisionComparison withUndecided(List<String> names) {
         return new RevisionComparison(
-                modules, edits, fresh, known, fixed, unchecked, newWarnings, weakened, names, lineChanged, error);
+                modules,
+                edits,
+                fresh,
+                known,
+                fixed,
+                unchecked,
+                newWarnings,
+                weakened,
+                names,
+                lineChanged,
+                grown,
+                error);
     }
 
     /** Takes each finding that the old model has too for known, and so accepts further causes of it. */
@@ -93,6 +111,7 @@ public record RevisionComparison(
                 weakened,
                 undecided,
                 lineChanged,
+                grown,
                 error);
     }
 

@@ -111,6 +111,7 @@ class MorningTest {
                         List.of(),
                         List.of(),
                         List.of(),
+                        List.of(),
                         null));
     }
 

@@ -3,11 +3,15 @@ package org.reachline.check.comparison;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Maps;
 import com.google.common.collect.Multiset;
 import com.google.common.collect.Multisets;
 import com.google.common.collect.Sets;
+import java.math.BigInteger;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.Collectors;
@@ -15,6 +19,7 @@ import org.jspecify.annotations.Nullable;
 import org.reachline.check.Counterexample;
 import org.reachline.check.Finding;
 import org.reachline.check.Findings;
+import org.reachline.check.PropertyResult;
 import org.reachline.check.Result;
 import org.reachline.check.RevisionComparison;
 import org.reachline.check.Status;
@@ -59,7 +64,18 @@ public final class RevisionComparer {
     private RevisionComparison withNothing() {
         List<String> none = List.of();
         return new RevisionComparison(
-                none, none, names(now), none, none, none, revised.warnings(), none, undecided(), none, doubt(now));
+                none,
+                none,
+                names(now),
+                none,
+                none,
+                none,
+                revised.warnings(),
+                none,
+                undecided(),
+                none,
+                List.of(),
+                doubt(now));
     }
 
     private RevisionComparison with(CheckedModel old) {
@@ -86,7 +102,31 @@ public final class RevisionComparer {
                 weakenings.lines(),
                 undecided(),
                 names(lineChanged),
+                grown(),
                 doubt(fresh));
+    }
+
+    private List<RevisionComparison.Growth> grown() {
+        return Maps.difference(values(oldResult), values(revised.result)).entriesDiffering().entrySet().stream()
+                .map(both -> new RevisionComparison.Growth(
+                        both.getKey(),
+                        both.getValue().leftValue(),
+                        both.getValue().rightValue()))
+                .filter(growth -> growth.to().compareTo(growth.from()) > 0)
+                .toList();
+    }
+
+    /** A property that is judged in several configurations has the largest of its values. */
+    private static Map<String, BigInteger> values(Result result) {
+        Map<String, BigInteger> values = new LinkedHashMap<>();
+        if (result instanceof Result.Complete complete) {
+            for (PropertyResult property : complete.properties()) {
+                if (property.value() != null) {
+                    values.merge(property.name(), property.value(), BigInteger::max);
+                }
+            }
+        }
+        return values;
     }
 
     /**

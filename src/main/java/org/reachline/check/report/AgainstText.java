@@ -47,6 +47,9 @@ public final class AgainstText {
         if (!against.weakened().isEmpty()) {
             remarks.add("it CHECKS LESS");
         }
+        if (!against.grown().isEmpty()) {
+            remarks.add(Wording.count(against.grown().size(), "GROWN value"));
+        }
         if (against.error() != null) {
             remarks.add(OLD_WITHOUT_VERDICT);
         }
@@ -117,6 +120,9 @@ public final class AgainstText {
             lines.add("Checks less:");
         }
         against.weakened().forEach(line -> lines.add("  " + line));
+        against.grown()
+                .forEach(growth -> lines.add("Grown: %s, from %s to %s"
+                        .formatted(growth.name(), Wording.number(growth.from()), Wording.number(growth.to()))));
         if (!against.newWarnings().isEmpty()) {
             lines.add("New warnings:");
         }

@@ -1,8 +1,12 @@
 package org.reachline.check.report;
 
+import com.google.common.collect.Iterables;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import org.apache.commons.text.WordUtils;
 import org.reachline.check.Counterexample;
 import org.reachline.model.Model;
@@ -12,25 +16,31 @@ final class CounterexampleText {
     private static final int FIRST_STEPS = 10;
     private static final int LAST_STEPS = 30;
     private static final int MOST_REASONS = 40;
+    private static final int MOST_FURTHER_FINDINGS = 200;
     private static final int FIRED_WIDTH = 40;
     private static final int CHANGES_WIDTH = 60;
 
     private CounterexampleText() {}
 
-    /** Tells the shortest few of some counterexamples, each after an empty line, and counts the rest. */
+    /** Tells the shortest few paths, each after an empty line and with all the findings that it shows, and counts the rest. */
     static List<String> tell(List<Counterexample> counterexamples, int most, Supplier<Playback> playback) {
-        List<String> lines = new ArrayList<>();
-        counterexamples.stream()
+        Map<Object, List<Counterexample>> byPath = counterexamples.stream()
                 .sorted(Counterexample.shortestFirst())
-                .limit(most)
-                .forEach(counterexample -> {
-                    lines.add("");
-                    lines.add(heading(counterexample) + ":");
-                    lines(playback, counterexample).forEach(line -> lines.add("  " + line));
-                });
-        if (counterexamples.size() > most) {
+                .collect(Collectors.groupingBy(
+                        one -> one.traceLeftOut() == null ? one.trace() : one,
+                        LinkedHashMap::new,
+                        Collectors.toList()));
+        List<String> lines = new ArrayList<>();
+        int untold = counterexamples.size();
+        for (List<Counterexample> alike : Iterables.limit(byPath.values(), most)) {
             lines.add("");
-            lines.add(Wording.count(counterexamples.size() - most, "more counterexample")
+            lines.add(heading(alike.getFirst()) + ":");
+            lines(playback, alike).forEach(line -> lines.add("  " + line));
+            untold -= alike.size();
+        }
+        if (untold > 0) {
+            lines.add("");
+            lines.add(Wording.count(untold, "more counterexample")
                     + ": write them with --traces DIR and read them with replay.");
         }
         return lines;
@@ -52,6 +62,12 @@ final class CounterexampleText {
     }
 
     static List<String> lines(Supplier<Playback> playback, Counterexample counterexample) {
+        return lines(playback, List.of(counterexample));
+    }
+
+    /** Takes counterexamples that have one path. */
+    private static List<String> lines(Supplier<Playback> playback, List<Counterexample> alike) {
+        Counterexample counterexample = alike.getFirst();
         if (counterexample.traceLeftOut() != null) {
             return List.of(counterexample.traceLeftOut());
         }
@@ -75,12 +91,29 @@ final class CounterexampleText {
             }
         });
         List<String> lines = new ArrayList<>(table.lines());
-        List<String> reasons =
-                end.fault() == null ? Endings.explain(model, counterexample, end.state()) : List.of(end.fault());
+        List<String> reasons = reasons(model, counterexample, end);
         lines.add("In the last state:");
-        reasons.stream().limit(MOST_REASONS).forEach(reason -> lines.add("  " + reason));
-        if (reasons.size() > MOST_REASONS) {
-            lines.add("  and " + (reasons.size() - MOST_REASONS) + " more, which replay lists");
+        lines.addAll(reasons);
+        for (Counterexample further : Iterables.limit(Iterables.skip(alike, 1), MOST_FURTHER_FINDINGS)) {
+            lines.add("The same steps show: " + Endings.title(further));
+            reasons(model, further, end).stream()
+                    .filter(reason -> !reasons.contains(reason))
+                    .forEach(lines::add);
+        }
+        if (alike.size() - 1 > MOST_FURTHER_FINDINGS) {
+            lines.add("They also show " + Wording.count(alike.size() - 1 - MOST_FURTHER_FINDINGS, "further finding")
+                    + ".");
+        }
+        return lines;
+    }
+
+    private static List<String> reasons(Model model, Counterexample counterexample, Playback.End end) {
+        List<String> all =
+                end.fault() == null ? Endings.explain(model, counterexample, end.state()) : List.of(end.fault());
+        List<String> lines = new ArrayList<>();
+        all.stream().limit(MOST_REASONS).forEach(reason -> lines.add("  " + reason));
+        if (all.size() > MOST_REASONS) {
+            lines.add("  and " + (all.size() - MOST_REASONS) + " more, which replay lists");
         }
         return lines;
     }
@@ -89,7 +122,9 @@ final class CounterexampleText {
         List<String> changes = step.number() == 0
                 ? List.of(Wording.some(Markings.describe(model, step.after())))
                 : step.changes(model).stream().map(Markings::describe).toList();
-        List<String> fired = wrap(step.action(), FIRED_WIDTH);
+        boolean switched = step.entry() != null && step.entry().switchName() != null;
+        String target = model.configurations().get(step.after().configuration()).name();
+        List<String> fired = wrap(step.action() + (switched ? " to " + target : ""), FIRED_WIDTH);
         List<String> changed = wrap(String.join(" ", changes), CHANGES_WIDTH);
         for (int row = 0; row < Math.max(fired.size(), changed.size()); row++) {
             table.add(

@@ -82,7 +82,7 @@ public final class Endings {
         } else if (interpreter.longestWait(end) == Long.MAX_VALUE) {
             lines.add("nothing falls due any more");
         }
-        lines.add(counterexample.configuration() + ": " + Wording.some(Markings.describe(model, end)));
+        lines.add(counterexample.configuration() + ": " + String.join(", ", Markings.describe(model, end)));
         if (interpreter.isDeadlock(end)) {
             lines.addAll(waits(model, end));
         }

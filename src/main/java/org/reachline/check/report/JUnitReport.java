@@ -167,8 +167,9 @@ public final class JUnitReport {
             PropertyResult property, @Nullable RevisionComparison against, Supplier<Playback> playback) {
         List<String> failures = VerdictText.failures(property, against);
         String name = "property " + property.name();
+        String measured = property.value() == null ? "" : "value: " + property.value();
         if (failures.isEmpty()) {
-            return new Case(name, Mark.PASSED, "", "");
+            return new Case(name, Mark.PASSED, "", measured);
         }
         String paths = tell(
                 property.failures()
@@ -179,7 +180,7 @@ public final class JUnitReport {
                 name,
                 Mark.FAILURE,
                 failures.getFirst(),
-                (String.join("\n", failures) + "\n\n" + paths).strip(),
+                (String.join("\n", failures) + "\n" + measured + "\n\n" + paths).strip(),
                 property.failures().map(Finding::of).toList());
     }
 
@@ -206,15 +207,21 @@ public final class JUnitReport {
                 xml.writeAttribute("message", Printable.line(test.message()));
                 xml.writeCharacters(Printable.lines(test.detail()));
                 xml.writeEndElement();
+            } else {
+                writeOutput(xml, test.detail().strip());
             }
             xml.writeEndElement();
         }
-        if (!suite.output().isEmpty()) {
+        writeOutput(xml, String.join("\n", suite.output()));
+        xml.writeEndElement();
+    }
+
+    private static void writeOutput(XMLStreamWriter xml, String text) throws XMLStreamException {
+        if (!text.isEmpty()) {
             xml.writeStartElement("system-out");
-            xml.writeCharacters(Printable.lines(String.join("\n", suite.output())));
+            xml.writeCharacters(Printable.lines(text));
             xml.writeEndElement();
         }
-        xml.writeEndElement();
     }
 
     private static void start(XMLStreamWriter xml, String element, String name) throws XMLStreamException {

@@ -1,5 +1,6 @@
 package org.reachline.model.language;
 
+import com.google.common.base.Splitter;
 import com.google.common.collect.MapDifference;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
@@ -11,6 +12,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.reachline.model.language.diagnostic.Excerpts;
 import org.reachline.model.language.text.Definition;
@@ -25,6 +27,7 @@ import org.reachline.model.language.text.Definitions;
  */
 public record Edits(List<String> modules, List<String> descriptions) {
     private static final int MOST_DESCRIPTIONS = 40;
+    private static final String KEEP = " keep ";
     private static final int LONGEST_DESCRIPTION = 400;
 
     public static Edits between(Definitions before, Definitions after) {
@@ -78,11 +81,28 @@ public record Edits(List<String> modules, List<String> descriptions) {
         List<String> changes = new ArrayList<>();
         difference
                 .entriesDiffering()
-                .forEach((start, rest) ->
-                        changes.add("changed " + start + rest.leftValue() + " to " + start + rest.rightValue()));
+                .forEach((start, rest) -> changes.add(change(start, rest.leftValue(), rest.rightValue())));
         difference.entriesOnlyOnLeft().forEach((start, rest) -> changes.add("removed " + start + rest));
         difference.entriesOnlyOnRight().forEach((start, rest) -> changes.add("added " + start + rest));
         return changes;
+    }
+
+    /** A switch may keep dozens of instances, so of two such lists only the difference is told. */
+    private static String change(String start, String was, String is) {
+        int keep = was.lastIndexOf(KEEP) + KEEP.length();
+        if (!start.startsWith("switch ")
+                || keep < KEEP.length()
+                || !is.startsWith(was.substring(0, keep))
+                || was.endsWith(KEEP + "all")
+                || is.endsWith(KEEP + "all")) {
+            return "changed " + start + was + " to " + start + is;
+        }
+        List<String> before = Splitter.on(", ").splitToList(was.substring(keep));
+        List<String> after = Splitter.on(", ").splitToList(is.substring(keep));
+        return Stream.concat(
+                        without(before, after).stream().map("no longer keeps "::concat),
+                        without(after, before).stream().map("now keeps "::concat))
+                .collect(Collectors.joining(", ", "changed " + start + ": it ", ""));
     }
 
     private static List<String> shortened(List<String> lines) {

@@ -106,6 +106,10 @@ function comparison(job, result) {
     [against.error ? "Perhaps new" : "New", against.new.length ? findingLinks(job, against.new, MOST_LINKS) : nothing],
     ["Checks less", against.weakened?.length && list(against.weakened)],
     ["New warnings", against.new_warnings?.length && list(against.new_warnings.map(warning))],
+    [
+      "Grown",
+      against.grown?.length && list(against.grown.map(({ name, from, to }) => `${name}, from ${from} to ${to}`)),
+    ],
     ["Edited", against.edits.length ? list(against.edits) : !against.error && "nothing that changes the meaning"],
     ["Fixed", against.fixed.join(", ")],
     ["Unchecked", notSought(against).join(", ")],
@@ -135,10 +139,14 @@ function verdictBadge(job, { kind, words, finding }) {
 
 function properties(job, result) {
   const failed = (failure) => {
-    const { name, finding, configuration } = failure;
+    const { name, finding, configuration, value } = failure;
     const kind = needsALook(finding, result.against) ? "deadlock" : "known";
     const words = `${age(finding, result.against)}fails${configuration ? ` in ${configuration}` : ""}`;
-    return [rowHeading(name), verdictBadge(job, { kind, words, finding }), warning(failure)];
+    return [
+      rowHeading(name),
+      verdictBadge(job, { kind, words, finding }),
+      element("span", {}, warning(failure), value === undefined ? "" : ` (value ${value})`),
+    ];
   };
   const rows = [
     ...propertyFailures(result).map(failed),

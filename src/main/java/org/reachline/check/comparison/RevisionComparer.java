@@ -110,8 +110,8 @@ public final class RevisionComparer {
         return Maps.difference(values(oldResult), values(revised.result)).entriesDiffering().entrySet().stream()
                 .map(both -> new RevisionComparison.Growth(
                         both.getKey(),
-                        both.getValue().leftValue(),
-                        both.getValue().rightValue()))
+                        requireNonNull(both.getValue().leftValue()),
+                        requireNonNull(both.getValue().rightValue())))
                 .filter(growth -> growth.to().compareTo(growth.from()) > 0)
                 .toList();
     }

@@ -1,5 +1,7 @@
 package org.reachline.model.language;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.base.Splitter;
 import com.google.common.collect.MapDifference;
 import com.google.common.collect.Maps;
@@ -81,7 +83,8 @@ public record Edits(List<String> modules, List<String> descriptions) {
         List<String> changes = new ArrayList<>();
         difference
                 .entriesDiffering()
-                .forEach((start, rest) -> changes.add(change(start, rest.leftValue(), rest.rightValue())));
+                .forEach((start, rest) -> changes.add(
+                        change(start, requireNonNull(rest.leftValue()), requireNonNull(rest.rightValue()))));
         difference.entriesOnlyOnLeft().forEach((start, rest) -> changes.add("removed " + start + rest));
         difference.entriesOnlyOnRight().forEach((start, rest) -> changes.add("added " + start + rest));
         return changes;

@@ -566,6 +566,24 @@ final class ComparisonTest {
     }
 
     @Test
+    void aRequiredEventMayBeRenamedButNotMoved() throws IOException {
+        String text = """
+                module Clock { place a = 1, b  transition x : a[1, inf] -> b  transition y : b[1, inf] -> a  output event tick = x  output event tock = y }
+                module Gate { input %s event open  input %s event shut  place a = 1, b  transition up : a -> b on open  transition down : b -> b on shut }
+                configuration A { instance clock : Clock  instance gate : Gate  connect clock.tick -> gate.open  connect clock.tock -> gate.shut }
+                """;
+        String old = text.formatted("required", "");
+
+        assertThat(compare(old, old.replace("gate", "door").replace("open", "lift"))
+                        .known())
+                .containsExactly("no_event_lost in A");
+        check(old, old.replace("gate", "door").replace("open", "lift"), "--new-only")
+                .expect(0);
+        assertThat(compare(old, text.formatted("", "required")).weakened())
+                .contains("required event gate.open is gone in A");
+    }
+
+    @Test
     void onlyNewFindingsCountWithNewOnly() throws IOException {
         check(BROKEN_IN_B, BROKEN_IN_B).expect(1);
         check(BROKEN_IN_B, BROKEN_IN_B, "--new-only").expect(0);

@@ -10,13 +10,14 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.Function;
 import org.reachline.model.Claim;
 import org.reachline.model.Configuration;
 import org.reachline.model.Formula;
+import org.reachline.model.Instance;
 import org.reachline.model.Invariant;
 import org.reachline.model.Location;
 import org.reachline.model.Model;
+import org.reachline.model.Place;
 import org.reachline.model.Property;
 import org.reachline.model.Switch;
 import org.reachline.model.Transition;
@@ -33,7 +34,10 @@ final class NamelessForm {
     private final Model model;
     private final List<Integer> configurations;
     private final ListMultimap<Integer, Invariant> labels = ArrayListMultimap.create();
+    private final ListMultimap<Integer, TransitionLabel> transitionLabels = ArrayListMultimap.create();
     private final List<Claim> claims = new ArrayList<>();
+
+    private record TransitionLabel(String word, List<List<Integer>> sets) {}
 
     NamelessForm(Model model, List<Integer> configurations) {
         this.model = model;
@@ -51,19 +55,17 @@ final class NamelessForm {
         labels.put(configuration, new Invariant(text, new Formula.And(List.of(mark, formula)), Location.NONE));
     }
 
-    void add(Property property) {
-        claims.add(property.claim().select(configurations));
+    void add(RequiredEvent event) {
+        labelTransitions(event.configuration(), "required", List.of(event.drivers(), event.reactions()));
     }
 
-    /** A label cannot point at transitions, so a form with a required event is like another only under the same names. */
-    void add(RequiredEvent event) {
-        List<Transition> transitions =
-                model.configurations().get(event.configuration()).transitions();
-        Function<List<Integer>, List<String>> names = indexes -> indexes.stream()
-                .map(index -> transitions.get(index).name())
-                .sorted()
-                .toList();
-        label(event.configuration(), names.apply(event.drivers()) + " require " + names.apply(event.reactions()));
+    /** Ties one of a few fixed words to some sets of transitions, in their order. */
+    void labelTransitions(int configuration, String word, List<List<Integer>> sets) {
+        transitionLabels.put(configuration, new TransitionLabel(word, sets));
+    }
+
+    void add(Property property) {
+        claims.add(property.claim().select(configurations));
     }
 
     /** Large, very regular nets may be taken for different although they are alike, but never the other way. */
@@ -108,11 +110,32 @@ final class NamelessForm {
         }
         // A task needs an entry, which these groups may lack. So all are entries, and labels tell the true ones.
         entries.forEach(entry -> label(entry, "entry"));
-        List<Configuration> nets = configurations.stream()
-                .map(index -> model.configurations().get(index).withInvariants(labels.get(index)))
-                .toList();
+        List<Configuration> nets = configurations.stream().map(this::labelled).toList();
         return CanonicalTask.of(new Task(
                         new Model(nets, switches, model.rules(), 0), List.copyOf(positions.values()), false, claims))
                 .bytes();
+    }
+
+    /**
+     * A formula cannot name a transition. So such a label is an instance with a transition that each set drives, and with
+     * a place whose tokens stand for the word. They are negative, as in no model.
+     */
+    private Configuration labelled(int configuration) {
+        Configuration net = model.configurations().get(configuration);
+        List<Place> places = new ArrayList<>(net.places());
+        List<Transition> transitions = new ArrayList<>(net.transitions());
+        List<Instance> instances = new ArrayList<>(net.instances());
+        for (TransitionLabel label : transitionLabels.get(configuration)) {
+            List<Integer> own = new ArrayList<>();
+            for (List<Integer> set : label.sets()) {
+                own.add(transitions.size());
+                List<Transition.Put> rank = List.of(new Transition.Put(places.size(), own.size()));
+                transitions.add(
+                        new Transition("", List.of(), rank, List.of(), List.of(set), false, false, Location.NONE));
+            }
+            instances.add(new Instance("", "", List.of(places.size()), own, List.of(), Location.NONE));
+            places.add(new Place("", label.word().hashCode() | Integer.MIN_VALUE));
+        }
+        return new Configuration(net.name(), places, transitions, labels.get(configuration), instances, net.location());
     }
 }

@@ -28,7 +28,7 @@ final class Weakenings {
             stays("property %s is %s", Obligations::properties).inNamelessForm(),
             stays("property %s", Obligations::placesOfProperties).inNamelessForm(),
             stays("invariant %s is %s", Obligations::invariants).inNamelessForm(),
-            stays("required event %s is %s", Obligations::requiredEvents),
+            stays("required event %s is %s", Obligations::requiredEvents).inNamelessForm(),
             stays("%s is %s", Obligations::ofModules).inNamelessForm(),
             stays("%s is no longer denied", Obligations::denied).inNamelessForm(),
             isNeverNew("%s is now allowed", Obligations::allowed).inNamelessForm(),

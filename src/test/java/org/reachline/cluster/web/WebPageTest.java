@@ -257,6 +257,30 @@ class WebPageTest {
     }
 
     @Test
+    void anOldModelWithoutAVerdictIsNamedBesideACleanRevision() {
+        addCompared("module M { place p  transition t : -> p } configuration Cell { instance m : M }", LAMP);
+
+        open("/#/?model=job.tnces");
+        assertThat(find(".doubts").getText()).contains("the old model has no verdict");
+
+        open("/#/jobs/job");
+        assertThat(find("#against").getText()).contains("Old model\nno verdict, failed: ");
+    }
+
+    @Test
+    void aFindingWhoseLineHasChangedIsNotShownAsKnown() {
+        String jams = LAMP.replace("-> lit", "-> off");
+        addCompared(jams, jams.replace("[2, inf]", "[3, inf]"));
+
+        open("/#/?model=job.tnces");
+        assertThat(find(".doubts").getText()).contains("fails as before, but its line has changed: deadlock in Cell");
+
+        open("/#/jobs/job");
+        assertThat(find("#finding").getText().strip()).isEqualTo("line changed: deadlock in Cell");
+        assertThat(find("#against").getText()).contains("Line changed").doesNotContain("Known", "Unchecked");
+    }
+
+    @Test
     void aConfigurationInWhichAPropertyFailsIsNotMarkedOk() {
         addStandstill(standstill);
 

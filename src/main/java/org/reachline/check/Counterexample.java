@@ -12,6 +12,7 @@ import org.reachline.model.language.text.Allowance;
  *
  * @param invariant the violated invariant, for that kind only
  * @param property the property that fails, for that kind only
+ * @param judgedIn the configuration of a local property, which need not be the one that the trace ends in
  * @param loop the index of the entry from which the rest of the trace repeats for ever, if it does
  * @param traceLeftOut says why the trace is empty although the fault is reachable; null if the trace is whole
  */
@@ -20,6 +21,7 @@ public record Counterexample(
         Kind kind,
         @Nullable String invariant,
         @Nullable String property,
+        @JsonProperty("judged_in") @Nullable String judgedIn,
         String configuration,
         List<Entry> trace,
         @Nullable Integer loop,
@@ -31,7 +33,7 @@ public record Counterexample(
             String configuration,
             List<Entry> trace,
             @Nullable String traceLeftOut) {
-        this(kind, invariant, property, configuration, trace, null, traceLeftOut);
+        this(kind, invariant, property, null, configuration, trace, null, traceLeftOut);
     }
 
     /** What is wrong with the last state. */
@@ -66,11 +68,22 @@ public record Counterexample(
         return kind == Kind.PROPERTY && Allowance.NO_EVENT_LOST.word().equals(property);
     }
 
-    /** Whether it is about one of the model's own properties, which fail in the whole graph and not in a configuration. */
+    /** Whether it is about one of the model's own properties. */
     public boolean concernsOwnProperty() {
         return kind == Kind.PROPERTY
                 && property != null
                 && Allowance.named(property).isEmpty();
+    }
+
+    /** Whether it is about one of the {@link org.reachline.model.language.ParsedModel#properties properties that tasks judge}. */
+    public boolean concernsClaim() {
+        return concernsOwnProperty()
+                || (kind == Kind.PROPERTY && Allowance.FAIR_PATH_EXISTS.word().equals(property));
+    }
+
+    /** Returns the configuration that the finding belongs to, or null if that is the whole graph. */
+    public @Nullable String site() {
+        return concernsOwnProperty() ? judgedIn : configuration;
     }
 
     /** Orders the shortest first, and those whose traces are left out last. */

@@ -10,7 +10,7 @@ import org.reachline.model.language.text.Allowance;
  *
  * @param rule the invariant, property or kind of warning that is broken, or {@code deadlock}
  * @param subject the input or transition of a denied warning
- * @param configuration null for a model's own property, and for a denied warning that concerns them all
+ * @param configuration null for a property of the whole graph, and for a denied warning that concerns them all
  */
 public record Finding(
         Counterexample.Kind kind,
@@ -23,7 +23,7 @@ public record Finding(
             case INVARIANT -> requireNonNull(found.invariant());
             case PROPERTY -> requireNonNull(found.property());
         };
-        return new Finding(found.kind(), rule, null, found.concernsOwnProperty() ? null : found.configuration());
+        return new Finding(found.kind(), rule, null, found.site());
     }
 
     public static Finding of(PropertyResult failure) {

@@ -7,14 +7,16 @@ import java.util.Objects;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.reachline.model.Location;
+import org.reachline.model.language.text.Allowance;
 
 /**
- * The verdict on one property of the whole model, or on a kind of warning that the model denies. One that fails tells
+ * The verdict on one property, or on a kind of warning that the model denies. One that fails tells
  * of its first failure itself.
  *
  * @param value the longest time of a {@code leads to}, a bound, or the states that a query has counted
+ * @param least the shortest time of a {@code leads to} with {@code after}
  * @param counterexample null if the failure has no path, or if the property holds and is no query
- * @param configuration where the property fails, if it does
+ * @param configuration where a local property is judged, or where a built-in one fails
  * @param subject the input or transition of a denied warning
  * @param location the declaration at fault
  * @param message says what is wrong there and how to mend it
@@ -24,6 +26,7 @@ public record PropertyResult(
         String name,
         boolean holds,
         @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable BigInteger value,
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable BigInteger least,
         @Nullable Counterexample counterexample,
         @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String configuration,
         @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String subject,
@@ -36,14 +39,19 @@ public record PropertyResult(
 
     public static PropertyResult failure(
             String name, @Nullable Counterexample path, String configuration, Location location, String message) {
-        return new PropertyResult(name, false, null, path, configuration, null, location, message, List.of());
+        return new PropertyResult(name, false, null, null, path, configuration, null, location, message, List.of());
     }
 
     /** Returns the verdict on a property that has these failures and no others. */
     public static PropertyResult of(String name, List<PropertyResult> failures) {
         return failures.isEmpty()
-                ? new PropertyResult(name, true, null, null, null, null, null, null, List.of())
+                ? new PropertyResult(name, true, null, null, null, null, null, null, null, List.of())
                 : failures.getFirst().withFurther(List.copyOf(failures.subList(1, failures.size())));
+    }
+
+    /** Returns its name, with the configuration if it is a local property, which is listed once for each. */
+    public String title() {
+        return configuration == null || Allowance.named(name).isPresent() ? name : name + " in " + configuration;
     }
 
     /** Returns each of its failures on its own. */
@@ -53,6 +61,6 @@ public record PropertyResult(
 
     private PropertyResult withFurther(List<PropertyResult> others) {
         return new PropertyResult(
-                name, holds, value, counterexample, configuration, subject, location, message, others);
+                name, holds, value, least, counterexample, configuration, subject, location, message, others);
     }
 }

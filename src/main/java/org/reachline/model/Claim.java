@@ -4,6 +4,9 @@ import java.util.List;
 
 /** A question about the graph that is reachable from a model's initial state. */
 public sealed interface Claim {
+    /** Holds in every model, so no task is asked. */
+    Claim TRUE = new Holds(StateFormula.truth());
+
     default ClaimScope scope() {
         return ClaimScope.WHOLE_GRAPH;
     }

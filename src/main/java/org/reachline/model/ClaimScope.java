@@ -1,5 +1,6 @@
 package org.reachline.model;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 import org.reachline.model.StateFormula.Fires;
@@ -54,6 +55,13 @@ public record ClaimScope(List<Presence> presence, List<Fires> fair, List<Fires> 
 
     public ClaimScope withoutFairness() {
         return new ClaimScope(presence, List.of(), List.of());
+    }
+
+    /** Returns the same local scope for the claim about one more configuration. */
+    public ClaimScope judging(int configuration) {
+        List<Presence> changed = new ArrayList<>(presence);
+        changed.set(configuration, Presence.JUDGED);
+        return new ClaimScope(changed, fair, rare);
     }
 
     /** Returns a scope that is equal for the claims of one property in all configurations that have it. */

@@ -1,15 +1,28 @@
 package org.reachline.model;
 
+import org.jspecify.annotations.Nullable;
+
 /**
- * A named claim about a model's whole graph.
+ * A named claim about a model.
  *
  * @param spelling what the model's text says, without its layout; empty if the claim comes from elsewhere
+ * @param configuration the one in which it is judged, or null if it is about the whole graph
  */
-public record Property(String name, Claim claim, Location location, String spelling) {
+public record Property(
+        String name,
+        Claim claim,
+        Location location,
+        String spelling,
+        @Nullable String configuration) {
     /** The name of the one property of a model that is queried. */
     public static final String QUERY = "query";
 
     public Property(String name, Claim claim, Location location) {
-        this(name, claim, location, "");
+        this(name, claim, location, "", null);
+    }
+
+    /** Returns its name, with its configuration if it has one. */
+    public String title() {
+        return configuration == null ? name : name + " in " + configuration;
     }
 }

@@ -138,6 +138,10 @@ public sealed interface StateFormula {
 
         /** Keeps the transitions of the configurations that a test accepts. */
         public Fires onlyIn(IntPredicate configurations) {
+            if (IntStream.range(0, transitions.size())
+                    .allMatch(index -> transitions.get(index).isEmpty() || configurations.test(index))) {
+                return this;
+            }
             return new Fires(IntStream.range(0, transitions.size())
                     .mapToObj(index -> configurations.test(index) ? transitions.get(index) : List.<Integer>of())
                     .toList());

@@ -41,7 +41,11 @@ final class IdleSwitches {
                 Origins before = pending.remove();
                 for (int index : switchesFrom.get(before.configuration())) {
                     Interruption.poll();
-                    Origins after = after(before, model.switches().get(index), model);
+                    Switch change = model.switches().get(index);
+                    if (change.target() == Switch.OUTSIDE) {
+                        continue;
+                    }
+                    Origins after = after(before, change, model);
                     if (seen.add(after)) {
                         pending.add(after);
                     }

@@ -24,7 +24,7 @@ final class FindingCoverage {
 
     FindingCoverage(Result.Complete result, Result old, ParsedModel parsed) {
         configurations = Maps.uniqueIndex(result.configurations(), ConfigurationResult::name);
-        properties = Maps.uniqueIndex(result.properties(), PropertyResult::name);
+        properties = Maps.uniqueIndex(result.properties(), PropertyResult::title);
         entersAllOfOld =
                 old instanceof Result.Complete earlier && result.entered().containsAll(earlier.entered());
         undecided = Set.copyOf(result.undecidedNames());
@@ -38,7 +38,7 @@ final class FindingCoverage {
         }
         String where = absent.configuration();
         if (absent.isOwnProperty()) {
-            return properties.containsKey(absent.rule());
+            return properties.containsKey(absent.name());
         }
         if (where == null) {
             return entersAllOfOld && properties.containsKey(absent.rule()) && !isWaivedAnywhere(absent.rule());

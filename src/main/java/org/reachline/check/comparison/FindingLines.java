@@ -74,7 +74,9 @@ final class FindingLines {
     private Stream<Integer> originsOf(Finding finding) {
         Allowance builtIn = builtIn(finding);
         List<Integer> sites = sitesOf(finding);
-        if (finding.isOwnProperty() || sites.isEmpty() || (builtIn == Allowance.NO_STANDSTILL && waivesAnEnd())) {
+        if (sites.isEmpty()
+                || builtIn == Allowance.FAIR_PATH_EXISTS
+                || (builtIn == Allowance.NO_STANDSTILL && waivesAnEnd())) {
             return IntStream.range(0, side.nets().size()).boxed();
         }
         if (builtIn == Allowance.EVERY_TARGET_ENTERED) {
@@ -125,8 +127,10 @@ final class FindingLines {
         for (Finding finding : findings) {
             sitesOf(finding).forEach(site -> describe(finding, site, form));
             side.parsed.properties().stream()
-                    .filter(property ->
-                            finding.isOwnProperty() && property.name().equals(finding.rule()))
+                    .filter(property -> finding.kind() == Counterexample.Kind.PROPERTY
+                            && property.name().equals(finding.rule())
+                            && (property.configuration() == null
+                                    || property.configuration().equals(finding.configuration())))
                     .forEach(form::add);
         }
         return form;

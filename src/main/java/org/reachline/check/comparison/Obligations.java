@@ -4,6 +4,7 @@ import com.google.common.collect.Maps;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.BiPredicate;
 import java.util.stream.Collectors;
@@ -46,16 +47,32 @@ final class Obligations {
     }
 
     Stream<Obligation> properties() {
-        return side.parsed.properties().stream()
-                .map(property ->
-                        new Obligation(property.name(), property.spelling(), Obligation.EVERYWHERE, failure(property)));
+        return ownProperties()
+                .map(property -> new Obligation(
+                        property.name(),
+                        property.spelling(),
+                        Objects.requireNonNullElse(property.configuration(), Obligation.EVERYWHERE),
+                        failure(property)));
     }
 
-    /** A path reads 0 where its place is missing, so a property goes blind without any change to its text. */
+    /** The {@code fair} and {@code rare} lines, and the waivers of local properties. */
+    Stream<Obligation> assumptions() {
+        return side.parsed.assumptions().stream()
+                .map(line -> new Obligation(
+                        line.line(), Objects.requireNonNullElse(line.configuration(), Obligation.EVERYWHERE)));
+    }
+
+    private Stream<Property> ownProperties() {
+        return side.parsed.properties().stream()
+                .filter(property -> Allowance.named(property.name()).isEmpty());
+    }
+
+    /** A path reads 0 where its place is missing, and a missing transition never fires, so a property goes blind without any change to its text. */
     Stream<Obligation> placesOfProperties() {
-        return side.parsed.properties().stream().flatMap(property -> {
+        return ownProperties().flatMap(property -> {
             PropertyPlaces places = new PropertyPlaces(side.model(), property);
             return side.nets().stream()
+                    .filter(net -> property.claim().scope().judges(side.indexOf(net.name())))
                     .flatMap(net -> places.in(side.indexOf(net.name())).stream()
                             .map(place -> new Obligation(
                                     property.name() + " no longer reads " + place,
@@ -117,7 +134,7 @@ final class Obligations {
     }
 
     private static Finding failure(Property property) {
-        return new Finding(Counterexample.Kind.PROPERTY, property.name(), null, null);
+        return new Finding(Counterexample.Kind.PROPERTY, property.name(), null, property.configuration());
     }
 
     private Map<Invariant, String> meaningsIn(Configuration net) {

@@ -1,58 +1,50 @@
 package org.reachline.check.comparison;
 
-import com.google.common.collect.Iterables;
-import com.google.common.collect.Streams;
-import com.google.common.graph.Traverser;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.reachline.model.Claim;
+import org.reachline.model.Configuration;
 import org.reachline.model.Model;
 import org.reachline.model.Property;
 import org.reachline.model.StateFormula;
 
-/** Tells which places a property of a model's text reads. A path reads none in a configuration that lacks it. */
+/** Tells which places and transitions a property of a model's text reads. A path reads none in a configuration that lacks it. */
 final class PropertyPlaces {
     private final Model model;
-    private final List<StateFormula.Marking> markings;
+    private final List<StateFormula> parts;
 
     PropertyPlaces(Model model, Property property) {
         this.model = model;
-        markings = Streams.stream(Iterables.filter(
-                        Traverser.forTree(PropertyPlaces::operands).depthFirstPreOrder(formulas(property.claim())),
-                        StateFormula.Marking.class))
-                .toList();
-    }
-
-    /** Returns their names, sorted. */
-    Set<String> in(int configuration) {
-        return markings.stream()
-                .flatMap(marking -> marking.formulas().get(configuration).places())
-                .map(place -> model.configurations()
-                        .get(configuration)
-                        .places()
-                        .get(place)
-                        .name())
-                .collect(Collectors.toCollection(TreeSet::new));
-    }
-
-    private static List<StateFormula> formulas(Claim claim) {
-        return switch (claim) {
-            case Claim.Holds holds -> List.of(holds.formula());
-            case Claim.LeadsTo leads -> List.of(leads.trigger(), leads.response());
+        parts = switch (property.claim()) {
+            case Claim.Holds holds ->
+                holds.formula()
+                        .parts()
+                        .filter(StateFormula.Marking.class::isInstance)
+                        .toList();
+            case Claim.LeadsTo leads ->
+                Stream.concat(leads.trigger().parts(), leads.response().parts()).toList();
             case Claim.Count _, Claim.Free _, Claim.Bound _ -> List.of();
         };
     }
 
-    private static List<StateFormula> operands(StateFormula formula) {
-        return switch (formula) {
-            case StateFormula.Marking _, StateFormula.Fires _, StateFormula.Deadlock _ -> List.of();
-            case StateFormula.Not not -> List.of(not.operand());
-            case StateFormula.And and -> and.operands();
-            case StateFormula.ExistsNext next -> List.of(next.operand());
-            case StateFormula.ExistsUntil until -> List.of(until.through(), until.goal());
-            case StateFormula.AllUntil until -> List.of(until.through(), until.goal());
-        };
+    /** Returns their names, sorted. */
+    Set<String> in(int configuration) {
+        Configuration net = model.configurations().get(configuration);
+        return parts.stream()
+                .flatMap(part -> switch (part) {
+                    case StateFormula.Marking marking ->
+                        marking.formulas()
+                                .get(configuration)
+                                .places()
+                                .map(place -> net.places().get(place).name());
+                    case StateFormula.Fires steps ->
+                        steps.transitions().get(configuration).stream()
+                                .map(index -> net.transitions().get(index).name());
+                    default -> Stream.<String>empty();
+                })
+                .collect(Collectors.toCollection(TreeSet::new));
     }
 }

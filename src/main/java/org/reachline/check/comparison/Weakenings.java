@@ -32,6 +32,7 @@ final class Weakenings {
             stays("%s is %s", Obligations::ofModules).inNamelessForm(),
             stays("%s is no longer denied", Obligations::denied).inNamelessForm(),
             isNeverNew("%s is now allowed", Obligations::allowed).inNamelessForm(),
+            isNeverNew("%s is new", Obligations::assumptions).inNamelessForm(),
             isNeverNew("invariant %s", Obligations::gaps).inNamelessForm());
 
     /** The places of each statement. */

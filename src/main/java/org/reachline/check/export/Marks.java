@@ -31,7 +31,8 @@ public record Marks(ImmutableSetMultimap<Integer, Allowance> failedProperties, S
         }
         return new Marks(
                 result.propertyFailures()
-                        .filter(failure -> failure.counterexample() != null && failure.configuration() != null)
+                        .filter(failure -> failure.counterexample() != null
+                                && !failure.counterexample().concernsClaim())
                         .collect(ImmutableSetMultimap.toImmutableSetMultimap(
                                 failure -> requireNonNull(indexes.get(failure.configuration())),
                                 failure -> Allowance.named(failure.name()).orElseThrow())),

@@ -122,28 +122,41 @@ final class Conclusion {
                 .forEach(reported::add);
     }
 
+    private static String remedy(Property property) {
+        return property.configuration() == null
+                        && Allowance.named(property.name()).isEmpty()
+                ? "remove the property"
+                : "write 'allow " + property.title() + "'";
+    }
+
     /** Each of the {@link #questions} has been answered or given up. */
     Result.Complete result(JobLabel label, Work work) {
         List<Witness> found = Streams.concat(
                         reported.stream(), faults.witnesses().stream(), crowded.findings().stream())
                 .toList();
         List<Verdict> own = dropped == null ? agenda.verdicts(answers) : dropped.verdicts();
+        Set<String> entered = answers.stream()
+                .flatMap(answer -> answer.shares().entrySet().stream())
+                .filter(share -> share.getValue().states().signum() > 0)
+                .map(share ->
+                        parsed.model().configurations().get(share.getKey()).name())
+                .collect(Collectors.toSet());
         List<Undecided> undecided = new ArrayList<>();
         Map<UndecidedProperty, String> remaining = new LinkedHashMap<>(faults.remaining());
         remaining.putAll(lostEvents.remaining());
         remaining.forEach((doubt, cause) -> doubt.unlessRuled(parsed, cause).ifPresent(undecided::add));
         for (int index = 0; index < parsed.properties().size(); index++) {
-            if (own.get(index).equals(Verdict.UNDECIDED)) {
-                Property property = parsed.properties().get(index);
+            Property property = parsed.properties().get(index);
+            if (own.get(index).equals(Verdict.UNDECIDED) && OwnProperties.isJudged(property, entered)) {
                 String cause = requireNonNull(dropped)
                         .whyUnanswered(index)
                         .or(agenda::whyClaimsAreUndecided)
                         .orElseThrow();
                 undecided.add(new Undecided(
                         property.name(),
-                        null,
+                        property.configuration(),
                         property.location(),
-                        cause + "; remove the property to pass without it"));
+                        cause + "; " + remedy(property) + " to pass without it"));
             }
         }
         CycleSample cycles = index -> faults.cycleIn(index).or(() -> Optional.ofNullable(sampledCycles.get(index)));

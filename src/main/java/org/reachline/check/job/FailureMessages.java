@@ -1,45 +1,95 @@
 package org.reachline.check.job;
 
+import static java.util.Objects.requireNonNull;
+
+import java.math.BigInteger;
 import java.util.Collections;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.reachline.model.Claim;
-import org.reachline.model.ClaimScope;
 import org.reachline.model.Move;
+import org.reachline.model.Property;
 import org.reachline.model.State;
 import org.reachline.model.StateFormula;
+import org.reachline.model.language.text.Allowance;
 import org.reachline.model.task.Verdict;
+import org.reachline.platform.concurrent.Interruption;
+import org.reachline.property.TraceCheck;
+import org.reachline.semantics.interpreter.Interpreter;
 import org.reachline.semantics.warning.Jams;
 
 /**
- * Says in a sentence how one of a model's own properties fails.
+ * Says in a sentence how a property that a task has judged fails.
  *
  * @param end the last state of the trace, or null if that is left out
  */
 record FailureMessages(
-        Jams jams, List<Move> trace, @Nullable State end) {
+        Interpreter interpreter,
+        Jams jams,
+        Property property,
+        Verdict verdict,
+        @Nullable State end) {
     private static final int MOST_CAUSES = 3;
 
-    String of(Claim claim, Verdict verdict) {
-        return switch (claim) {
-            case Claim.LeadsTo leads ->
-                verdict.value() == null
-                        ? "the response need not come at all" + causes(leads.response())
-                        : verdict.exactValue() == null
-                                ? "the response can take %s or more, and the limit is %s"
-                                        .formatted(verdict.value().abs(), leads.limit())
-                                : late(verdict.value().longValueExact(), leads.limit());
-            case Claim.Holds(StateFormula.Not(StateFormula.ExistsUntil until), ClaimScope _)
-            when isFinally(until) ->
-                until.goal() instanceof StateFormula.Not(StateFormula.ExistsUntil again) && isFinally(again)
-                        ? neverAgain(again.goal())
-                        : "a reachable state breaks it";
-            case Claim.Holds(StateFormula.ExistsUntil until, ClaimScope _)
-            when isFinally(until) -> "no reachable state satisfies it";
-            default -> "it is false in the initial state";
+    String message() {
+        if (property.name().equals(Allowance.FAIR_PATH_EXISTS.word())) {
+            return "the line can reach a state from which 'fair' and 'rare' leave no path, so every 'leads to' and 'AF' passes there; see that no rare transition has to fire again and again";
+        }
+        return switch (property.claim()) {
+            case Claim.LeadsTo leads -> of(leads);
+            case Claim.Holds holds -> of(holds.formula()) + ignoredSteps(holds.formula());
+            default -> throw new IllegalArgumentException("it always holds: " + property.name());
+        };
+    }
+
+    private String of(Claim.LeadsTo leads) {
+        BigInteger value = verdict.value();
+        if (value == null && mayNeverCome(leads)) {
+            return "the response need not come at all"
+                    + advice(leads.response()).orElseGet(() -> causes(leads.response()));
+        }
+        if (value == null && leads.limit() != Claim.LeadsTo.NO_LIMIT) {
+            return end == null
+                    ? "the response can take any time, or need not come at all, and the limit is " + leads.limit()
+                    : "the response comes, but can take any time, and the limit is " + leads.limit();
+        }
+        if (value == null || value.abs().compareTo(BigInteger.valueOf(leads.limit())) <= 0) {
+            long least = requireNonNull(verdict.least()).longValueExact();
+            return "the response can come after %s%s, and must take at least %s%s"
+                    .formatted(
+                            least,
+                            span(least),
+                            leads.least(),
+                            value == null && end == null ? "; it may also not come at all" : "");
+        }
+        return verdict.exactValue() == null
+                ? "the response can take %s or more, and the limit is %s".formatted(value.abs(), leads.limit())
+                : "the response can take %s%s, and the limit is %s"
+                        .formatted(value, span(value.longValueExact()), leads.limit());
+    }
+
+    /** Under fairness a response without a longest time may still be sure to come, and only the trace tells which. */
+    private boolean mayNeverCome(Claim.LeadsTo leads) {
+        boolean early = verdict.least() != null && verdict.least().longValueExact() < leads.least();
+        return !leads.scope().hasFairness()
+                || (!early && leads.limit() == Claim.LeadsTo.NO_LIMIT)
+                || (end != null && new TraceCheck(interpreter, leads, trace()).showsNoResponse());
+    }
+
+    private String of(StateFormula formula) {
+        return switch (formula) {
+            case StateFormula.Not(StateFormula.ExistsUntil until)
+            when isFinally(until) -> neverAgain(until.goal()).orElse("a reachable state breaks it");
+            case StateFormula.ExistsUntil until
+            when isFinally(until) && property.configuration() == null -> "no reachable state satisfies it";
+            default ->
+                property.configuration() == null
+                        ? "it is false in the initial state"
+                        : "it is false in a state in which " + property.configuration() + " is entered";
         };
     }
 
@@ -48,18 +98,48 @@ record FailureMessages(
     }
 
     /** The trace ends with the last wait before the response. */
-    private String late(long time, long limit) {
-        long until = trace.stream().mapToLong(Move::delay).sum();
-        return "the response can take %s%s, and the limit is %s"
-                .formatted(
-                        time,
-                        end == null ? "" : ", from time %s to %s of the trace".formatted(until - time, until),
-                        limit);
+    private String span(long time) {
+        long until = trace().moves().stream().mapToLong(Move::delay).sum();
+        return end == null ? "" : ", from time %s to %s of the trace".formatted(until - time, until);
     }
 
-    private String neverAgain(StateFormula awaited) {
-        return "the line can reach a state from which it never "
-                + (awaited instanceof StateFormula.Fires ? "fires" : "holds") + " again" + causes(awaited);
+    /** Takes what no state may satisfy. A local {@code live} also has a part for the urgent switches. */
+    private Optional<String> neverAgain(StateFormula broken) {
+        StateFormula last = broken instanceof StateFormula.And and && property.configuration() != null
+                ? and.operands().getLast()
+                : broken;
+        if (!(last instanceof StateFormula.Not(StateFormula.ExistsUntil again) && isFinally(again))
+                || (broken instanceof StateFormula.And && !(again.goal() instanceof StateFormula.Fires))) {
+            return Optional.empty();
+        }
+        return Optional.of("the line can reach a state from which it never "
+                + (again.goal() instanceof StateFormula.Fires ? "fires" : "holds") + " again"
+                + (property.configuration() == null ? "" : " without a switch") + causes(again.goal()));
+    }
+
+    /** Advises only if the formula awaits one thing, since the trace does not say which part it shows. */
+    private String ignoredSteps(StateFormula formula) {
+        List<StateFormula> awaited = formula.parts()
+                .flatMap(part -> part instanceof StateFormula.AllUntil until ? Stream.of(until.goal()) : Stream.empty())
+                .toList();
+        return awaited.size() == 1 ? advice(awaited.getFirst()).orElse("") : "";
+    }
+
+    private Optional<String> advice(StateFormula awaited) {
+        State start = end;
+        if (start == null || trace().loop() == Verdict.Trace.NO_LOOP) {
+            return Optional.empty();
+        }
+        List<Move> loop =
+                trace().moves().subList(trace().loop(), trace().moves().size());
+        return Interruption.unlessInterrupted(() ->
+                        new IgnoredSteps(interpreter, awaited, property.configuration() == null).advice(start, loop))
+                .flatMap(found -> found)
+                .map(advice -> ": " + advice);
+    }
+
+    private Verdict.Trace trace() {
+        return requireNonNull(verdict.trace());
     }
 
     private String causes(StateFormula awaited) {

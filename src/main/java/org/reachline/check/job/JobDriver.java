@@ -394,7 +394,7 @@ final class JobDriver implements Job {
         Optional<TaskPlan> plain = Failures.isOutOfMemory(failure) ? agenda.withoutClaims() : Optional.empty();
         if (plain.isPresent()) {
             agenda = plain.orElseThrow();
-        } else if (soFar.isEmpty()) {
+        } else if (soFar.isEmpty() && !(Failures.isOutOfMemory(failure) && agenda.dropLocalClaims(part))) {
             agenda.failed(part, cause, Failures.witnesses(failure));
         }
     }
@@ -414,9 +414,12 @@ final class JobDriver implements Job {
     }
 
     private TaskRun launch(ModelPart part) {
-        List<String> claimNames = agenda.judgesClaims()
-                ? part.canonical().inOrderOfClaims(Lists.transform(parsed.properties(), Property::name))
-                : List.of();
+        List<Integer> judged = agenda.propertiesOf(part);
+        List<String> claimNames = judged.isEmpty()
+                ? List.of()
+                : part.canonical()
+                        .inOrderOfClaims(Lists.transform(
+                                judged, index -> parsed.properties().get(index).title()));
         TaskRun run = runner.start(
                 part.canonical().bytes(),
                 failFast ? options.passingOver(part.goals(properties::mayBeNoFinding)) : options,

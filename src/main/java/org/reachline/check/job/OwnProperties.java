@@ -1,12 +1,12 @@
 package org.reachline.check.job;
 
 import static com.google.common.base.Preconditions.checkState;
-import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Streams;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.reachline.check.Counterexample;
 import org.reachline.check.PropertyResult;
@@ -56,15 +56,20 @@ final class OwnProperties {
         });
     }
 
-    /** Throws {@link IllegalStateException} if a trace is wrong. */
-    List<PropertyResult> results() {
-        return Streams.zip(properties.stream(), verdicts.stream(), this::resultIfDecided)
+    /** Leaves out the local properties of configurations that are not entered. Throws {@link IllegalStateException} if a trace is wrong. */
+    List<PropertyResult> results(Set<String> entered) {
+        return Streams.zip(
+                        properties.stream(),
+                        verdicts.stream(),
+                        (property, verdict) -> verdict.equals(Verdict.UNDECIDED) || !isJudged(property, entered)
+                                ? Optional.<PropertyResult>empty()
+                                : Optional.of(result(property, verdict)))
                 .flatMap(Optional::stream)
                 .toList();
     }
 
-    private Optional<PropertyResult> resultIfDecided(Property property, Verdict verdict) {
-        return verdict.equals(Verdict.UNDECIDED) ? Optional.empty() : Optional.of(result(property, verdict));
+    static boolean isJudged(Property property, Set<String> entered) {
+        return property.configuration() == null || entered.contains(property.configuration());
     }
 
     private PropertyResult result(Property property, Verdict verdict) {
@@ -72,18 +77,17 @@ final class OwnProperties {
         State end = trace == null || trace.path() != Witness.Path.WHOLE
                 ? null
                 : Interruption.unlessInterrupted(() -> replay(property, trace)).orElse(null);
-        String failure = verdict.holds()
-                ? null
-                : new FailureMessages(jams, requireNonNull(trace).moves(), end).of(property.claim(), verdict);
+        Counterexample path = trace == null ? null : counterexample(property, trace, end);
         return new PropertyResult(
                 property.name(),
                 verdict.holds(),
                 verdict.exactValue(),
-                trace == null ? null : counterexample(property, trace, end),
-                null,
+                verdict.least(),
+                path,
+                path == null ? property.configuration() : path.site(),
                 null,
                 verdict.holds() ? null : property.location(),
-                failure,
+                verdict.holds() ? null : new FailureMessages(interpreter, jams, property, verdict, end).message(),
                 List.of());
     }
 
@@ -105,6 +109,7 @@ final class OwnProperties {
                 Counterexample.Kind.PROPERTY,
                 null,
                 property.name(),
+                property.configuration(),
                 model.configurations()
                         .get(end == null ? model.initial() : end.configuration())
                         .name(),

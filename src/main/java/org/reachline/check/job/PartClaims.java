@@ -9,6 +9,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Function;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.reachline.model.Claim;
 import org.reachline.model.Model;
 import org.reachline.model.Move;
@@ -20,10 +22,13 @@ import org.reachline.states.markings.PartialFormulas;
 /**
  * Puts a model's claims to its parts, and joins their verdicts. Immutable.
  *
- * <p>Claims speak of the whole graph, which is then one part. The exception is a lone count of the states with some markings,
- * as a query asks for. It adds up over the same parts that a check has, and so their kept graphs answer it.
+ * <p>A local claim is put to the part with its configuration. Any other speaks of the whole graph, which is then one part. The
+ * exception is a lone count of the states with some markings, as a query asks for. It adds up over the same parts that a check
+ * has, and so their kept graphs answer it.
  */
 final class PartClaims {
+    private static final Verdict HOLDS = new Verdict(true, null, null);
+
     private final Model model;
     private final List<Claim> claims;
     private final boolean addsUp;
@@ -31,7 +36,7 @@ final class PartClaims {
     PartClaims(Model model, List<Claim> claims) {
         this.model = model;
         this.claims = claims;
-        // A verdict's trace does not name its entry.
+        // Kept graphs give paths only from one entry.
         addsUp = claims.size() == 1
                 && claims.getFirst() instanceof Claim.Count(StateFormula.Marking _)
                 && new KeepGroups(model, false)
@@ -39,14 +44,25 @@ final class PartClaims {
     }
 
     boolean needWholeGraph() {
-        return !claims.isEmpty() && !addsUp;
+        return !addsUp && claims.stream().anyMatch(claim -> !claim.scope().isLocal() && !claim.equals(Claim.TRUE));
     }
 
-    /** Returns those for a part with some configurations. A part in which nothing can count is not asked. */
+    /** Returns the indexes of those for a part with some configurations. A part in which nothing can count is not asked. */
+    List<Integer> indexesFor(List<Integer> configurations) {
+        return IntStream.range(0, claims.size())
+                .filter(index -> {
+                    Claim claim = claims.get(index);
+                    return !claim.equals(Claim.TRUE)
+                            && configurations.stream().anyMatch(claim.scope()::judges)
+                            && !(addsUp && countsNothing(claim.select(configurations)));
+                })
+                .boxed()
+                .toList();
+    }
+
     List<Claim> of(List<Integer> configurations) {
-        return claims.stream()
-                .map(claim -> claim.select(configurations))
-                .filter(claim -> !addsUp || !countsNothing(claim))
+        return indexesFor(configurations).stream()
+                .map(index -> claims.get(index).select(configurations))
                 .toList();
     }
 
@@ -54,54 +70,73 @@ final class PartClaims {
         return Collections.nCopies(claims.size(), Verdict.UNDECIDED);
     }
 
-    /** Takes answers that cover the model's graph, and what gives the routes to some of their entries. */
+    /**
+     * Takes answers that cover the model's graph, and what gives the routes to some of their entries. A claim that no part has is
+     * about no state, and holds.
+     */
     List<Verdict> join(List<PartAnswer> answers, Function<List<Integer>, Routes> routesTo) {
-        if (!addsUp) {
-            return answers.stream()
-                    .flatMap(answer -> answer.verdicts().stream())
-                    .toList();
-        }
-        List<PartAnswer> meeting = answers.stream()
-                .filter(answer -> answer.verdicts().stream().anyMatch(verdict -> verdict.trace() != null))
+        List<Integer> entries = answers.stream()
+                .flatMap(answer -> answer.verdicts().stream())
+                .flatMap(verdict -> Stream.ofNullable(verdict.trace()))
+                .map(Verdict.Trace::entry)
+                .filter(entry -> entry != Witness.UNKNOWN_ENTRY && entry != model.initial())
                 .toList();
-        Map<Integer, Witness> lastExits = routesTo.apply(
-                        meeting.stream().map(PartClaims::entryOf).toList())
-                .lastExits();
-        return List.of(new Verdict(
+        Map<Integer, Witness> lastExits =
+                entries.isEmpty() ? Map.of() : routesTo.apply(entries).lastExits();
+        if (addsUp) {
+            return List.of(sum(answers.stream()
+                    .flatMap(answer -> answer.verdicts().stream())
+                    .filter(verdict -> verdict.trace() != null)
+                    .map(verdict -> fromInitialState(verdict, lastExits))
+                    .toList()));
+        }
+        List<Verdict> verdicts = new ArrayList<>(Collections.nCopies(claims.size(), HOLDS));
+        for (PartAnswer answer : answers) {
+            List<Integer> indexes = indexesFor(answer.part().configurations());
+            for (int asked = 0; asked < indexes.size(); asked++) {
+                // A part that has run out of memory is asked again without its claims.
+                Verdict verdict = answer.verdicts().isEmpty()
+                        ? Verdict.UNDECIDED
+                        : answer.verdicts().get(asked);
+                verdicts.set(indexes.get(asked), fromInitialState(verdict, lastExits));
+            }
+        }
+        return verdicts;
+    }
+
+    private static Verdict sum(List<Verdict> counts) {
+        return new Verdict(
                 true,
-                meeting.stream()
-                        .map(answer -> answer.verdicts().getFirst().value())
-                        .reduce(BigInteger.ZERO, BigInteger::add),
-                meeting.stream()
-                        .map(answer -> fromInitialState(answer, lastExits))
+                counts.stream().map(Verdict::value).reduce(BigInteger.ZERO, BigInteger::add),
+                counts.stream()
+                        .map(count -> Objects.requireNonNull(count.trace()))
                         .min(Comparator.comparingInt(trace -> trace.path() == Witness.Path.WHOLE
                                 ? trace.moves().size()
                                 : Integer.MAX_VALUE))
-                        .orElse(null)));
+                        .orElse(null));
     }
 
-    private Verdict.Trace fromInitialState(PartAnswer answer, Map<Integer, Witness> lastExits) {
-        Verdict.Trace within =
-                Objects.requireNonNull(answer.verdicts().getFirst().trace());
-        if (within.path() != Witness.Path.WHOLE) {
-            return within;
+    private Verdict fromInitialState(Verdict verdict, Map<Integer, Witness> lastExits) {
+        Verdict.Trace within = verdict.trace();
+        if (within == null || within.path() != Witness.Path.WHOLE) {
+            return verdict;
         }
         List<Move> backwards = new ArrayList<>(within.moves().reversed());
-        for (int entry = entryOf(answer); entry != model.initial(); ) {
+        for (int entry = within.entry(); entry != model.initial(); ) {
             Witness exit = Objects.requireNonNull(lastExits.get(entry));
             backwards.add(new Move.Reconfigure(0, exit.goal().index()));
             backwards.addAll(exit.moves().reversed());
             if (exit.traceLeftOut() || backwards.size() > Witness.MAX_MOVES) {
-                return Verdict.Trace.leftOut(exit.traceLeftOut() ? exit.path() : Witness.Path.TOO_LONG);
+                return verdict.withTrace(
+                        Verdict.Trace.leftOut(exit.traceLeftOut() ? exit.path() : Witness.Path.TOO_LONG));
             }
             entry = exit.entry();
         }
-        return new Verdict.Trace(
-                model.initial(), List.copyOf(backwards.reversed()), Verdict.Trace.NO_LOOP, Witness.Path.WHOLE);
-    }
-
-    private static int entryOf(PartAnswer answer) {
-        return answer.part().entries().iterator().next();
+        int lead = within.loop() == Verdict.Trace.NO_LOOP
+                ? 0
+                : backwards.size() - within.moves().size();
+        return verdict.withTrace(new Verdict.Trace(
+                model.initial(), List.copyOf(backwards.reversed()), within.loop() + lead, Witness.Path.WHOLE));
     }
 
     private static boolean countsNothing(Claim claim) {

@@ -87,8 +87,12 @@ record PropertyVerdicts(
                                 null,
                                 dropped.configuration(),
                                 dropped.location(),
-                                "removing %1$s from %2$s drops the invariant %3$s, which also names an instance that stays; restate it, or write 'remove invariant %3$s'"
-                                        .formatted(dropped.instance(), dropped.configuration(), dropped.invariant()))));
+                                "removing %1$s from %2$s drops the %4$s %3$s, which also names an instance that stays; restate it, or write 'remove %4$s %3$s'"
+                                        .formatted(
+                                                dropped.instance(),
+                                                dropped.configuration(),
+                                                dropped.invariant(),
+                                                dropped.keyword()))));
     }
 
     /** A switch from an entered configuration comes first, since the others follow from those. */
@@ -126,6 +130,7 @@ record PropertyVerdicts(
                 .map(warning -> new PropertyResult(
                         kind.word(),
                         false,
+                        null,
                         null,
                         null,
                         warning.subjects().getFirst().configuration(),

@@ -67,6 +67,9 @@ final class TaskPlan {
     /** The tasks that seek no standstills, since they could not be answered while they did. */
     private final Set<Set<Integer>> withoutStandstills = new HashSet<>();
 
+    /** The tasks that judge no local properties, since they ran out of memory while they did. */
+    private final Set<Set<Integer>> withoutLocalClaims = new HashSet<>();
+
     private final Set<Set<Integer>> narrowed = new HashSet<>();
     private final BitSet neverTaken = new BitSet();
 
@@ -113,7 +116,7 @@ final class TaskPlan {
                 properties.seeksStandstill() && !withoutStandstills.contains(entries) ? this::isDeadEnd : null,
                 properties::seeksTimeLock,
                 _ -> false,
-                claims);
+                withoutLocalClaims.contains(entries) ? new PartClaims(model, List.of()) : claims);
     }
 
     /** Returns a part in which some paths have no rivals. Other deadlocks and standstills get a way out, unless a wanted one needs them. */
@@ -174,14 +177,23 @@ final class TaskPlan {
         return properties.seeksStandstill() && withoutStandstills.add(part.entries());
     }
 
-    /** Returns an agenda that counts the model without judging its own properties, if this one judges any. */
+    /** Returns an agenda that counts the model without judging its own properties, if this one judges any on the whole graph. */
     Optional<TaskPlan> withoutClaims() {
-        return judgesClaims() ? Optional.of(new TaskPlan(properties, List.of(), traces, this)) : Optional.empty();
+        return claims.needWholeGraph() && !isQuery
+                ? Optional.of(new TaskPlan(properties, List.of(), traces, this))
+                : Optional.empty();
     }
 
-    /** Whether its one task has a claim for each of the model's own properties. */
-    boolean judgesClaims() {
-        return claims.needWholeGraph() && !isQuery;
+    /** Asks for a part again, without its local claims. Returns false if it had none. */
+    boolean dropLocalClaims(ModelPart part) {
+        return !claims.needWholeGraph() && !propertiesOf(part).isEmpty() && withoutLocalClaims.add(part.entries());
+    }
+
+    /** Returns the indexes of the model's own properties that a part judges. */
+    List<Integer> propertiesOf(ModelPart part) {
+        return isQuery || withoutLocalClaims.contains(part.entries())
+                ? List.of()
+                : claims.indexesFor(part.configurations());
     }
 
     /** Returns the agenda that this one has taken over from, if that had counted the model. */

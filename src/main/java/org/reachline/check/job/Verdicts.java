@@ -11,6 +11,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.reachline.check.ConfigurationResult;
 import org.reachline.check.Counterexample;
@@ -100,7 +101,12 @@ final class Verdicts {
                 Stream.concat(
                                 new PropertyVerdicts(parsed, properties, shares, counterexamples)
                                         .judge(warnings, lostEvents, doubts).stream(),
-                                own.results().stream())
+                                own
+                                        .results(configurations.stream()
+                                                .filter(row -> row.states().signum() > 0)
+                                                .map(ConfigurationResult::name)
+                                                .collect(Collectors.toSet()))
+                                        .stream())
                         .toList(),
                 Streams.concat(
                                 Undecided.ofQuery(parsed.properties()),

@@ -28,7 +28,7 @@ public final class Endings {
                 "Invariant " + counterexample.invariant() + " violated in " + counterexample.configuration();
             case PROPERTY ->
                 "Property " + counterexample.property() + " fails"
-                        + (counterexample.concernsOwnProperty() ? "" : " in " + counterexample.configuration());
+                        + (counterexample.site() == null ? "" : " in " + counterexample.site());
         };
     }
 
@@ -37,7 +37,7 @@ public final class Endings {
         if (counterexample.traceLeftOut() != null) {
             return List.of(counterexample.traceLeftOut());
         }
-        if (counterexample.concernsOwnProperty()) {
+        if (counterexample.concernsClaim()) {
             return whereItEnds(model, counterexample, end);
         }
         if (counterexample.endsInLostEvent()) {

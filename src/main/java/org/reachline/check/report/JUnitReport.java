@@ -1,5 +1,6 @@
 package org.reachline.check.report;
 
+import com.google.common.base.Joiner;
 import com.ctc.wstx.stax.WstxOutputFactory;
 import com.google.common.base.Suppliers;
 import com.google.common.collect.Lists;
@@ -166,8 +167,9 @@ public final class JUnitReport {
     private static Case caseOf(
             PropertyResult property, @Nullable RevisionComparison against, Supplier<Playback> playback) {
         List<String> failures = VerdictText.failures(property, against);
-        String name = "property " + property.name();
-        String measured = property.value() == null ? "" : "value: " + property.value();
+        String name = "property " + property.title();
+        String measured = Joiner.on("\n").skipNulls().join(
+ property.value() == null ? null : "value: " + property.value(), property.least() == null ? null : "least: " + property.least());
         if (failures.isEmpty()) {
             return new Case(name, Mark.PASSED, "", measured);
         }

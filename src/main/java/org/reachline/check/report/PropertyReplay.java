@@ -36,10 +36,7 @@ public record PropertyReplay(@Nullable String fault, boolean confirmed) {
     private static final PropertyReplay UNCONFIRMED = new PropertyReplay(null, false);
 
     static boolean appliesTo(Counterexample claim) {
-        return claim.concernsOwnProperty()
-                || claim.endsInStandstill()
-                || claim.endsInTimeLock()
-                || claim.endsInLostEvent();
+        return claim.concernsClaim() || claim.endsInStandstill() || claim.endsInTimeLock() || claim.endsInLostEvent();
     }
 
     /** Takes any counterexample, and where its playback has ended. */
@@ -50,7 +47,7 @@ public record PropertyReplay(@Nullable String fault, boolean confirmed) {
         if (!appliesTo(claim)) {
             return CONFIRMED;
         }
-        if (claim.concernsOwnProperty()) {
+        if (claim.concernsClaim()) {
             return ofOwn(parsed, claim, end.moves());
         }
         if (claim.endsInLostEvent()) {
@@ -89,7 +86,8 @@ public record PropertyReplay(@Nullable String fault, boolean confirmed) {
 
     private static PropertyReplay ofOwn(ParsedModel parsed, Counterexample claim, List<Move> moves) {
         for (Property property : parsed.properties()) {
-            if (property.name().equals(claim.property())) {
+            if (property.name().equals(claim.property())
+                    && Objects.equals(property.configuration(), claim.judgedIn())) {
                 TraceCheck check = new TraceCheck(
                         new Interpreter(parsed.model()),
                         property.claim(),
@@ -102,7 +100,8 @@ public record PropertyReplay(@Nullable String fault, boolean confirmed) {
                 return new PropertyReplay(fault, fault == null && check.isConfirmed());
             }
         }
-        return refuted("the model has no property named " + claim.property());
+        return refuted("the model has no property named " + claim.property()
+                + (claim.judgedIn() == null ? "" : " in " + claim.judgedIn()));
     }
 
     private static PropertyReplay refuted(String fault) {

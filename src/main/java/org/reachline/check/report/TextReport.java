@@ -109,11 +109,13 @@ public final class TextReport {
                 .filter(property -> Allowance.named(property.name()).isEmpty())
                 .toList();
         if (!own.isEmpty()) {
-            TextTable table = new TextTable("Property", "Verdict", ">Value");
+            boolean anyLeast = own.stream().anyMatch(property -> property.least() != null);
+            TextTable table = new TextTable("Property", "Verdict", ">Value", anyLeast ? ">Least" : "");
             own.forEach(property -> table.add(
-                    property.name(),
+                    property.title(),
                     property.holds() ? "holds" : "FAILS",
-                    property.value() == null ? "" : Wording.number(property.value())));
+                    property.value() == null ? "" : Wording.number(property.value()),
+                    property.least() == null ? "" : Wording.number(property.least())));
             lines.add("");
             table.lines().forEach(line -> lines.add("  " + line));
         }

@@ -36,7 +36,7 @@ public final class VerdictText {
         return Wording.someLines(property.failures()
                 .sorted(Comparator.comparing(failure -> against != null && !against.isNew(Finding.of(failure))))
                 .map(failure -> AgainstText.age(against, Finding.of(failure)) + failure.location() + ": "
-                        + failure.name() + " fails: " + failure.message())
+                        + failure.title() + " fails: " + failure.message())
                 .distinct()
                 .toList());
     }
@@ -104,7 +104,7 @@ public final class VerdictText {
         List<PropertyResult> failed = result.failedProperties();
         failed.stream()
                 .limit(NAMED_PROPERTIES)
-                .forEach(property -> findings.add("PROPERTY " + property.name() + " FAILS"));
+                .forEach(property -> findings.add("PROPERTY " + property.title() + " FAILS"));
         if (failed.size() > NAMED_PROPERTIES) {
             findings.add("and " + (failed.size() - NAMED_PROPERTIES) + " more");
         }

@@ -140,6 +140,7 @@ public final class LongTraces {
                 it.name(),
                 it.holds(),
                 it.value(),
+                it.least(),
                 it.counterexample() == null ? null : change.apply(it.counterexample()),
                 it.configuration(),
                 it.subject(),

@@ -5,6 +5,7 @@ import java.util.Map;
 import org.reachline.model.Model;
 import org.reachline.model.Property;
 import org.reachline.model.language.pnml.UnreadToolData;
+import org.reachline.model.language.text.Assumption;
 import org.reachline.model.language.text.DroppedInvariant;
 import org.reachline.model.language.text.FindingRules;
 import org.reachline.model.language.text.OpenInput;
@@ -14,6 +15,7 @@ import org.reachline.model.language.text.RequiredEvent;
  * A model, with what only its text shows.
  *
  * @param bases the configuration that each extends, by name
+ * @param properties those that tasks judge. A local one comes once for each configuration that has it and does not waive it.
  */
 public record ParsedModel(
         Model model,
@@ -23,8 +25,10 @@ public record ParsedModel(
         Map<String, String> bases,
         FindingRules findingRules,
         List<Property> properties,
+List<Assumption> assumptions,
         List<UnreadToolData> unreadToolData) {
     public ParsedModel {
+        assumptions = List.copyOf(assumptions);
         openInputs = List.copyOf(openInputs);
         requiredEvents = List.copyOf(requiredEvents);
         droppedInvariants = List.copyOf(droppedInvariants);
@@ -41,6 +45,6 @@ public record ParsedModel(
     }
 
     ParsedModel(Model model, List<Property> properties, List<UnreadToolData> unreadToolData) {
-        this(model, List.of(), List.of(), List.of(), Map.of(), FindingRules.DEFAULT, properties, unreadToolData);
+        this(model, List.of(), List.of(), List.of(), Map.of(), FindingRules.DEFAULT, properties, List.of(), unreadToolData);
     }
 }

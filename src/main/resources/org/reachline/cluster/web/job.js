@@ -152,10 +152,10 @@ function properties(job, result) {
     ...propertyFailures(result).map(failed),
     ...result.properties
       .filter(({ holds }) => holds)
-      .map(({ name, value }) => [
+      .map(({ name, configuration, value, least }) => [
         rowHeading(name),
-        verdictBadge(job, { kind: "ok", words: "holds" }),
-        value === undefined ? "" : `value ${value}`,
+        verdictBadge(job, { kind: "ok", words: `holds${configuration ? ` in ${configuration}` : ""}` }),
+        [value !== undefined && `value ${value}`, least !== undefined && `least ${least}`].filter(Boolean).join(", "),
       ]),
   ];
   return table("properties", ["Property", "Verdict", ""], rows);

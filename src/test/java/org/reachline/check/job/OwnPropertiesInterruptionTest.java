@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.Collections;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 import org.reachline.check.PropertyResult;
@@ -22,7 +23,7 @@ final class OwnPropertiesInterruptionTest {
         Verdict failing =
                 new Verdict(false, null, new Verdict.Trace(0, List.of(), Verdict.Trace.NO_LOOP, Witness.Path.WHOLE));
         Supplier<List<PropertyResult>> worded =
-                () -> new OwnProperties(parsed, Collections.nCopies(3, failing), new TraceRoom()).results();
+                () -> new OwnProperties(parsed, Collections.nCopies(3, failing), new TraceRoom()).results(Set.of());
 
         assertThat(worded.get())
                 .allSatisfy(result -> assertThat(result.message()).contains("Likely cause"));

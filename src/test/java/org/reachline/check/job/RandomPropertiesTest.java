@@ -3,26 +3,33 @@ package org.reachline.check.job;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
+import com.google.common.collect.Streams;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.IntStream;
+import java.util.Set;
+import java.util.function.LongFunction;
 import org.assertj.core.groups.Tuple;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.reachline.check.Counterexample;
 import org.reachline.check.PropertyResult;
 import org.reachline.check.Result;
 import org.reachline.check.report.Playback;
 import org.reachline.check.report.PropertyReplay;
 import org.reachline.cluster.local.LocalChecker;
+import org.reachline.model.Claim;
+import org.reachline.model.ClaimScope;
 import org.reachline.model.Location;
 import org.reachline.model.Property;
 import org.reachline.model.language.ParsedModel;
+import org.reachline.model.language.text.Allowance;
 import org.reachline.model.task.CheckOptions;
 import org.reachline.model.task.Task;
-import org.reachline.property.ClaimJudge;
-import org.reachline.property.InterpretedSets;
-import org.reachline.semantics.interpreter.Interpreter;
+import org.reachline.model.task.Verdict;
+import org.reachline.property.PlainVerdicts;
+import org.reachline.testing.Models;
 import org.reachline.testing.RandomClaims;
 
 /** Holds whole checks of random properties to the verdicts on the listed graph, and replays their traces by name. */
@@ -32,11 +39,32 @@ final class RandomPropertiesTest {
     @ParameterizedTest
     @EnumSource(names = {"AUTO", "EXPLORE"})
     void eachPropertyHasItsVerdictAndATraceThatReplays(CheckOptions.Method method, @TempDir Path data) {
+        List<Counterexample> found = check(method, data, RandomClaims::task);
+
+        assertThat(found).filteredOn(one -> one.loop() != null).hasSizeGreaterThan(SEEDS / 10);
+    }
+
+    /** Local properties alone leave a model in parts, which may have several entries. */
+    @ParameterizedTest
+    @EnumSource(names = {"AUTO", "EXPLORE"})
+    void localPropertiesAreJudgedPartByPartAsOnTheWholeGraph(CheckOptions.Method method, @TempDir Path data) {
+        List<Counterexample> found = check(
+                method,
+                data,
+                seed -> RandomClaims.withLocalClaims(
+                        seed % 5 == 0 ? Task.of(Models.parse(SwitchWebs.text(seed))) : RandomClaims.task(seed), seed));
+
+        assertThat(found)
+                .filteredOn(one -> one.trace().stream().anyMatch(entry -> entry.switchName() != null))
+                .hasSizeGreaterThan(SEEDS / 5);
+    }
+
+    private static List<Counterexample> check(CheckOptions.Method method, Path data, LongFunction<Task> tasks) {
         CheckOptions options = new CheckOptions(true, method, 0, 1_000_000, false, 5_000);
-        int loops = 0;
+        List<Counterexample> found = new ArrayList<>();
         try (LocalChecker checker = new LocalChecker(data, 2, 1 << 28)) {
             for (long seed = 0; seed < SEEDS; seed++) {
-                Task task = RandomClaims.task(seed);
+                Task task = tasks.apply(seed);
                 ParsedModel parsed = withProperties(task);
                 Result result = checker.check("seed " + seed, () -> parsed, options)
                         .result()
@@ -44,42 +72,52 @@ final class RandomPropertiesTest {
 
                 assertThat(result).as("seed %d", seed).isInstanceOf(Result.Complete.class);
                 List<PropertyResult> own = ((Result.Complete) result)
-                        .properties()
-                        .reversed()
-                        .subList(0, task.claims().size())
-                        .reversed();
+                        .properties().stream()
+                                .filter(one -> Allowance.named(one.name()).isEmpty())
+                                .toList();
                 assertThat(own)
                         .as("seed %d", seed)
-                        .extracting(PropertyResult::holds, PropertyResult::value)
-                        .isEqualTo(expected(task));
+                        .extracting(
+                                PropertyResult::title,
+                                PropertyResult::holds,
+                                PropertyResult::value,
+                                PropertyResult::least)
+                        .isEqualTo(expected(task, parsed, ((Result.Complete) result).entered()));
                 Playback playback = new Playback(task.model());
                 for (PropertyResult failed :
                         own.stream().filter(property -> !property.holds()).toList()) {
                     Playback.End end = playback.play(failed.counterexample(), _ -> {});
-                    assertThat(end.fault()).as("seed %d: %s", seed, failed).isNull();
                     assertThat(PropertyReplay.of(parsed, failed.counterexample(), end))
                             .as("seed %d: %s", seed, failed)
                             .isEqualTo(new PropertyReplay(null, true));
-                    loops += failed.counterexample().loop() == null ? 0 : 1;
+                    found.add(failed.counterexample());
                 }
             }
         }
-        assertThat(loops).isGreaterThan(SEEDS / 10);
+        return found;
     }
 
     private static ParsedModel withProperties(Task task) {
-        return new ParsedModel(
-                task.model(),
-                IntStream.range(0, task.claims().size())
-                        .mapToObj(index ->
-                                new Property("p" + index, task.claims().get(index), new Location("main.tnces", 1, 1)))
-                        .toList());
+        List<Property> properties = new ArrayList<>();
+        for (Claim claim : task.claims()) {
+            int judged = claim.scope().presence().indexOf(ClaimScope.Presence.JUDGED);
+            String configuration = judged < 0
+                    ? null
+                    : task.model().configurations().get(judged).name();
+            properties.add(
+                    new Property("p" + properties.size(), claim, new Location("main.tnces", 1, 1), "", configuration));
+        }
+        return new ParsedModel(task.model(), properties);
     }
 
-    private static List<Tuple> expected(Task task) {
-        Interpreter interpreter = new Interpreter(task.model());
-        return ClaimJudge.judge(task, new InterpretedSets(interpreter, interpreter.initial())).stream()
-                .map(verdict -> tuple(verdict.holds(), verdict.value()))
-                .toList();
+    private static List<Tuple> expected(Task task, ParsedModel parsed, Set<String> entered) {
+        List<Verdict> verdicts = PlainVerdicts.of(task);
+        List<Tuple> expected = new ArrayList<>();
+        Streams.forEachPair(parsed.properties().stream(), verdicts.stream(), (property, verdict) -> {
+            if (property.configuration() == null || entered.contains(property.configuration())) {
+                expected.add(tuple(property.title(), verdict.holds(), verdict.value(), verdict.least()));
+            }
+        });
+        return expected;
     }
 }

@@ -7,6 +7,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.reachline.model.Claim;
+import org.reachline.model.Property;
 import org.reachline.model.language.diagnostic.ModelException;
 import org.reachline.testing.Models;
 
@@ -48,6 +49,24 @@ final class PropertyTextTest {
             AG live ctl                                | expected the end of the property but found 'ctl'; formulas have
             AG (ctl.idle leads to ctl.worn)            | are whole properties
             E[ctl.idle ctl.worn]                       | expected 'U'
+            ctl.go leads to ctl.reachd                 | no configuration has the place, transition or output 'ctl.reachd'; did you mean 'ctl.reached'?
+            ctl.go or ctl.worn leads to ctl.idle       | 'ctl.go' is a step, which only fits alone on a side of 'leads to'
+            ctl.idle leads to ctl.go after 2           | 'after' counts from a step
+            ctl.go leads to ctl.go within 3 after 2    | 'after' must come before 'within'
+            live ctl  fair ctl.idle                    | no configuration has the transition 'ctl.idle'
+            live ctl  rare ctl                         | no configuration has the transition 'ctl'
+            live ctl  allow ctl.p                      | say where the property is waived
+            live ctl  allow p in Fast                  | unknown built-in property or kind of warning 'p'
+            live ctl  module M { place a  property q : AG b }                      | unknown place 'b'
+            live ctl  module M { place a  property q : live a }                    | 'M' has no transition or instance 'a'
+            live ctl  module M { place a  property q : a leads to b }              | 'M' has no place, transition or output 'b'
+            live ctl  module M { place a  property q : a leads to a after 1 }      | 'after' counts from a step
+            live ctl  module M { place a  property q : a leads to a within n }     | unknown parameter or constant 'n'
+            live ctl  module M { place a  property q : EF in Fast }                | cannot have 'in'
+            live ctl  module M { place a  property q : a  property q : a }         | 'q'
+            live ctl  module M { instance c : Pusher  fair c.idle }                | 'Pusher' has no transition 'idle'
+            live ctl  configuration C extends Fast { remove property q }           | unknown inherited property 'q'
+            live ctl  configuration C extends Fast { fair ctl.go }                 | but found 'fair'
             AG ctl.idle  property p : EF ctl.idle      | 'p'
             AG ctl.idle  property deadlock : ctl.idle  | built-in finding
             """)
@@ -56,6 +75,24 @@ final class PropertyTextTest {
                 .isInstanceOf(ModelException.class)
                 .hasMessageStartingWith("main.tnces:2:")
                 .hasMessageContaining(message);
+    }
+
+    @Test
+    void aWordThatStartsAMemberIsStillAPlaceAfterAnArrow() {
+        ParsedModel parsed = ModelReader.parse(Models.sources("""
+                module M { place fair = 1, property, after  transition rare : fair -> property
+                  anytime transition back : property -> fair  transition sink : after ->
+                  fair rare  transition drain : after ->
+                  property after : rare leads to after after 1 }
+                configuration C { instance property : M }  configuration D extends C { remove property }  initial C
+                """));
+
+        assertThat(parsed.model().configurations().getFirst().transitions())
+                .extracting(transition -> transition.puts().size())
+                .containsExactly(1, 1, 0, 0);
+        assertThat(parsed.properties())
+                .extracting(Property::title)
+                .containsExactly("fair_path_exists", "property.after in C");
     }
 
     @Test

@@ -1,6 +1,7 @@
 package org.reachline.model.language.syntax;
 
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A declaration at the top level of a file. */
@@ -14,18 +15,33 @@ public sealed interface Declaration {
     /** A name for a number. */
     record Constant(Name name, Operand value) implements Declaration {}
 
-    /** Waives a built-in property or a kind of warning, in one configuration or else in all. */
+    /** Waives a property or a kind of warning, in one configuration or else in all. The name may be a whole path. */
     record Allow(Name name, @Nullable Name configuration) implements Declaration {}
 
     /** Makes a kind of warning a finding. */
     record Deny(Name name) implements Declaration {}
 
-    /** A property of the whole graph. With a response it is a {@code leads to}, whose trigger is the formula. */
+    /** A property. With a response it is a {@code leads to}, whose trigger is the formula. */
     record Property(
             Name name,
             PropertyExpression formula,
             @Nullable PropertyExpression response,
-            @Nullable Operand limit) implements Declaration {}
+            @Nullable Operand least,
+            @Nullable Operand limit)
+            implements Declaration {
+        /** Returns the paths that its formulas name, and the parameters and constants among their terms. */
+        public Stream<Operand> operands() {
+            return Stream.concat(formula.operands(), Stream.ofNullable(response).flatMap(PropertyExpression::operands));
+        }
+    }
+
+    /** {@code fair} or {@code rare}, with its transition. */
+    record Fairness(boolean rare, Reference transition) implements Declaration {
+        /** Writes it with something before the path. */
+        public String text(String prefix) {
+            return (rare ? "rare " : "fair ") + prefix + transition.text();
+        }
+    }
 
     /** A module; its parameters are its first members. */
     record ModuleType(Name name, List<Member> members) implements Declaration {}

@@ -19,7 +19,9 @@ public final class FileParser {
             "constant",
             "allow",
             "deny",
-            "property");
+            "property",
+            "fair",
+            "rare");
 
     private final Tokens tokens;
 
@@ -53,11 +55,18 @@ public final class FileParser {
                 yield change(true);
             }
             case "constant" -> constant();
-            case "allow" -> new Declaration.Allow(tokens.name(), tokens.accept("in") ? tokens.name() : null);
+            case "allow" -> allow();
+            case "fair", "rare" -> new PropertyParser(tokens).fairness(keyword);
             case "property" -> new PropertyParser(tokens).property(KEYWORDS);
             case "deny" -> new Declaration.Deny(tokens.name());
             default -> new Declaration.Setting(new Name(keyword, start), tokens.name());
         };
+    }
+
+    private Declaration allow() {
+        Reference path = new PropertyParser(tokens).path();
+        return new Declaration.Allow(
+                new Name(path.text(), path.location()), tokens.accept("in") ? tokens.name() : null);
     }
 
     private Declaration constant() {

@@ -56,6 +56,20 @@ public sealed interface Member {
     /** A formula that must always hold. */
     record Invariant(Name name, Expression formula) implements Named {}
 
+    /** A property that is judged in each configuration that has it. */
+    record LocalProperty(Declaration.Property declared) implements Named {
+        @Override
+        public Name name() {
+            return declared.name();
+        }
+    }
+
+    /** {@code fair} or {@code rare} in a module. */
+    record LocalFairness(Declaration.Fairness declared) implements Member {}
+
+    /** Drops an inherited property. */
+    record PropertyRemoval(Name property) implements Member {}
+
     /** One source joined to one target. */
     record Connection(Reference source, Reference target) implements Member {
         /** Returns a text that is equal for equal connections, wherever they are written. */

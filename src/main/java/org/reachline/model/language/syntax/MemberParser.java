@@ -7,23 +7,35 @@ import org.reachline.model.language.diagnostic.ModelException;
 /** Parses what stands between the braces of a module or configuration. */
 record MemberParser(Tokens tokens) {
     List<Member> moduleBody() {
-        return body("input", "output", "place", "transition", "anytime", "instance", "connect", "invariant", "}");
+        return body(
+                "input",
+                "output",
+                "place",
+                "transition",
+                "anytime",
+                "instance",
+                "connect",
+                "invariant",
+                "property",
+                "fair",
+                "rare",
+                "}");
     }
 
     List<Member> configurationBody() {
-        return body("instance", "connect", "remove", "disconnect", "invariant", "}");
+        return body("instance", "connect", "remove", "disconnect", "invariant", "property", "}");
     }
 
     private List<Member> body(String... keywords) {
         tokens.expect("{");
         List<Member> members = new ArrayList<>();
         for (String keyword = tokens.expect(keywords); !keyword.equals("}"); keyword = tokens.expect(keywords)) {
-            members.addAll(membersAfter(keyword));
+            members.addAll(membersAfter(keyword, List.of(keywords)));
         }
         return members;
     }
 
-    private List<Member> membersAfter(String keyword) {
+    private List<Member> membersAfter(String keyword, List<String> keywords) {
         return switch (keyword) {
             case "input" -> inputs();
             case "output" -> List.of(output());
@@ -37,14 +49,23 @@ record MemberParser(Tokens tokens) {
                 List.of(new Member.Instance(
                         nameBefore(":"), tokens.name(), tokens.parenthesized(new NumberParser(tokens)::number)));
             case "connect" -> connections();
-            case "remove" ->
-                tokens.accept("invariant")
-                        ? tokens.separated(",", () -> new Member.InvariantRemoval(tokens.name()))
-                        : tokens.separated(",", () -> new Member.Removal(tokens.name()));
+            case "remove" -> removals();
+            case "property" -> List.of(new Member.LocalProperty(new PropertyParser(tokens).property(keywords)));
+            case "fair", "rare" -> List.of(new Member.LocalFairness(new PropertyParser(tokens).fairness(keyword)));
             case "disconnect" -> List.of(new Member.Disconnection(new Member.Connection(source(), tokens.reference())));
             case "invariant" -> List.of(new Member.Invariant(nameBefore(":"), new ExpressionParser(tokens).formula()));
             default -> throw new IllegalArgumentException(keyword);
         };
+    }
+
+    private List<Member> removals() {
+        if (tokens.accept("invariant")) {
+            return tokens.separated(",", () -> new Member.InvariantRemoval(tokens.name()));
+        }
+        if (PropertyParser.atMember(tokens) && tokens.accept("property")) {
+            return tokens.separated(",", () -> new Member.PropertyRemoval(tokens.name()));
+        }
+        return tokens.separated(",", () -> new Member.Removal(tokens.name()));
     }
 
     private List<Member> inputs() {

@@ -1,6 +1,7 @@
 package org.reachline.model.language.syntax;
 
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -39,6 +40,20 @@ public sealed interface PropertyExpression {
         }
     }
 
+    /** Returns the path that it consists of, if it is nothing more. */
+    default Optional<Reference> lonePath() {
+        return this instanceof Atom(Expression.Marked(Reference path)) ? Optional.of(path) : Optional.empty();
+    }
+
+    default Stream<Operand> operands() {
+        return switch (this) {
+            case Atom(Expression test) -> test.operands();
+            case In _ -> Stream.of();
+            case Live(Reference path) -> Stream.of(path);
+            case Applied applied -> applied.parts().stream().flatMap(PropertyExpression::operands);
+        };
+    }
+
     /** A path alone, or a comparison. */
     record Atom(Expression test) implements PropertyExpression {}
 
@@ -49,5 +64,5 @@ public sealed interface PropertyExpression {
     record Live(Reference path) implements PropertyExpression {}
 
     /** An operator with its operands. */
-    record Applied(Operator operator, List<PropertyExpression> operands) implements PropertyExpression {}
+    record Applied(Operator operator, List<PropertyExpression> parts) implements PropertyExpression {}
 }

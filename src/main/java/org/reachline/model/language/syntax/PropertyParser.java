@@ -3,6 +3,7 @@ package org.reachline.model.language.syntax;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import org.reachline.model.language.diagnostic.Limit;
 import org.reachline.model.language.diagnostic.ModelException;
 import org.reachline.model.language.syntax.PropertyExpression.Applied;
@@ -50,16 +51,39 @@ public final class PropertyParser {
         Name name = tokens.name();
         tokens.expect(":");
         if (acceptPrefix("live")) {
-            return new Declaration.Property(
-                    name, new PropertyExpression.Live(new Reference(tokens.separated(".", tokens::name))), null, null);
+            return new Declaration.Property(name, new PropertyExpression.Live(path()), null, null, null);
         }
         PropertyExpression formula = implication(0);
         if (!tokens.accept("leads")) {
-            return new Declaration.Property(name, formula, null, null);
+            return new Declaration.Property(name, formula, null, null, null);
         }
         tokens.expect("to");
-        return new Declaration.Property(
-                name, formula, implication(0), tokens.accept("within") ? new NumberParser(tokens).number() : null);
+        Declaration.Property property =
+                new Declaration.Property(name, formula, implication(0), bound("after"), bound("within"));
+        if (property.least() == null && tokens.at("after")) {
+            throw new ModelException(tokens.location(), "'after' must come before 'within'");
+        }
+        return property;
+    }
+
+    private @Nullable Operand bound(String word) {
+        return tokens.accept(word) ? new NumberParser(tokens).number() : null;
+    }
+
+    /** Reads what follows the word {@code fair} or {@code rare}. */
+    Declaration.Fairness fairness(String word) {
+        return new Declaration.Fairness(word.equals("rare"), path());
+    }
+
+    Reference path() {
+        return new Reference(tokens.separated(".", tokens::name));
+    }
+
+    /** Whether a word that is not reserved starts a member of a block, and is not the name that ends the one before. */
+    static boolean atMember(Tokens tokens) {
+        return (tokens.at("property") || tokens.at("fair") || tokens.at("rare"))
+                && tokens.following().kind() == Token.Kind.NAME
+                && !tokens.following().is("anytime");
     }
 
     private PropertyExpression implication(int depth) {

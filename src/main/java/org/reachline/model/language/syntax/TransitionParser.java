@@ -36,7 +36,9 @@ record TransitionParser(Tokens tokens) {
     }
 
     private List<Member.Arc> arcs(boolean timed) {
-        boolean any = tokens.at(Token.Kind.NAME) || tokens.at(Token.Kind.NUMBER) || tokens.at("(");
+        boolean any = (tokens.at(Token.Kind.NAME) && !PropertyParser.atMember(tokens))
+                || tokens.at(Token.Kind.NUMBER)
+                || tokens.at("(");
         return any ? tokens.separated("+", () -> arc(timed)) : List.of();
     }
 

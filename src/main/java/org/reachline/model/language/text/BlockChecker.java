@@ -35,6 +35,7 @@ final class BlockChecker {
         block.transitions.values().forEach(this::transition);
         block.outputs.values().forEach(this::output);
         block.invariants.values().forEach(invariant -> resolver.formula(invariant.formula()));
+        new PropertyChecker(resolver).check();
         connections();
     }
 

@@ -49,6 +49,7 @@ public record Definitions(Map<Title, Definition> blocks, Definition outside, Mod
                 case Declaration.Deny(Name name) -> outside.put("deny " + name.text(), "");
                 case Declaration.Property property ->
                     outside.put("property " + property.name().text(), " : " + text.property(property));
+                case Declaration.Fairness line -> outside.put(line.text(""), "");
                 case Declaration.Import _ -> {}
             }
         }

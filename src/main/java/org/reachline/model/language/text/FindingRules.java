@@ -1,10 +1,14 @@
 package org.reachline.model.language.text;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.collect.ImmutableSetMultimap;
 import com.google.common.collect.Sets;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
+import org.reachline.model.language.diagnostic.ModelException;
 import org.reachline.model.language.syntax.Declaration;
 import org.reachline.model.language.syntax.Name;
 
@@ -18,6 +22,8 @@ public record FindingRules(
         Set<Allowance> waived, ImmutableSetMultimap<Allowance, String> waivedIn, Set<Allowance> denied) {
     public static final FindingRules DEFAULT = new FindingRules(Set.of(), ImmutableSetMultimap.of(), Set.of());
 
+    private static final String BUILT_IN = "built-in property or kind of warning";
+
     static FindingRules of(
             List<Declaration.Allow> allows,
             List<Declaration.Deny> denials,
@@ -25,8 +31,16 @@ public record FindingRules(
         Set<Allowance> waived = EnumSet.noneOf(Allowance.class);
         ImmutableSetMultimap.Builder<Allowance, String> waivedIn = ImmutableSetMultimap.builder();
         for (Declaration.Allow allow : allows) {
-            Allowance what =
-                    oneOf(EnumSet.allOf(Allowance.class), allow.name(), "built-in property or kind of warning");
+            if (waivesProperty(allow)) {
+                var _ = configurations.get(requireNonNull(allow.configuration()));
+                continue;
+            }
+            if (allow.name().text().contains(".")) {
+                throw allow.name()
+                        .error("say where the property is waived: 'allow %s in CONFIGURATION'"
+                                .formatted(allow.name().text()));
+            }
+            Allowance what = oneOf(EnumSet.allOf(Allowance.class), allow.name(), BUILT_IN);
             if (allow.configuration() != null) {
                 waivedIn.put(
                         what, configurations.get(allow.configuration()).name().text());
@@ -45,6 +59,23 @@ public record FindingRules(
             denied.add(kind);
         }
         return new FindingRules(Sets.immutableEnumSet(waived), waivedIn.build(), Sets.immutableEnumSet(denied));
+    }
+
+    /** Whether it can only mean a property of a module or configuration. */
+    static boolean waivesProperty(Declaration.Allow allow) {
+        return allow.configuration() != null
+                && Allowance.named(allow.name().text()).isEmpty();
+    }
+
+    /** Returns the error for such a line whose configuration has only these properties. */
+    static ModelException unknown(Declaration.Allow allow, Set<String> properties) {
+        return allow.name()
+                .unknown(
+                        properties.isEmpty() ? BUILT_IN : "property of the configuration, " + BUILT_IN,
+                        Stream.concat(
+                                        properties.stream(),
+                                        Stream.of(Allowance.values()).map(Allowance::word))
+                                .toList());
     }
 
     /** Whether it is waived in the whole model. */

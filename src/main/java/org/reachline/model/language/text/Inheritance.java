@@ -1,5 +1,6 @@
 package org.reachline.model.language.text;
 
+import com.google.common.collect.Streams;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.LinkedHashMap;
@@ -8,6 +9,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -16,6 +18,8 @@ import org.reachline.model.language.diagnostic.LimitedTotal;
 import org.reachline.model.language.syntax.Declaration;
 import org.reachline.model.language.syntax.Member;
 import org.reachline.model.language.syntax.Name;
+import org.reachline.model.language.syntax.Operand;
+import org.reachline.model.language.syntax.PropertyExpression;
 import org.reachline.model.language.syntax.Reference;
 
 /** Resolves {@code extends}, so that each configuration's block holds all its members. Use once. */
@@ -67,9 +71,10 @@ final class Inheritance {
     }
 
     private static MemberBlock withoutBase(MemberBlock own) {
-        Optional<Name> removed = Stream.concat(
+        Optional<Name> removed = Streams.concat(
                         own.removals.values().stream().map(Member.Removal::instance),
-                        own.removedInvariants.values().stream())
+                        own.removedInvariants.values().stream(),
+                        own.removedProperties.values().stream())
                 .findFirst();
         if (removed.isPresent()) {
             throw removed.get().error("'remove' needs a configuration that 'extends' another");
@@ -91,15 +96,23 @@ final class Inheritance {
                 throw removal.instance().unknown("inherited instance", base.instances.names());
             }
         }
-        for (Name invariant : own.removedInvariants.values()) {
-            if (!base.invariants.has(invariant)) {
-                throw invariant.unknown("inherited invariant", base.invariants.names());
-            }
-        }
         Predicate<Reference> removed = port -> own.removals.has(port.first());
         List<Member> members = new ArrayList<>();
         members.addAll(replacing(base.instances, own.instances, instance -> own.removals.has(instance.name())));
-        members.addAll(replacing(base.invariants, own.invariants, invariant -> drops(own, invariant)));
+        members.addAll(inherit(
+                "invariant",
+                base.invariants,
+                own.invariants,
+                own.removedInvariants,
+                own,
+                invariant -> invariant.formula().operands()));
+        members.addAll(inherit(
+                "property",
+                base.properties,
+                own.properties,
+                own.removedProperties,
+                own,
+                property -> property.declared().operands()));
         for (Member.Connection connection : stillConnected(base, own)) {
             if (!removed.test(connection.source()) && !removed.test(connection.target())) {
                 members.add(connection);
@@ -109,24 +122,41 @@ final class Inheritance {
         return new MemberBlock(own.name, members, constants);
     }
 
-    /** Tells whether an inherited invariant is removed, and notes it if that may be an oversight. */
-    private boolean drops(MemberBlock own, Member.Invariant invariant) {
-        if (own.removedInvariants.has(invariant.name())) {
-            return true;
+    /** Returns the invariants or the properties of a configuration, and notes each whose loss may be an oversight. */
+    private <T extends Member.Named> Collection<T> inherit(
+            String keyword,
+            Namespace<T> inherited,
+            Namespace<T> stated,
+            Namespace<Name> removedByName,
+            MemberBlock own,
+            Function<T, Stream<? extends Operand>> operands) {
+        for (Name name : removedByName.values()) {
+            if (!inherited.has(name)) {
+                throw name.unknown("inherited " + keyword, inherited.names());
+            }
         }
-        List<Name> instances = invariant
-                .formula()
-                .operands()
-                .filter(operand -> operand instanceof Reference path && !path.isLocal())
-                .map(path -> ((Reference) path).first())
-                .toList();
-        List<Name> removed = instances.stream().filter(own.removals::has).toList();
-        if (!removed.isEmpty() && removed.size() < instances.size() && !own.invariants.has(invariant.name())) {
-            Name instance = own.removals.get(removed.getFirst()).instance();
-            droppedInvariants.add(new DroppedInvariant(
-                    own.name.text(), invariant.name().text(), instance.text(), instance.location()));
-        }
-        return !removed.isEmpty();
+        return replacing(inherited, stated, rule -> {
+            if (removedByName.has(rule.name())) {
+                return true;
+            }
+            // A lone name is a constant, but after 'live', where it is an instance.
+            List<Name> instances = operands.apply(rule)
+                    .filter(operand -> operand instanceof Reference path && (!path.isLocal() || isLive(rule)))
+                    .map(path -> ((Reference) path).first())
+                    .toList();
+            List<Name> removed = instances.stream().filter(own.removals::has).toList();
+            if (!removed.isEmpty() && removed.size() < instances.size() && !stated.has(rule.name())) {
+                Name instance = own.removals.get(removed.getFirst()).instance();
+                droppedInvariants.add(new DroppedInvariant(
+                        own.name.text(), keyword, rule.name().text(), instance.text(), instance.location()));
+            }
+            return !removed.isEmpty();
+        });
+    }
+
+    private static boolean isLive(Member rule) {
+        return rule instanceof Member.LocalProperty property
+                && property.declared().formula() instanceof PropertyExpression.Live;
     }
 
     private static Collection<Member.Connection> stillConnected(MemberBlock base, MemberBlock own) {

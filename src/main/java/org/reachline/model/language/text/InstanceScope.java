@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.reachline.model.language.diagnostic.LimitedTotal;
 import org.reachline.model.language.syntax.Member;
 import org.reachline.model.language.syntax.Name;
@@ -41,7 +42,9 @@ final class InstanceScope {
             int firstTransition,
             LimitedTotal budget) {
         budget.spend(
-                (1L + block.locals.size() + block.invariants.size()) * MemberBlock.elementsIn(prefix), name.location());
+                (1L + block.locals.size() + block.invariants.size() + block.properties.size() + block.fairness.size())
+                        * MemberBlock.elementsIn(prefix),
+                name.location());
         this.block = block;
         this.name = name;
         this.prefix = prefix;
@@ -105,6 +108,18 @@ final class InstanceScope {
             scope = scope.child(instance);
         }
         return Optional.of(scope);
+    }
+
+    /** Returns the transition at a checked path, or all those of the instance there. */
+    List<Integer> transitionsAt(Reference path) {
+        InstanceScope owner = owner(path).orElseThrow();
+        if (owner.block.transitions.has(path.last())) {
+            return List.of(owner.transition(path.last()));
+        }
+        InstanceScope instance = owner.child(path.last());
+        return IntStream.range(instance.firstTransition, instance.endTransition)
+                .boxed()
+                .toList();
     }
 
     int transition(Name transition) {

@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.reachline.model.language.syntax.Arithmetic;
+import org.reachline.model.language.syntax.Declaration;
 import org.reachline.model.language.syntax.Member;
 import org.reachline.model.language.syntax.Member.Connection;
 import org.reachline.model.language.syntax.Name;
@@ -26,6 +27,9 @@ final class MemberBlock {
     final Namespace<Member.Transition> transitions = new Namespace<>("transition");
     final Namespace<Member.Instance> instances = new Namespace<>("instance");
     final Namespace<Member.Invariant> invariants = new Namespace<>("invariant");
+    final Namespace<Member.LocalProperty> properties = new Namespace<>("property");
+    final List<Declaration.Fairness> fairness = new ArrayList<>();
+    final Namespace<Name> removedProperties = new Namespace<>("removal");
     final Namespace<Member.Removal> removals = new Namespace<>("removal");
     final Namespace<Name> removedInvariants = new Namespace<>("removal");
     final List<Connection> disconnections = new ArrayList<>();
@@ -48,6 +52,9 @@ final class MemberBlock {
                 case Member.Instance instance -> declareLocal(instances, instance);
                 case Member.Output output -> outputs.declare(output.name(), output);
                 case Member.Invariant invariant -> invariants.declare(invariant.name(), invariant);
+                case Member.LocalProperty property -> properties.declare(property.name(), property);
+                case Member.LocalFairness(Declaration.Fairness line) -> fairness.add(line);
+                case Member.PropertyRemoval(Name property) -> removedProperties.declare(property, property);
                 case Member.Removal removal -> removals.declare(removal.instance(), removal);
                 case Member.InvariantRemoval(Name invariant) -> removedInvariants.declare(invariant, invariant);
                 case Member.Disconnection disconnection -> disconnections.add(disconnection.connection());
@@ -72,6 +79,16 @@ final class MemberBlock {
                 : Constants.evaluate(
                         number,
                         term -> parameters.has(term) ? arguments.get(parameters.indexOf(term)) : constants.value(term));
+    }
+
+    /** Whether a name means a transition or an event output. A place comes first, and an output last. */
+    boolean hasStep(Name step) {
+        return !places.has(step) && (transitions.has(step) || (outputs.has(step) && !hasConditionOutput(step)));
+    }
+
+    /** Returns a writer of its members, which puts some values for their parameters. */
+    MemberText text(Map<String, String> values) {
+        return new MemberText(List.copyOf(locals.values()), constants, values);
     }
 
     List<Integer> values(List<Operand> numbers, List<Integer> arguments) {
@@ -111,7 +128,12 @@ final class MemberBlock {
         for (Member.Invariant invariant : invariants.values()) {
             elements += invariant.formula().operands().count();
         }
-        for (Set<String> names : List.of(locals.names(), invariants.names(), connections.keySet())) {
+        for (Member.LocalProperty property : properties.values()) {
+            elements += 1 + property.declared().operands().count();
+        }
+        elements += fairness.size();
+        for (Set<String> names :
+                List.of(locals.names(), invariants.names(), properties.names(), connections.keySet())) {
             for (String text : names) {
                 elements += elementsIn(text);
             }

@@ -68,6 +68,11 @@ final class MemberText {
                                                 .collect(joining(", ", "(", ")"))));
             case Member.Invariant invariant ->
                 Map.entry("invariant " + invariant.name().text(), " : " + formula(invariant.formula()));
+            case Member.LocalProperty(Declaration.Property property) ->
+                Map.entry("property " + property.name().text(), " : " + property(property));
+            case Member.LocalFairness(Declaration.Fairness line) ->
+                Map.entry((line.rare() ? "rare " : "fair ") + path(line.transition()), "");
+            case Member.PropertyRemoval(Name property) -> Map.entry("remove property " + property.text(), "");
             case Member.Connection connection -> Map.entry("connect " + connection.text(), "");
             case Member.Disconnection(Member.Connection connection) -> Map.entry("disconnect " + connection.text(), "");
             case Member.Removal(Name instance) -> Map.entry("remove " + instance.text(), "");
@@ -89,20 +94,26 @@ final class MemberText {
     }
 
     String property(Declaration.Property property) {
-        PropertyExpression response = property.response();
+        Operand least = property.least();
         Operand limit = property.limit();
-        return formula(property.formula())
-                + (response == null ? "" : " leads to " + formula(response))
+        return formulas(property)
+                + (least == null ? "" : " after " + number(least))
                 + (limit == null ? "" : " within " + number(limit));
+    }
+
+    /** Writes a property without its bounds. */
+    String formulas(Declaration.Property property) {
+        PropertyExpression response = property.response();
+        return formula(property.formula()) + (response == null ? "" : " leads to " + formula(response));
     }
 
     private String formula(PropertyExpression formula) {
         return switch (formula) {
             case PropertyExpression.Atom(Expression test) -> formula(test);
             case PropertyExpression.In(Name configuration) -> "in " + configuration.text();
-            case PropertyExpression.Live(Reference path) -> "live " + path.text();
+            case PropertyExpression.Live(Reference path) -> "live " + path(path);
             case PropertyExpression.Applied applied ->
-                applied.operator().spell(applied.operands().stream().map(this::formula));
+                applied.operator().spell(applied.parts().stream().map(this::formula));
         };
     }
 

@@ -1,11 +1,14 @@
 package org.reachline.model.language.text;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.reachline.model.ClaimScope;
 import org.reachline.model.Configuration;
 import org.reachline.model.Location;
 import org.reachline.model.Model;
@@ -29,6 +32,8 @@ public final class ModelBuilder {
     private final Inheritance inheritance = new Inheritance(constants);
     private final List<Declaration.Allow> allows = new ArrayList<>();
     private final List<Declaration.Deny> denials = new ArrayList<>();
+    private final List<Declaration.Fairness> fairness = new ArrayList<>();
+    private final List<Assumption> assumptions = new ArrayList<>();
     private final List<OpenInput> openInputs = new ArrayList<>();
 
     /** For each configuration. */
@@ -49,6 +54,7 @@ public final class ModelBuilder {
             case Declaration.Allow allow -> allows.add(allow);
             case Declaration.Deny deny -> denials.add(deny);
             case Declaration.Property property -> properties.declare(property.name(), property);
+            case Declaration.Fairness line -> fairness.add(line);
             case Declaration.Import _ -> {} // The caller adds the imported file's declarations.
         }
     }
@@ -78,11 +84,27 @@ public final class ModelBuilder {
         return new Model(nets, changes, rules, settings.initial(blocks));
     }
 
-    /** Returns the model's own properties, or if there is a query, only that. */
+    /** Returns the properties that tasks judge: {@code fair_path_exists} and the model's own, or if there is a query, only that. */
     public List<Property> properties(Model model, @Nullable String query) {
         PropertyResolver resolver = new PropertyResolver(model, constants, wirings);
-        List<Property> own = properties.values().stream().map(resolver::resolve).toList();
-        return query == null ? own : List.of(resolver.query(query));
+        FairnessResolver lines = new FairnessResolver(model, wirings, fairness, resolver);
+        ClaimScope scope = lines.scope();
+        List<Property> all = new ArrayList<>();
+        lines.fairPathExists(findingRules()).ifPresent(all::add);
+        properties.values().forEach(declared -> all.add(resolver.resolve(declared, scope)));
+        List<Declaration.Allow> waivers =
+                allows.stream().filter(FindingRules::waivesProperty).toList();
+        all.addAll(new LocalProperties(model, wirings, waivers).resolve(scope));
+        assumptions.addAll(lines.assumptions());
+        waivers.forEach(waiver -> assumptions.add(new Assumption(
+                "allow " + waiver.name().text(),
+                requireNonNull(waiver.configuration()).text())));
+        return query == null ? all : List.of(resolver.query(query));
+    }
+
+    /** They are known once the {@link #properties} are. */
+    public List<Assumption> assumptions() {
+        return assumptions;
     }
 
     public List<OpenInput> openInputs() {

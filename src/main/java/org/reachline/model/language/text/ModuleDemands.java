@@ -9,6 +9,7 @@ import java.util.Map;
 import org.reachline.model.language.diagnostic.Limit;
 import org.reachline.model.language.diagnostic.LimitedTotal;
 import org.reachline.model.language.syntax.Member;
+import org.reachline.model.language.syntax.Name;
 
 /** Tells from a valid model's text what a module demands of each of its instances, whether or not it has any. */
 public final class ModuleDemands {
@@ -16,7 +17,7 @@ public final class ModuleDemands {
     private final Constants constants;
 
     /**
-     * One invariant of a module, or of an instance inside it.
+     * One invariant or property of a module, or of an instance inside it.
      *
      * @param title such as {@code invariant press.safe}
      * @param meaning is equal if the same is said of the same names, whatever the title
@@ -45,10 +46,12 @@ public final class ModuleDemands {
                 (parameter, value) -> values.put(parameter.name().text(), value));
         MemberText text = new MemberText(members, constants, values);
         for (Member member : members) {
-            if (member instanceof Member.Invariant invariant) {
-                String meaning = path + text.of(member).getValue();
-                size.spend(1 + MemberBlock.elementsIn(meaning), invariant.name().location());
-                demands.add(new Demand("invariant " + path + invariant.name().text(), meaning));
+            if (member instanceof Member.Invariant || member instanceof Member.LocalProperty) {
+                Name name = ((Member.Named) member).name();
+                String kind = member instanceof Member.Invariant ? "invariant " : "property ";
+                String meaning = kind + path + text.of(member).getValue();
+                size.spend(1 + MemberBlock.elementsIn(meaning), name.location());
+                demands.add(new Demand(kind + path + name.text(), meaning));
             } else if (member instanceof Member.Input input && input.required()) {
                 String title = "required event " + path + input.name().text();
                 size.spend(1 + MemberBlock.elementsIn(title), input.name().location());

@@ -14,6 +14,7 @@ import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.reachline.model.Claim;
+import org.reachline.model.ClaimScope;
 import org.reachline.model.Configuration;
 import org.reachline.model.Formula;
 import org.reachline.model.Instance;
@@ -30,13 +31,11 @@ import org.reachline.model.language.syntax.Declaration;
 import org.reachline.model.language.syntax.Expression;
 import org.reachline.model.language.syntax.Name;
 import org.reachline.model.language.syntax.Operand;
-import org.reachline.model.language.syntax.PropertyExpression;
-import org.reachline.model.language.syntax.PropertyExpression.Operator;
 import org.reachline.model.language.syntax.PropertyParser;
 import org.reachline.model.language.syntax.Reference;
 
-/** Resolves the names in properties and queries, in every configuration of a flat model. Not thread-safe. */
-public final class PropertyResolver {
+/** Resolves the names in queries and in the properties of the top level, in every configuration of a flat model. Not thread-safe. */
+public final class PropertyResolver implements PropertyNames {
     private static final int AMBIGUOUS = -1;
 
     private final List<Configuration> configurations;
@@ -70,25 +69,21 @@ public final class PropertyResolver {
                 new Location(Property.QUERY, 1, 1));
     }
 
-    Property resolve(Declaration.Property declared) {
-        StateFormula formula = resolve(declared.formula());
-        PropertyExpression response = declared.response();
-        Operand limit = declared.limit();
-        Claim claim = response == null
-                ? new Claim.Holds(formula)
-                : new Claim.LeadsTo(
-                        formula,
-                        resolve(response),
-                        limit == null ? Claim.LeadsTo.NO_LIMIT : Constants.evaluate(limit, this::constant));
+    Property resolve(Declaration.Property declared, ClaimScope fairness) {
+        Claim claim = sides(declared).claim(declared, number -> Constants.evaluate(number, this::constant), fairness);
         return ownProperty(declared.name(), claim, new MemberText(List.of(), constants, Map.of()).property(declared));
     }
 
     /** Throws {@link ModelException} if the name is that of a built-in property or a kind of warning. */
     public static Property ownProperty(Name name, Claim claim, String spelling) {
+        requireOwnName(name);
+        return new Property(name.text(), claim, name.location(), spelling, null);
+    }
+
+    static void requireOwnName(Name name) {
         if (Allowance.named(name.text()).isPresent()) {
             throw name.error(name + " is the name of a built-in finding; give the property another");
         }
-        return new Property(name.text(), claim, name.location(), spelling);
     }
 
     private int constant(Name name) {
@@ -98,36 +93,57 @@ public final class PropertyResolver {
         return constants.value(name);
     }
 
-    private StateFormula resolve(PropertyExpression expression) {
-        return switch (expression) {
-            case PropertyExpression.Atom(Expression test) -> atom(test);
-            case PropertyExpression.In(Name name) -> in(name);
-            case PropertyExpression.Live(Reference path) ->
-                StateFormula.allGlobally(StateFormula.existsFinally(fires(path)));
-            case PropertyExpression.Applied(Operator operator, List<PropertyExpression> operands) ->
-                apply(operator, operands.stream().map(this::resolve).toList());
-        };
+    @Override
+    public StateFormula live(Reference path) {
+        return StateFormula.allGlobally(StateFormula.existsFinally(fires(path)));
     }
 
-    private static StateFormula apply(Operator operator, List<StateFormula> operands) {
-        return switch (operator) {
-            case DEADLOCK -> new StateFormula.Deadlock();
-            case NOT -> StateFormula.not(operands.getFirst());
-            case AND -> StateFormula.and(operands);
-            case OR -> StateFormula.or(operands);
-            case IMPLIES -> StateFormula.or(List.of(StateFormula.not(operands.getFirst()), operands.getLast()));
-            case EX -> new StateFormula.ExistsNext(operands.getFirst());
-            case AX -> StateFormula.allNext(operands.getFirst());
-            case EF -> StateFormula.existsFinally(operands.getFirst());
-            case AF -> StateFormula.allFinally(operands.getFirst());
-            case EG -> StateFormula.existsGlobally(operands.getFirst());
-            case AG -> StateFormula.allGlobally(operands.getFirst());
-            case EU -> new StateFormula.ExistsUntil(operands.getFirst(), operands.getLast());
-            case AU -> new StateFormula.AllUntil(operands.getFirst(), operands.getLast());
-        };
+    /** A place of any configuration comes first. */
+    @Override
+    public Optional<StateFormula.Fires> steps(Reference path) {
+        if (places.get().stream().anyMatch(own -> own.containsKey(path.text()))) {
+            return Optional.empty();
+        }
+        budget.spend(configurations.size(), path.location());
+        List<Optional<List<Integer>>> found = signals.stream()
+                .map(wiring -> wiring.steps(wiring.root(), path))
+                .toList();
+        if (found.stream().anyMatch(Optional::isPresent)) {
+            return Optional.of(new StateFormula.Fires(
+                    found.stream().map(own -> own.orElse(List.of())).toList()));
+        }
+        if (signals.stream().allMatch(wiring -> wiring.output(path).isEmpty())) {
+            throw unknown(path, "place, transition or output", Stream.concat(placeNames(), transitionNames()));
+        }
+        return Optional.empty();
     }
 
-    private StateFormula in(Name name) {
+    /** Returns the transition that has this path, in each configuration. */
+    StateFormula.Fires transition(Reference path) {
+        budget.spend(configurations.size(), path.location());
+        StateFormula.Fires found = new StateFormula.Fires(signals.stream()
+                .map(wiring -> wiring.root().owner(path).filter(owner -> owner.block.transitions.has(path.last())))
+                .map(owner -> owner.map(scope -> scope.transition(path.last())).stream()
+                        .toList())
+                .toList());
+        if (found.isEmpty()) {
+            throw unknown(path, "transition", transitionNames());
+        }
+        return found;
+    }
+
+    private Stream<String> placeNames() {
+        return places.get().stream().flatMap(own -> own.keySet().stream());
+    }
+
+    private Stream<String> transitionNames() {
+        return configurations.stream()
+                .flatMap(net -> net.transitions().stream())
+                .map(Transition::name);
+    }
+
+    @Override
+    public StateFormula in(Name name) {
         budget.spend(configurations.size(), name.location());
         List<String> names = Lists.transform(configurations, Configuration::name);
         if (!names.contains(name.text())) {
@@ -138,7 +154,8 @@ public final class PropertyResolver {
                 .toList());
     }
 
-    private StateFormula atom(Expression test) {
+    @Override
+    public StateFormula atom(Expression test) {
         test.operands().forEach(operand -> {
             budget.spend(configurations.size(), operand.location());
             if (operand instanceof Reference path
@@ -154,7 +171,13 @@ public final class PropertyResolver {
                             .error("only places can be added and compared, and '" + path.text()
                                     + "' is a condition output");
                 }
-                throw unknown(path, "place", places.get().stream().flatMap(own -> own.keySet().stream()));
+                if (signals.stream()
+                        .anyMatch(wiring -> wiring.steps(wiring.root(), path).isPresent())) {
+                    throw path.first()
+                            .error("'%s' is a step, which only fits alone on a side of 'leads to'"
+                                    .formatted(path.text()));
+                }
+                throw unknown(path, "place", placeNames());
             }
         });
         return new StateFormula.Marking(IntStream.range(0, configurations.size())
@@ -204,10 +227,7 @@ public final class PropertyResolver {
             budget.spend(1 + fired.getLast().size() + net.transitions().size() / 64, path.location());
         }
         if (fired.stream().allMatch(List::isEmpty) && instances().noneMatch(path.text()::equals)) {
-            Stream<String> transitions = configurations.stream()
-                    .flatMap(net -> net.transitions().stream())
-                    .map(Transition::name);
-            throw unknown(path, "transition or instance", Stream.concat(instances(), transitions));
+            throw unknown(path, "transition or instance", Stream.concat(instances(), transitionNames()));
         }
         return new StateFormula.Fires(fired);
     }

@@ -56,6 +56,21 @@ final class Signals {
         return found;
     }
 
+    InstanceScope root() {
+        return root;
+    }
+
+    /** Returns the transitions behind a path from a scope, if it means a transition or an event output. */
+    Optional<List<Integer>> steps(InstanceScope scope, Reference path) {
+        Optional<List<Integer>> found = scope.owner(path)
+                .filter(owner -> owner.block.hasStep(path.last()))
+                .map(owner -> owner.block.transitions.has(path.last())
+                        ? List.of(owner.transition(path.last()))
+                        : drivers.get(new Port(owner, path.last().text(), false)));
+        budget.spend(found.map(List::size).orElse(0), path.location());
+        return found;
+    }
+
     /** Returns a guard or an output's value, with the value of each signal that it reads put in. */
     TokenCondition condition(InstanceScope scope, Member.Condition written) {
         TokenCondition condition = substitute(scope, written);

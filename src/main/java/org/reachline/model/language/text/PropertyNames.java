@@ -1,0 +1,101 @@
+package org.reachline.model.language.text;
+
+import java.util.List;
+import java.util.Optional;
+import java.util.function.ToIntFunction;
+import org.jspecify.annotations.Nullable;
+import org.reachline.model.Claim;
+import org.reachline.model.ClaimScope;
+import org.reachline.model.StateFormula;
+import org.reachline.model.language.diagnostic.ModelException;
+import org.reachline.model.language.syntax.Declaration;
+import org.reachline.model.language.syntax.Expression;
+import org.reachline.model.language.syntax.Name;
+import org.reachline.model.language.syntax.Operand;
+import org.reachline.model.language.syntax.PropertyExpression;
+import org.reachline.model.language.syntax.PropertyExpression.Operator;
+import org.reachline.model.language.syntax.Reference;
+
+/** What the names in a property mean where it stands, and the claim that it makes of them. */
+interface PropertyNames {
+    StateFormula atom(Expression test);
+
+    StateFormula in(Name configuration);
+
+    StateFormula live(Reference path);
+
+    /** Returns the transitions behind a path that is a whole side of a {@code leads to}, unless it speaks of states. */
+    Optional<StateFormula.Fires> steps(Reference path);
+
+    /**
+     * The formulas of a property.
+     *
+     * @param response null unless it is a {@code leads to}
+     */
+    record Sides(StateFormula first, @Nullable StateFormula response) {
+        /** Fairness is left out of a claim that it has no bearing on, so that it does not change the claim's key. */
+        Claim claim(Declaration.Property declared, ToIntFunction<Operand> numbers, ClaimScope scope) {
+            if (response == null) {
+                boolean bears = first.parts().anyMatch(StateFormula.AllUntil.class::isInstance);
+                return new Claim.Holds(first, bears ? scope : scope.withoutFairness());
+            }
+            requireStepBeforeLeast(declared, first instanceof StateFormula.Fires);
+            Operand least = declared.least();
+            Operand limit = declared.limit();
+            return new Claim.LeadsTo(
+                    first,
+                    response,
+                    least == null ? Claim.LeadsTo.NO_LEAST : numbers.applyAsInt(least),
+                    limit == null ? Claim.LeadsTo.NO_LIMIT : numbers.applyAsInt(limit),
+                    scope);
+        }
+    }
+
+    static void requireStepBeforeLeast(Declaration.Property declared, boolean beginsWithStep) {
+        Operand least = declared.least();
+        if (least != null && !beginsWithStep) {
+            throw new ModelException(
+                    least.location(),
+                    "'after' counts from a step, so a transition or an event output must stand before 'leads to'");
+        }
+    }
+
+    default Sides sides(Declaration.Property declared) {
+        PropertyExpression response = declared.response();
+        return response == null
+                ? new Sides(resolve(declared.formula()), null)
+                : new Sides(side(declared.formula()), side(response));
+    }
+
+    private StateFormula side(PropertyExpression side) {
+        return side.lonePath().<StateFormula>flatMap(this::steps).orElseGet(() -> resolve(side));
+    }
+
+    default StateFormula resolve(PropertyExpression expression) {
+        return switch (expression) {
+            case PropertyExpression.Atom(Expression test) -> atom(test);
+            case PropertyExpression.In(Name name) -> in(name);
+            case PropertyExpression.Live(Reference path) -> live(path);
+            case PropertyExpression.Applied(Operator operator, List<PropertyExpression> operands) ->
+                apply(operator, operands.stream().map(this::resolve).toList());
+        };
+    }
+
+    private static StateFormula apply(Operator operator, List<StateFormula> operands) {
+        return switch (operator) {
+            case DEADLOCK -> new StateFormula.Deadlock();
+            case NOT -> StateFormula.not(operands.getFirst());
+            case AND -> StateFormula.and(operands);
+            case OR -> StateFormula.or(operands);
+            case IMPLIES -> StateFormula.or(List.of(StateFormula.not(operands.getFirst()), operands.getLast()));
+            case EX -> new StateFormula.ExistsNext(operands.getFirst());
+            case AX -> StateFormula.allNext(operands.getFirst());
+            case EF -> StateFormula.existsFinally(operands.getFirst());
+            case AF -> StateFormula.allFinally(operands.getFirst());
+            case EG -> StateFormula.existsGlobally(operands.getFirst());
+            case AG -> StateFormula.allGlobally(operands.getFirst());
+            case EU -> new StateFormula.ExistsUntil(operands.getFirst(), operands.getLast());
+            case AU -> new StateFormula.AllUntil(operands.getFirst(), operands.getLast());
+        };
+    }
+}

@@ -180,7 +180,8 @@ public final class ModelReader {
                 builder.bases(),
                 builder.findingRules(),
                 builder.properties(model, questions.query()),
-builder.assumptions(), List.of());
+                builder.assumptions(),
+                List.of());
     }
 
     /** Saves parsing nearly every model. The word is reserved, and neither a comment nor a string starts with it. */

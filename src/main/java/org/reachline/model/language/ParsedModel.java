@@ -25,7 +25,7 @@ public record ParsedModel(
         Map<String, String> bases,
         FindingRules findingRules,
         List<Property> properties,
-List<Assumption> assumptions,
+        List<Assumption> assumptions,
         List<UnreadToolData> unreadToolData) {
     public ParsedModel {
         assumptions = List.copyOf(assumptions);
@@ -45,6 +45,15 @@ List<Assumption> assumptions,
     }
 
     ParsedModel(Model model, List<Property> properties, List<UnreadToolData> unreadToolData) {
-        this(model, List.of(), List.of(), List.of(), Map.of(), FindingRules.DEFAULT, properties, List.of(), unreadToolData);
+        this(
+                model,
+                List.of(),
+                List.of(),
+                List.of(),
+                Map.of(),
+                FindingRules.DEFAULT,
+                properties,
+                List.of(),
+                unreadToolData);
     }
 }

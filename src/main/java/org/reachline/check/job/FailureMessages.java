@@ -114,7 +114,12 @@ record FailureMessages(
         }
         return Optional.of("the line can reach a state from which it never "
                 + (again.goal() instanceof StateFormula.Fires ? "fires" : "holds") + " again"
-                + (property.configuration() == null ? "" : " without a switch") + causes(again.goal()));
+                + (ignoresSwitches() ? " without a switch" : "") + causes(again.goal()));
+    }
+
+    private boolean ignoresSwitches() {
+        return property.claim().scope().isLocal()
+                && interpreter.model().switches().stream().anyMatch(change -> property.claim().scope().judges(change.source()));
     }
 
     /** Advises only if the formula awaits one thing, since the trace does not say which part it shows. */

@@ -119,7 +119,8 @@ record FailureMessages(
 
     private boolean ignoresSwitches() {
         return property.claim().scope().isLocal()
-                && interpreter.model().switches().stream().anyMatch(change -> property.claim().scope().judges(change.source()));
+                && interpreter.model().switches().stream()
+                        .anyMatch(change -> property.claim().scope().judges(change.source()));
     }
 
     /** Advises only if the formula awaits one thing, since the trace does not say which part it shows. */

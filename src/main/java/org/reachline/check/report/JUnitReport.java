@@ -1,7 +1,7 @@
 package org.reachline.check.report;
 
-import com.google.common.base.Joiner;
 import com.ctc.wstx.stax.WstxOutputFactory;
+import com.google.common.base.Joiner;
 import com.google.common.base.Suppliers;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Multimaps;
@@ -168,8 +168,11 @@ public final class JUnitReport {
             PropertyResult property, @Nullable RevisionComparison against, Supplier<Playback> playback) {
         List<String> failures = VerdictText.failures(property, against);
         String name = "property " + property.title();
-        String measured = Joiner.on("\n").skipNulls().join(
- property.value() == null ? null : "value: " + property.value(), property.least() == null ? null : "least: " + property.least());
+        String measured = Joiner.on("\n")
+                .skipNulls()
+                .join(
+                        property.value() == null ? null : "value: " + property.value(),
+                        property.least() == null ? null : "least: " + property.least());
         if (failures.isEmpty()) {
             return new Case(name, Mark.PASSED, "", measured);
         }

@@ -4,9 +4,6 @@ import java.util.List;
 
 /** A question about the graph that is reachable from a model's initial state. */
 public sealed interface Claim {
-    /** Holds in every model, so no task is asked. */
-    Claim TRUE = new Holds(StateFormula.truth());
-
     default ClaimScope scope() {
         return ClaimScope.WHOLE_GRAPH;
     }
@@ -35,6 +32,9 @@ public sealed interface Claim {
 
     /** The formula holds in the initial state. If it is local, it holds in each state in which its configuration is entered. */
     record Holds(StateFormula formula, ClaimScope scope) implements Claim {
+        /** Holds in every model, so no task is asked. */
+        public static final Holds ALWAYS = new Holds(StateFormula.truth());
+
         public Holds(StateFormula formula) {
             this(formula, ClaimScope.WHOLE_GRAPH);
         }

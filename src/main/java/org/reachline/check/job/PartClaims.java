@@ -44,7 +44,7 @@ final class PartClaims {
     }
 
     boolean needWholeGraph() {
-        return !addsUp && claims.stream().anyMatch(claim -> !claim.scope().isLocal() && !claim.equals(Claim.TRUE));
+        return !addsUp && claims.stream().anyMatch(claim -> !claim.scope().isLocal() && !claim.equals(Claim.Holds.ALWAYS));
     }
 
     /** Returns the indexes of those for a part with some configurations. A part in which nothing can count is not asked. */
@@ -52,7 +52,7 @@ final class PartClaims {
         return IntStream.range(0, claims.size())
                 .filter(index -> {
                     Claim claim = claims.get(index);
-                    return !claim.equals(Claim.TRUE)
+                    return !claim.equals(Claim.Holds.ALWAYS)
                             && configurations.stream().anyMatch(claim.scope()::judges)
                             && !(addsUp && countsNothing(claim.select(configurations)));
                 })

@@ -90,7 +90,7 @@ final class FairnessResolver {
                         model.configurations().get(index).name()));
         StateFormula goesOn = StateFormula.or(List.of(waived, StateFormula.existsGlobally(StateFormula.truth())));
         Claim claim = IntStream.range(0, model.configurations().size()).allMatch(this::surelyLeavesAPath)
-                ? Claim.TRUE
+                ? Claim.Holds.ALWAYS
                 : new Claim.Holds(StateFormula.allGlobally(goesOn), scope());
         Line blamed = lines.values().stream()
                 .filter(Line::rare)

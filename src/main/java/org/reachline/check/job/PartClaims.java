@@ -44,7 +44,8 @@ final class PartClaims {
     }
 
     boolean needWholeGraph() {
-        return !addsUp && claims.stream().anyMatch(claim -> !claim.scope().isLocal() && !claim.equals(Claim.Holds.ALWAYS));
+        return !addsUp
+                && claims.stream().anyMatch(claim -> !claim.scope().isLocal() && !claim.equals(Claim.Holds.ALWAYS));
     }
 
     /** Returns the indexes of those for a part with some configurations. A part in which nothing can count is not asked. */

@@ -41,7 +41,7 @@ final class LocalProperties {
     /** By their full name and the text of their formulas. */
     private final Map<List<String>, Family> families = new LinkedHashMap<>();
 
-    private final Map<Declaration.Property, String> formulaTexts = new IdentityHashMap<>();
+    private final IdentityHashMap<Declaration.Property, String> formulaTexts = new IdentityHashMap<>();
 
     /** A property where it stands in one configuration. */
     private record Site(InstanceScope scope, Declaration.Property declared) {

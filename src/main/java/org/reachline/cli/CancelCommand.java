@@ -15,6 +15,7 @@ import org.reachline.cli.exit.CommandFailures;
 import org.reachline.cli.exit.ExitCode;
 import org.reachline.cli.option.ConnectionOption;
 import org.reachline.cli.option.JobSelection;
+import org.reachline.cluster.ForbiddenException;
 import org.reachline.cluster.UnknownJobException;
 import org.reachline.cluster.web.ClusterClient;
 import picocli.CommandLine.Command;
@@ -54,11 +55,10 @@ final class CancelCommand implements Callable<Integer> {
                 try {
                     print(jobs.get(index), replies.get(index).join());
                 } catch (CompletionException e) {
-                    if (!(e.getCause() instanceof UnknownJobException unknown)) {
+                    if (!(e.getCause() instanceof UnknownJobException || e.getCause() instanceof ForbiddenException)) {
                         throw e;
                     }
-                    exitCode =
-                            CommandFailures.report(unknown, spec.commandLine().getErr());
+                    exitCode = CommandFailures.report(e, spec.commandLine().getErr());
                 }
             }
         } finally {

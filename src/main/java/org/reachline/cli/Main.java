@@ -42,6 +42,7 @@ public final class Main {
             ExportCommand.class,
             ClusterCommand.class,
             CatalogCommand.class,
+            TokenCommand.class,
             NodeCommand.class,
             GenerateCommand.class,
             BenchCommand.class,

@@ -67,4 +67,9 @@ public record ClusterFile(int version, List<Peer> catalog, Credentials credentia
     public ClusterFile withCatalog(List<Peer> members) {
         return new ClusterFile(version, members, credentials);
     }
+
+    /** Returns the file for a client that has a token, and nothing with which to join or pose as a node. */
+    public ClusterFile forClient(String token) {
+        return new ClusterFile(version, catalog, credentials.forClient(token));
+    }
 }

@@ -1,7 +1,8 @@
 package org.reachline.cluster;
 
 /** The cluster will not take a job. The message says why. */
-public sealed class RefusedException extends RuntimeException permits ConflictException, TooLargeException {
+public sealed class RefusedException extends RuntimeException
+        permits ConflictException, ForbiddenException, TooLargeException {
     public RefusedException(String message) {
         super(message);
     }

@@ -57,7 +57,7 @@ final class HeldLeftovers {
         try {
             copies.release(copy);
         } catch (IOException e) {
-            return retain(handle, Leftover.State.KEPT, "it is merged, but cannot be deleted: " + e);
+            return retain(handle, Leftover.State.STUCK, "it is merged, but cannot be deleted: " + e);
         }
         if (copies.list().contains(copy)) {
             return retain(handle, Leftover.State.KEPT, "it is merged, but may be damaged or another cluster's");

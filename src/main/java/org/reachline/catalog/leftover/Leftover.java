@@ -14,7 +14,7 @@ public record Leftover(String node, String folder, String handle, State state, S
         @JsonProperty("waiting")
         WAITING,
 
-        /** A merge has failed. The leader tries again from time to time, and serves meanwhile. */
+        /** A merge or the deletion has failed. The leader tries again from time to time, and serves meanwhile. */
         @JsonProperty("stuck")
         STUCK,
 

@@ -56,7 +56,8 @@ public final class Submitter implements AutoCloseable {
                 .thenApply(job -> new Submitted(job, sources));
     }
 
-    private static String owner() {
-        return Objects.requireNonNullElse(System.getenv("REACHLINE_OWNER"), System.getProperty("user.name"));
+    private String owner() {
+        return client.tokenHolder()
+                .orElse(Objects.requireNonNullElse(System.getenv("REACHLINE_OWNER"), System.getProperty("user.name")));
     }
 }

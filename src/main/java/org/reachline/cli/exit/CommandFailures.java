@@ -9,6 +9,7 @@ import java.nio.file.NoSuchFileException;
 import org.reachline.check.Result;
 import org.reachline.check.Status;
 import org.reachline.check.report.Printable;
+import org.reachline.cluster.ForbiddenException;
 import org.reachline.cluster.RefusedException;
 import org.reachline.cluster.UnavailableException;
 import org.reachline.cluster.UnknownJobException;
@@ -37,6 +38,7 @@ public final class CommandFailures {
             case IllegalArgumentException _,
                     ModelException _,
                     UnknownJobException _,
+                    ForbiddenException _,
                     NoSuchFileException _,
                     AccessDeniedException _,
                     FileAlreadyExistsException _ -> ExitCode.BAD_INPUT;

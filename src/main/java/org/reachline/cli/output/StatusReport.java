@@ -55,7 +55,7 @@ public final class StatusReport {
     private static String leftover(Leftover leftover) {
         String state = switch (leftover.state()) {
             case WAITING -> "waits to be merged";
-            case STUCK -> "is not merged yet: " + leftover.cause();
+            case STUCK -> "will be tried again: " + leftover.cause();
             case KEPT -> "is kept: " + leftover.cause();
         };
         return "Leftover: the copy of the catalog in %s on %s %s".formatted(leftover.folder(), leftover.node(), state);

@@ -29,7 +29,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Takes from a leftover copy the jobs and endings that the catalog lacks, and its retention if that is longer.
+ * Takes from a leftover copy the jobs and endings that the catalog lacks, its tokens and revocations, and its retention if that is longer.
  *
  * <p>It reads and compares on the caller's thread, and passes each change to the ledgers' thread. It takes no
  * checkpoints, notes or lists of nodes: those belong to the attempts of another history.
@@ -58,6 +58,8 @@ public final class LeftoverImporter implements Merger {
         Optional<Duration> retention = leftover.readIfWhole(RetentionLedger.KEY).map(RetentionLedger::keptIn);
         onLedgersThread(() -> retention.ifPresent(ledgers.retention()::lengthenTo));
 
+        Optional<String> lostTokens = takeTokens(leftover);
+
         LeftoverJobReader reader = new LeftoverJobReader(leftover);
         SortedMap<String, String> refusals = new TreeMap<>();
         List<String> jobs = inOrder(differingJobs(leftover), reader);
@@ -77,7 +79,21 @@ public final class LeftoverImporter implements Merger {
         LOG.info("Took what differed in {} jobs from that copy", jobs.size() - refusals.size());
         return Optional.ofNullable(refusals.firstEntry())
                 .map(first -> "%s of its jobs cannot be merged, such as %s: %s"
-                        .formatted(refusals.size(), first.getKey(), first.getValue()));
+                        .formatted(refusals.size(), first.getKey(), first.getValue()))
+                .or(() -> lostTokens);
+    }
+
+    /** Takes all or none, since a token must not come without its revocation. Returns why it took none. */
+    private Optional<String> takeTokens(PagedTable leftover) throws IOException {
+        try {
+            Map<String, byte[]> records = leftover.read(leftover.differing(TokenLedger.PREFIX, lead::get));
+            onLedgersThread(() -> {
+                var _ = ledgers.tokens().store(records);
+            });
+            return Optional.empty();
+        } catch (DamageException e) {
+            return Optional.of("its tokens and revocations cannot be merged: " + e.getMessage());
+        }
     }
 
     /** A result is written with its end record, which has its size and the time to the millisecond, and so stands for it. */

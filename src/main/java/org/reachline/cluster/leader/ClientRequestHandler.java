@@ -5,17 +5,20 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import org.reachline.catalog.Catalog;
 import org.reachline.catalog.leftover.Leftover;
 import org.reachline.check.Result;
 import org.reachline.check.Status;
 import org.reachline.cluster.ClusterStatus;
 import org.reachline.cluster.ConflictException;
+import org.reachline.cluster.ForbiddenException;
 import org.reachline.cluster.JobQuery;
 import org.reachline.cluster.JobSummary;
 import org.reachline.cluster.RefusedException;
@@ -141,10 +144,16 @@ public final class ClientRequestHandler {
                 .orElseThrow(() -> new ConflictException("job " + job + " has no other ending " + number)));
     }
 
-    /** Completes with the packed {@link Result} that the job ended with. */
-    public CompletableFuture<Packed> cancel(String job) {
+    /** Completes with the packed {@link Result} that the job ended with. The holder of a token is null for the operator. */
+    public CompletableFuture<Packed> cancel(String job, @Nullable String holder) {
         return confirmed(() -> entry(job)).thenCompose(entry -> {
-            ledger.abandon(entry, Status.CANCELLED, "cancelled by a user");
+            String owner = entry.job().owner();
+            if (holder != null && !holder.equals(owner)) {
+                throw new ForbiddenException(
+                        "job %s belongs to %s, and a token of %s cannot cancel it".formatted(job, owner, holder));
+            }
+            ledger.abandon(
+                    entry, Status.CANCELLED, "cancelled by " + Objects.requireNonNullElse(holder, "the operator"));
             return entry.ended().thenApply(_ -> result(entry));
         });
     }

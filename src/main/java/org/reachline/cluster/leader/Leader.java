@@ -17,6 +17,7 @@ import org.reachline.cluster.protocol.ClusterEnvironment;
 import org.reachline.cluster.protocol.LeaderOrder;
 import org.reachline.cluster.protocol.Packet;
 import org.reachline.cluster.protocol.Sender;
+import org.reachline.cluster.protocol.TokenService;
 import org.reachline.cluster.schedule.Lead;
 import org.reachline.cluster.schedule.Scheduler;
 import org.reachline.platform.transport.Peer;
@@ -38,6 +39,7 @@ public final class Leader {
     private final LostNodes lost;
     private final WorkerSessions sessions;
     private final ClientRequestHandler desk;
+    private final TokenService tokens;
     private long housekeepingAtMillis;
     private boolean changed;
 
@@ -67,12 +69,17 @@ public final class Leader {
         this.retention = ledgers.retention();
         this.sessions = new WorkerSessions(lead, release, scheduler, lost, retention);
         this.desk = new ClientRequestHandler(lead, catalog, scheduler, lost, leftovers, () -> changed = true);
+        this.tokens = new TokenRequestHandler(ledgers.tokens(), catalog, environment);
         this.housekeepingAtMillis = environment.nowMillis();
         Metrics.register(scheduler, meters);
     }
 
     public ClientRequestHandler desk() {
         return desk;
+    }
+
+    public TokenService tokens() {
+        return tokens;
     }
 
     public void receive(Packet.Seek seek, Sender sender) {

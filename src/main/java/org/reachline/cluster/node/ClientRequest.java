@@ -2,6 +2,7 @@ package org.reachline.cluster.node;
 
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.reachline.cluster.JobQuery;
 import org.reachline.cluster.protocol.JobSpec;
 import org.reachline.cluster.protocol.Packed;
@@ -20,11 +21,17 @@ sealed interface ClientRequest {
 
     record GetOtherResult(String job, int number) implements ClientRequest {}
 
-    record Cancel(String job) implements ClientRequest {}
+    record Cancel(String job, @Nullable String holder) implements ClientRequest {}
 
     record ListJobs(JobQuery query) implements ClientRequest {}
 
     record GetSpec(String job) implements ClientRequest {}
+
+    record AddToken(String owner, String digest) implements ClientRequest {}
+
+    record RevokeTokens(String owner) implements ClientRequest {}
+
+    record AdmitToken(String digest) implements ClientRequest {}
 
     record GetStatus() implements ClientRequest {}
 

@@ -85,6 +85,7 @@ public final class Node implements AutoCloseable {
 
     /** Prepares the folder of one of a new cluster's catalog members. This is done once, before its first start. */
     public static void formCatalog(ClusterFile cluster, Path data) throws IOException {
+        cluster.credentials().requireOperator();
         try (FileChannel lock = lockFile(data)) {
             checkArgument(lock.tryLock() != null, "a node is running on %s; stop that node first", data);
             CatalogMember.form(data.resolve(CATALOG_FOLDER), listing(cluster));

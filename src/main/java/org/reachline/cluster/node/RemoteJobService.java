@@ -7,6 +7,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import org.reachline.cluster.ClusterStatus;
 import org.reachline.cluster.EncodedResult;
 import org.reachline.cluster.JobPage;
@@ -75,8 +76,8 @@ final class RemoteJobService implements JobService {
     }
 
     @Override
-    public CompletableFuture<EncodedResult> cancel(String job) {
-        return call(new ClientRequest.Cancel(job), Packed.class).thenApply(PackedResult::new);
+    public CompletableFuture<EncodedResult> cancel(String job, @Nullable String holder) {
+        return call(new ClientRequest.Cancel(job, holder), Packed.class).thenApply(PackedResult::new);
     }
 
     @Override
@@ -97,6 +98,21 @@ final class RemoteJobService implements JobService {
     @Override
     public CompletableFuture<String> metrics() {
         return call(new ClientRequest.GetMetrics(), String.class);
+    }
+
+    @Override
+    public CompletableFuture<Void> addToken(String owner, String digest) {
+        return call(new ClientRequest.AddToken(owner, digest), Boolean.class).thenAccept(_ -> {});
+    }
+
+    @Override
+    public CompletableFuture<Boolean> revokeTokens(String owner) {
+        return call(new ClientRequest.RevokeTokens(owner), Boolean.class);
+    }
+
+    @Override
+    public CompletableFuture<Boolean> admitsToken(String digest) {
+        return call(new ClientRequest.AdmitToken(digest), Boolean.class);
     }
 
     CompletableFuture<Boolean> ready(boolean asMember) {

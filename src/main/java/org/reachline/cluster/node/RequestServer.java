@@ -66,9 +66,15 @@ final class RequestServer {
                         .completeOnTimeout(null, waitMillis, TimeUnit.MILLISECONDS)
                         .thenComposeAsync(_ -> atDesk(desk -> desk.updates(jobs, withProgress)), loop);
             case ClientRequest.GetOtherResult(String job, int number) -> atDesk(desk -> desk.otherResult(job, number));
-            case ClientRequest.Cancel(String job) -> atDesk(desk -> desk.cancel(job));
+            case ClientRequest.Cancel cancel -> atDesk(desk -> desk.cancel(cancel.job(), cancel.holder()));
             case ClientRequest.ListJobs(JobQuery query) -> atDesk(desk -> desk.jobs(query));
             case ClientRequest.GetSpec(String job) -> atDesk(desk -> desk.spec(job));
+            case ClientRequest.AddToken(String owner, String digest) ->
+                inTime(term().leader().tokens().addToken(owner, digest).thenApply(_ -> true));
+            case ClientRequest.RevokeTokens(String owner) ->
+                inTime(term().leader().tokens().revokeTokens(owner));
+            case ClientRequest.AdmitToken(String digest) ->
+                inTime(term().leader().tokens().admitsToken(digest));
             case ClientRequest.GetStatus _ -> atDesk(ClientRequestHandler::status);
             case ClientRequest.GetMetrics _ ->
                 CompletableFuture.completedFuture(term().meters().scrape());
@@ -85,7 +91,11 @@ final class RequestServer {
     }
 
     private <T> CompletableFuture<T> atDesk(Function<ClientRequestHandler, CompletableFuture<T>> call) {
-        return call.apply(term().leader().desk()).orTimeout(TIME_LIMIT.toMillis(), TimeUnit.MILLISECONDS);
+        return inTime(call.apply(term().leader().desk()));
+    }
+
+    private static <T> CompletableFuture<T> inTime(CompletableFuture<T> answer) {
+        return answer.orTimeout(TIME_LIMIT.toMillis(), TimeUnit.MILLISECONDS);
     }
 
     private Roles.Term term() {

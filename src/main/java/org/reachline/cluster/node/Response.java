@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.Objects;
 import org.reachline.check.Failures;
 import org.reachline.cluster.ConflictException;
+import org.reachline.cluster.ForbiddenException;
 import org.reachline.cluster.MissingPartsException;
 import org.reachline.cluster.RefusedException;
 import org.reachline.cluster.UnavailableException;
@@ -16,6 +17,7 @@ record Response(Kind kind, byte[] body) {
         VALUE,
         REFUSED,
         CONFLICT,
+        FORBIDDEN,
         MISSING_PARTS,
         UNKNOWN_JOB,
         UNAVAILABLE
@@ -29,6 +31,8 @@ record Response(Kind kind, byte[] body) {
         return switch (Failures.cause(failure)) {
             case ConflictException conflict ->
                 new Response(Kind.CONFLICT, Cbor.write(String.valueOf(conflict.getMessage())));
+            case ForbiddenException forbidden ->
+                new Response(Kind.FORBIDDEN, Cbor.write(String.valueOf(forbidden.getMessage())));
             case RefusedException refused ->
                 new Response(Kind.REFUSED, Cbor.write(String.valueOf(refused.getMessage())));
             case MissingPartsException missing -> new Response(Kind.MISSING_PARTS, Cbor.write(missing.digests()));
@@ -47,6 +51,7 @@ record Response(Kind kind, byte[] body) {
             case VALUE -> Cbor.read(body, type);
             case REFUSED -> throw new RefusedException(Cbor.read(body, String.class));
             case CONFLICT -> throw new ConflictException(Cbor.read(body, String.class));
+            case FORBIDDEN -> throw new ForbiddenException(Cbor.read(body, String.class));
             case MISSING_PARTS -> throw new MissingPartsException(List.of(Cbor.read(body, String[].class)));
             case UNKNOWN_JOB -> throw new UnknownJobException(Cbor.read(body, String.class));
             case UNAVAILABLE -> throw new UnavailableException(Cbor.read(body, String.class));

@@ -3,6 +3,7 @@ package org.reachline.cluster.protocol;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 import org.reachline.check.Result;
 import org.reachline.cluster.ClusterStatus;
 import org.reachline.cluster.ConflictException;
@@ -16,12 +17,12 @@ import org.reachline.cluster.UnavailableException;
 import org.reachline.cluster.UnknownJobException;
 
 /**
- * The cluster's jobs. Thread-safe, linearizable, and the same on every catalog member.
+ * The cluster's jobs, and who may use them. Thread-safe, linearizable, and the same on every catalog member.
  *
  * <p>Any future may fail with {@link UnavailableException}, and every call is then safe to repeat. A call that names a
  * job may fail with {@link UnknownJobException}.
  */
-public interface JobService {
+public interface JobService extends TokenService {
     /**
      * Completes with the job's id once the job is durable. Fails with {@link RefusedException}, or if the submission is
      * malformed with {@link IllegalArgumentException}. If it leaves out a part of its files that the catalog does not
@@ -46,8 +47,13 @@ public interface JobService {
     /** Returns the result of one of a job's other endings, counted from 1, or fails with {@link ConflictException}. */
     CompletableFuture<EncodedResult> otherResult(String job, int number);
 
-    /** Ends a job, unless it has ended, and completes with its final result. */
-    CompletableFuture<EncodedResult> cancel(String job);
+    /**
+     * Ends a job, unless it has ended, and completes with its final result.
+     *
+     * @param holder the name in the request's token, or null for the operator. Another's job fails with {@link
+     *     ForbiddenException}.
+     */
+    CompletableFuture<EncodedResult> cancel(String job, @Nullable String holder);
 
     /** Lists jobs. A page holds about a megabyte at most, so it may end before the query's limit. */
     CompletableFuture<JobPage> jobs(JobQuery query);

@@ -20,6 +20,7 @@ import org.eclipse.jetty.server.Response;
 import org.eclipse.jetty.server.handler.ErrorHandler;
 import org.eclipse.jetty.util.Callback;
 import org.reachline.cluster.ConflictException;
+import org.reachline.cluster.ForbiddenException;
 import org.reachline.cluster.RefusedException;
 import org.reachline.cluster.TooLargeException;
 import org.reachline.cluster.UnavailableException;
@@ -112,6 +113,7 @@ final class ApiErrors {
             case IllegalArgumentException _ -> HttpStatus.BAD_REQUEST;
             case UnknownJobException _ -> HttpStatus.NOT_FOUND;
             case ConflictException _, ModelException _ -> HttpStatus.CONFLICT;
+            case ForbiddenException _ -> HttpStatus.FORBIDDEN;
             case TooLargeException _ -> HttpStatus.CONTENT_TOO_LARGE;
             case RefusedException _ -> HttpStatus.TOO_MANY_REQUESTS;
             case UnavailableException _, IOException _ -> HttpStatus.SERVICE_UNAVAILABLE;

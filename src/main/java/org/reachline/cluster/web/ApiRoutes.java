@@ -25,6 +25,7 @@ import org.reachline.cluster.protocol.JobService;
 import org.reachline.model.Model;
 import org.reachline.model.language.ModelReader;
 import org.reachline.model.language.Sources;
+import org.reachline.platform.transport.Credentials;
 
 /** Maps each request of the API to the job service. Thread-safe. */
 final class ApiRoutes {
@@ -40,10 +41,12 @@ final class ApiRoutes {
 
     private final JobService jobs;
     private final Uploads uploads = new Uploads();
+    private final TokenRoutes tokens;
     private final ReplyRooms rooms = new ReplyRooms();
 
-    ApiRoutes(JobService jobs) {
+    ApiRoutes(JobService jobs, Credentials credentials) {
         this.jobs = jobs;
+        tokens = new TokenRoutes(jobs, credentials, uploads);
     }
 
     void addTo(RoutesConfig routes) {
@@ -59,6 +62,8 @@ final class ApiRoutes {
                 ROOT + "/status",
                 List.of(),
                 (context, _) -> Replies.send(context, jobs.status().join()));
+        routes.post(TokenRoutes.CREATE, taking(List.of(), tokens::create));
+        routes.post(TokenRoutes.REVOKE, taking(List.of(), tokens::revoke));
         get(routes, ALIVE, List.of(), (context, _) -> context.status(HttpStatus.NO_CONTENT));
         get(routes, "/metrics", List.of(), this::metrics);
         new BulkRoutes(jobs, uploads, rooms).addTo(routes);
@@ -80,7 +85,7 @@ final class ApiRoutes {
     private void submit(Context context, QueryParameters none) throws IOException {
         String job = uploads.receive(
                 context,
-                body -> jobs.submit(Json.readStrictly(body, JobRequest.class).resolve())
+                body -> jobs.submit(Json.readStrictly(body, JobRequest.class).resolve(Caller.of(context)))
                         .join());
         Replies.send(context.status(HttpStatus.CREATED), new Replies.Accepted(job));
     }
@@ -104,7 +109,7 @@ final class ApiRoutes {
     }
 
     private void cancel(Context context, QueryParameters none) throws IOException {
-        send(context, jobs.cancel(job(context)).join());
+        send(context, jobs.cancel(job(context), Caller.of(context).holder()).join());
     }
 
     private void send(Context context, EncodedResult result) throws IOException {

@@ -23,7 +23,7 @@ import org.eclipse.jetty.util.thread.QueuedThreadPool;
 import org.reachline.cluster.protocol.JobService;
 import org.reachline.platform.transport.Credentials;
 
-/** Serves the API, the metrics and the web page, all behind the cluster's secret. Each request has a thread. */
+/** Serves the API, the metrics and the web page, all behind the {@link Gate}. Each request has a thread. */
 public final class ApiServer implements AutoCloseable {
     private static final int MAX_CONNECTIONS = 4_096;
     private static final int SERVER_THREADS = 4;
@@ -61,8 +61,8 @@ public final class ApiServer implements AutoCloseable {
             config.jetty.addConnector((jetty, http) -> connector(jetty, http, credentials, listen, secure));
             config.jetty.modifyServer(jetty -> jetty.addBean(new NetworkConnectionLimit(MAX_CONNECTIONS, jetty)));
             config.jetty.modifyServer(jetty -> jetty.setErrorHandler(ApiErrors.beforeRoutes()));
-            config.routes.before(new Gate(credentials, InetAddress::isLoopbackAddress));
-            new ApiRoutes(jobs).addTo(config.routes);
+            config.routes.before(new Gate(credentials, jobs, InetAddress::isLoopbackAddress));
+            new ApiRoutes(jobs, credentials).addTo(config.routes);
             addPage(config.routes);
         });
         try {

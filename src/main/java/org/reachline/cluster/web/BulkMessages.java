@@ -43,8 +43,9 @@ final class BulkMessages {
             return new Job(job.key(), job.owner(), job.model(), JobOptions.of(job.options()), sources, job.query());
         }
 
-        JobSpec resolve() {
-            return JobSpec.of(key, owner, model, options.resolve(), sources).asQuery(query);
+        JobSpec resolve(Caller caller) {
+            return JobSpec.of(key, caller.owner(owner), model, options.resolve(), sources)
+                    .asQuery(query);
         }
     }
 

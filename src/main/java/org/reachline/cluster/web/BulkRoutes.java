@@ -34,7 +34,8 @@ final class BulkRoutes {
     void addTo(RoutesConfig routes) {
         routes.post(
                 BulkMessages.JOBS,
-                ApiErrors.guarded(context -> reply(context, Cbor.write(uploads.receive(context, this::submit)))));
+                ApiErrors.guarded(context -> reply(
+                        context, Cbor.write(uploads.receive(context, body -> submit(body, Caller.of(context)))))));
         routes.post(BulkMessages.UPDATES, ApiErrors.guarded(this::updates));
         routes.get(BulkMessages.SOURCES + "/{job}", ApiErrors.guarded(this::sources));
     }
@@ -56,7 +57,7 @@ final class BulkRoutes {
     }
 
     /** If the cluster is unavailable for one job, the whole request fails. All of it is safe to repeat. */
-    private BulkMessages.Receipt[] submit(byte[] body) {
+    private BulkMessages.Receipt[] submit(byte[] body, Caller caller) {
         BulkMessages.Job[] upload = read(body, BulkMessages.Job[].class);
         checkArgument(
                 upload.length <= BulkMessages.MAX_JOBS && Stream.of(upload).allMatch(Objects::nonNull),
@@ -64,7 +65,7 @@ final class BulkRoutes {
                 BulkMessages.MAX_JOBS);
         List<CompletableFuture<BulkMessages.Receipt>> receipts = Stream.of(upload)
                 .map(job -> CompletableFuture.completedFuture(job)
-                        .thenCompose(_ -> jobs.submit(job.resolve()))
+                        .thenCompose(_ -> jobs.submit(job.resolve(caller)))
                         .<BulkMessages.Receipt>thenApply(BulkMessages.Receipt.Accepted::new)
                         .exceptionally(BulkRoutes::receiptOf))
                 .toList();

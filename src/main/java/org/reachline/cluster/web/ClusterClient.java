@@ -10,16 +10,19 @@ import java.net.http.HttpResponse;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.reachline.check.Result;
 import org.reachline.check.report.Json;
 import org.reachline.cluster.ClusterFile;
 import org.reachline.cluster.ClusterStatus;
+import org.reachline.cluster.ForbiddenException;
 import org.reachline.cluster.JobPage;
 import org.reachline.cluster.JobQuery;
 import org.reachline.cluster.JobSummary;
 import org.reachline.cluster.RefusedException;
+import org.reachline.cluster.Token;
 import org.reachline.cluster.UnavailableException;
 import org.reachline.cluster.UnknownJobException;
 import org.reachline.cluster.protocol.JobSpec;
@@ -35,13 +38,14 @@ import org.reachline.platform.transport.Peer;
  * Calls a cluster's API, on whichever catalog member answers. Thread-safe; calls block.
  *
  * <p>Any call throws {@link UnavailableException} once the cluster has stayed out of reach, and {@link
- * RefusedException} if the secret is wrong. A call that names a job may throw {@link UnknownJobException}.
+ * RefusedException} if the secret or the token is wrong. A call that names a job may throw {@link UnknownJobException}.
  */
 public final class ClusterClient implements AutoCloseable {
     private static final String JOBS = ApiRoutes.ROOT + "/jobs";
 
     private final Failover members;
     private final JobUploads uploads;
+    private final Optional<Token> token;
 
     public ClusterClient(ClusterFile cluster) {
         this(cluster, new ClientPatience(System::nanoTime));
@@ -50,6 +54,7 @@ public final class ClusterClient implements AutoCloseable {
     ClusterClient(ClusterFile cluster, ClientPatience patience) {
         members = new Failover(cluster, patience);
         uploads = new JobUploads(members);
+        token = Token.parse(cluster.credentials().secret());
     }
 
     /** Does ahead of time the slow part of opening the first client. */
@@ -61,6 +66,11 @@ public final class ClusterClient implements AutoCloseable {
     /** Returns the address of the web page on a catalog member. */
     public static URI page(Peer member) throws IOException {
         return Failover.address(member);
+    }
+
+    /** Returns the one owner as whom this client may submit, if it has only a token. */
+    public Optional<String> tokenHolder() {
+        return token.map(Token::owner);
     }
 
     /**
@@ -130,10 +140,26 @@ public final class ClusterClient implements AutoCloseable {
         return read(members.send(ApiRoutes.ROOT + "/status", null, Duration.ZERO), ClusterStatus.class);
     }
 
+    /** Returns the text of a new token. A repeated request may leave a further one, which nobody has. */
+    public String createToken(String owner) {
+        return read(onTokens(TokenRoutes.CREATE, owner), TokenRoutes.Created.class)
+                .token();
+    }
+
+    /** Ends all tokens of an owner, and tells whether that one ever had any. */
+    public boolean revokeTokens(String owner) {
+        return read(onTokens(TokenRoutes.REVOKE, owner), TokenRoutes.Revoked.class)
+                .known();
+    }
+
     @Override
     public void close() {
         uploads.close();
         members.close();
+    }
+
+    private HttpResponse<byte[]> onTokens(String path, String owner) {
+        return members.send(path, Replies.line(new TokenRoutes.Named(owner)), Duration.ZERO);
     }
 
     private byte[] onJob(String prefix, String job, String suffix, byte @Nullable [] body, Duration wait) {
@@ -161,7 +187,10 @@ public final class ClusterClient implements AutoCloseable {
 
     private static byte[] body(HttpResponse<byte[]> response) {
         if (!HttpStatus.forStatus(response.statusCode()).isSuccess()) {
-            throw new RefusedException(Replies.Problem.in(response));
+            String cause = Replies.Problem.in(response);
+            throw response.statusCode() == HttpStatus.FORBIDDEN.getCode()
+                    ? new ForbiddenException(cause)
+                    : new RefusedException(cause);
         }
         return response.body();
     }

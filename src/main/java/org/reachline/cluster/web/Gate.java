@@ -1,5 +1,7 @@
 package org.reachline.cluster.web;
 
+import com.google.common.cache.Cache;
+import com.google.common.cache.CacheBuilder;
 import io.javalin.http.BadRequestResponse;
 import io.javalin.http.Context;
 import io.javalin.http.ForbiddenResponse;
@@ -11,16 +13,20 @@ import io.javalin.http.UnauthorizedResponse;
 import io.javalin.security.BasicAuthCredentials;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.time.Duration;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.function.Predicate;
 import org.eclipse.jetty.ee10.servlet.ServletContextRequest;
 import org.eclipse.jetty.io.EndPoint;
+import org.reachline.cluster.Token;
+import org.reachline.cluster.protocol.TokenService;
 import org.reachline.platform.transport.Credentials;
 
 /**
- * Admits only requests that carry the cluster's secret, over TLS unless they come from loopback.
+ * Admits only requests that carry the cluster's secret or a token, over TLS unless they come from loopback.
  *
- * <p>A browser gives the secret as a password, and then adds it even to requests that other sites cause. So a password
+ * <p>A browser gives either as a password, and then adds it even to requests that other sites cause. So a password
  * only reads, or cancels together with a header that a browser lets only this server's own page send.
  */
 final class Gate implements Handler {
@@ -30,10 +36,16 @@ final class Gate implements Handler {
     private static final String PAGE_HEADER = "X-Reachline-Page";
 
     private final Credentials credentials;
+    private final TokenService tokens;
     private final Predicate<InetAddress> isLoopback;
 
-    Gate(Credentials credentials, Predicate<InetAddress> isLoopback) {
+    /** The question whether this member lives must not wait for a leader, so the digests of recent tokens do for it. */
+    private final Cache<String, Boolean> admittedLately =
+            CacheBuilder.newBuilder().expireAfterWrite(Duration.ofMinutes(2)).build();
+
+    Gate(Credentials credentials, TokenService tokens, Predicate<InetAddress> isLoopback) {
         this.credentials = credentials;
+        this.tokens = tokens;
         this.isLoopback = isLoopback;
     }
 
@@ -60,11 +72,37 @@ final class Gate implements Handler {
             throw new NotAcceptableResponse(
                     "this reachline command is too old for the cluster; upgrade it. Any other program is served if it sends an Accept header");
         }
-        if (!credentials.accepts(presentedSecret(context))) {
-            context.header(
-                    Header.WWW_AUTHENTICATE, "Basic realm=\"Reachline: any user, the cluster's secret as password\"");
-            throw new UnauthorizedResponse("the cluster's secret is missing or wrong");
+        admit(context).noteIn(context);
+    }
+
+    private Caller admit(Context context) {
+        String presented = presentedSecret(context);
+        if (credentials.accepts(presented)) {
+            return Caller.OPERATOR;
         }
+        Optional<Token> token = Token.parse(presented);
+        if (token.isPresent() && admits(token.get().digestUnder(credentials), context)) {
+            return new Caller(token.get().owner());
+        }
+        context.header(
+                Header.WWW_AUTHENTICATE,
+                "Basic realm=\"Reachline: any user, your token or the cluster's secret as password\"");
+        throw new UnauthorizedResponse(
+                token.isPresent()
+                        ? "this token has been revoked, or is not this cluster's"
+                        : "the cluster's secret is missing or wrong");
+    }
+
+    private boolean admits(String digest, Context context) {
+        if (context.path().equals(ApiRoutes.ALIVE) && admittedLately.getIfPresent(digest) != null) {
+            return true;
+        }
+        if (tokens.admitsToken(digest).join()) {
+            admittedLately.put(digest, true);
+            return true;
+        }
+        admittedLately.invalidate(digest);
+        return false;
     }
 
     private static boolean takesPassword(Context context) {

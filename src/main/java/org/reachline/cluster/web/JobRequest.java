@@ -25,7 +25,7 @@ record JobRequest(
     static final String TOO_LARGE =
             "a submission holds at most " + (LIMIT_BYTES >> 20) + " MiB of JSON; gzip a large PNML file";
 
-    Submission resolve() {
+    Submission resolve(Caller caller) {
         if (sources == null) {
             throw new IllegalArgumentException("sources are missing");
         }
@@ -36,7 +36,7 @@ record JobRequest(
                 "a name has half a surrogate pair, as a name gets that was not read in its own encoding");
         return new Submission(
                 Objects.requireNonNullElseGet(key, () -> UUID.randomUUID().toString()),
-                Objects.requireNonNullElse(owner, "anonymous"),
+                caller.owner(owner),
                 Objects.requireNonNullElse(model, sources.main()),
                 sources,
                 Objects.requireNonNullElse(options, JobOptions.DEFAULT).resolve());

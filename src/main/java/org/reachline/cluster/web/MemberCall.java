@@ -71,7 +71,7 @@ final class MemberCall {
     private boolean showsLife(CompletableFuture<?> reply, Duration timeout) {
         int receivedBefore = received.size();
         CompletableFuture<HttpResponse<Void>> probe = http.sendAsync(
-                HttpRequest.newBuilder(request, (name, _) -> name.equals(Header.AUTHORIZATION))
+                HttpRequest.newBuilder(request, (name, _) -> !name.equals(Header.CONTENT_TYPE))
                         .uri(request.uri().resolve(ApiRoutes.ALIVE))
                         .GET()
                         .build(),

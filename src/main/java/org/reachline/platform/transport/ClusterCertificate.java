@@ -20,15 +20,14 @@ final class ClusterCertificate {
     static final String PROTOCOL = "TLSv1.3";
 
     private final X509Certificate certificate;
-    private final PrivateKey key;
+    private final String encodedKey;
 
     ClusterCertificate(Credentials credentials) {
-        Base64.Decoder base64 = Base64.getDecoder();
+        encodedKey = credentials.privateKey();
         try {
             certificate = (X509Certificate) CertificateFactory.getInstance("X.509")
-                    .generateCertificate(new ByteArrayInputStream(base64.decode(credentials.certificate())));
-            key = KeyFactory.getInstance("EC")
-                    .generatePrivate(new PKCS8EncodedKeySpec(base64.decode(credentials.privateKey())));
+                    .generateCertificate(
+                            new ByteArrayInputStream(Base64.getDecoder().decode(credentials.certificate())));
         } catch (GeneralSecurityException | IllegalArgumentException e) {
             throw damaged(e);
         }
@@ -50,8 +49,14 @@ final class ClusterCertificate {
         return certificate;
     }
 
+    /** Is decoded only on demand, since a client has none. */
     PrivateKey key() {
-        return key;
+        try {
+            return KeyFactory.getInstance("EC")
+                    .generatePrivate(new PKCS8EncodedKeySpec(Base64.getDecoder().decode(encodedKey)));
+        } catch (GeneralSecurityException | IllegalArgumentException e) {
+            throw damaged(e);
+        }
     }
 
     SSLContext serverContext() {
@@ -59,7 +64,7 @@ final class ClusterCertificate {
             char[] noPassword = {};
             KeyStore store = KeyStore.getInstance("PKCS12");
             store.load(null, null);
-            store.setKeyEntry("cluster", key, noPassword, new Certificate[] {certificate});
+            store.setKeyEntry("cluster", key(), noPassword, new Certificate[] {certificate});
             KeyManagerFactory keys = KeyManagerFactory.getInstance(KeyManagerFactory.getDefaultAlgorithm());
             keys.init(store, noPassword);
             SSLContext context = SSLContext.getInstance(PROTOCOL);

@@ -13,9 +13,9 @@ import javax.net.ssl.SSLContext;
 /**
  * What admits a node or a client to one cluster. Made once, and carried in the connection file.
  *
- * @param secret proves membership on every link and request
+ * @param secret proves membership on every link and request. A client's credentials have its token here.
  * @param certificate the one certificate that all nodes present, as Base64 of its DER form
- * @param privateKey that certificate's key, as Base64 of its PKCS #8 form
+ * @param privateKey that certificate's key, as Base64 of its PKCS #8 form. It is empty for a client.
  */
 public record Credentials(String secret, String certificate, String privateKey) {
     private static final int SECRET_BYTES = 32;
@@ -33,6 +33,18 @@ public record Credentials(String secret, String certificate, String privateKey) 
         byte[] secret = new byte[SECRET_BYTES];
         new SecureRandom().nextBytes(secret);
         return SelfSignedCertificate.issue(HexFormat.of().formatHex(secret));
+    }
+
+    /** Returns credentials with which a client knows this cluster, and can neither join it nor pose as it. */
+    public Credentials forClient(String token) {
+        return new Credentials(token, certificate, "");
+    }
+
+    /** Throws IllegalArgumentException if these are only a client's. */
+    public void requireOperator() {
+        checkArgument(
+                !privateKey.isEmpty(),
+                "this connection file holds a token, which only serves for jobs; this needs the operator's file");
     }
 
     /** Tells whether this is the secret, in a time that does not depend on the secret. */

@@ -38,6 +38,7 @@ public final class NettyTransport implements Transport, AutoCloseable {
 
     NettyTransport(Peer self, InetSocketAddress listen, Credentials credentials, Predicate<InetAddress> mayBePlain)
             throws IOException {
+        credentials.requireOperator();
         if (listen.isUnresolved()) {
             throw new IOException("cannot listen on " + listen.getHostString() + ": unknown host");
         }

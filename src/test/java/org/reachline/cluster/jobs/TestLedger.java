@@ -37,6 +37,7 @@ final class TestLedger implements ClusterEnvironment, AutoCloseable {
     final Catalog.Lead lead;
     JobLedger jobs;
     RetentionLedger retention;
+    TokenLedger tokens;
     long monotonicMillis;
     long wallMillis = 1_800_000_000_000L;
 
@@ -72,6 +73,7 @@ final class TestLedger implements ClusterEnvironment, AutoCloseable {
         Ledgers ledgers = Ledgers.open(lead, self, this, limits);
         jobs = ledgers.jobs();
         retention = ledgers.retention();
+        tokens = ledgers.tokens();
     }
 
     /** Returns this catalog as it stands, for another to merge. */
@@ -88,7 +90,7 @@ final class TestLedger implements ClusterEnvironment, AutoCloseable {
 
     /** Returns why the leftover must be kept, if it must. */
     Optional<String> merge(PagedTable leftover) {
-        Merger importer = new LeftoverImporter(lead, new Ledgers(jobs, retention), this);
+        Merger importer = new LeftoverImporter(lead, new Ledgers(jobs, retention, tokens), this);
         CompletableFuture<Optional<String>> merged = CompletableFuture.supplyAsync(
                 () -> {
                     try {

@@ -104,7 +104,7 @@ class NodeTest {
         assertThat(NodeTest.<String>call(1, jobs -> jobs.submit(submission))).isEqualTo(job);
         assertThat(NodeTest.<Submission>call(2, jobs -> jobs.submission(job))).isEqualTo(submission);
         Result result = complete(job);
-        assertThat(call(1, jobs -> jobs.cancel(job)).decode()).isEqualTo(result);
+        assertThat(call(1, jobs -> jobs.cancel(job, null)).decode()).isEqualTo(result);
         assertThat(call(2, jobs -> jobs.jobs(JobQuery.newest(1_000))).jobs())
                 .filteredOn(summary -> summary.owner().equals("bob"))
                 .singleElement()

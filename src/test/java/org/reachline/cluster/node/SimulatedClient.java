@@ -77,7 +77,7 @@ final class SimulatedClient {
     private void ask(ClientRequestHandler desk) {
         if (acknowledged) {
             boolean askedAfterEnd = result.isPresent();
-            var _ = (cancelling ? desk.cancel(job.id()) : desk.result(job.id()))
+            var _ = (cancelling ? desk.cancel(job.id(), null) : desk.result(job.id()))
                     .whenComplete((packed, failure) -> see(packed, failure, askedAfterEnd));
             return;
         }

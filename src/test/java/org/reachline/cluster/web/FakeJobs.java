@@ -46,6 +46,7 @@ final class FakeJobs implements JobService {
     final Map<String, Result> results = new ConcurrentHashMap<>();
     final Map<String, SourcePart> parts = new ConcurrentHashMap<>();
     final Set<String> declaredQueries = ConcurrentHashMap.newKeySet();
+    private final Map<String, String> ownersByToken = new ConcurrentHashMap<>();
     long receivedBytes;
     int pagesLeft = Integer.MAX_VALUE;
 
@@ -104,7 +105,7 @@ final class FakeJobs implements JobService {
     }
 
     @Override
-    public CompletableFuture<EncodedResult> cancel(String job) {
+    public CompletableFuture<EncodedResult> cancel(String job, String holder) {
         results.computeIfPresent(job, (_, pending) -> Result.Unanswered.cancelled(pending.model(), job));
         return encodedResult(job, Duration.ZERO);
     }
@@ -159,6 +160,22 @@ final class FakeJobs implements JobService {
                 new ClusterStatus.Backlog(0, 0, results.size(), 0, 0),
                 Progress.NONE,
                 List.of()));
+    }
+
+    @Override
+    public CompletableFuture<Void> addToken(String owner, String digest) {
+        ownersByToken.put(digest, owner);
+        return CompletableFuture.completedFuture(null);
+    }
+
+    @Override
+    public CompletableFuture<Boolean> revokeTokens(String owner) {
+        return CompletableFuture.completedFuture(ownersByToken.values().removeIf(owner::equals));
+    }
+
+    @Override
+    public CompletableFuture<Boolean> admitsToken(String digest) {
+        return CompletableFuture.completedFuture(ownersByToken.containsKey(digest));
     }
 
     @Override

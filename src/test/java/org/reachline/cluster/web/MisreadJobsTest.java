@@ -78,7 +78,7 @@ class MisreadJobsTest {
     @Test
     void aQueryWithNoAnswerIsNoCheckEither() throws IOException {
         Path model = Files.writeString(folder.resolve("lamp.tnces"), LAMP);
-        jobs.acknowledge = job -> jobs.cancel(job).thenApply(_ -> job);
+        jobs.acknowledge = job -> jobs.cancel(job, null).thenApply(_ -> job);
 
         assertThat(run("query", model.toString(), "lamp.lit")).isEqualTo(3);
         assertThat(jobs.declaredQueries).hasSize(1);

@@ -1,0 +1,73 @@
+package org.reachline.cli;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.reachline.cli.option.ConnectionOption;
+import org.reachline.cluster.ClusterFile;
+import org.reachline.cluster.Token;
+import org.reachline.cluster.web.ClusterClient;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
+
+@Command(name = "token", description = "Give an engineer access to a cluster without its secret, or take it away.")
+final class TokenCommand {
+    @Spec
+    private CommandSpec spec;
+
+    @Command(
+            name = "create",
+            description = "Write a connection file that submits as NAME, reads all jobs, and cancels only NAME's.")
+    void create(
+            @Mixin ConnectionOption connection,
+            @Parameters(paramLabel = "NAME", description = "The owner of the jobs.") String name,
+            @Option(
+                            names = {"-o", "--output"},
+                            required = true,
+                            paramLabel = "FILE",
+                            description = "The new connection file.")
+                    Path file)
+            throws IOException {
+        ClusterFile cluster = operatorsFile(connection);
+        if (Files.exists(file)) {
+            checkArgument(
+                    holdsToken(file), "%s exists, and may hold a cluster's only secret; choose another name", file);
+        }
+        try (ClusterClient client = new ClusterClient(cluster)) {
+            cluster.forClient(client.createToken(name)).write(file);
+        }
+        spec.commandLine().getOut().println("Wrote " + file + ". Give it to " + name + " alone.");
+    }
+
+    @Command(name = "revoke", description = "End all tokens of NAME. Jobs that are under way go on.")
+    void revoke(
+            @Mixin ConnectionOption connection,
+            @Parameters(paramLabel = "NAME", description = "The name that the tokens were made for.") String name)
+            throws IOException {
+        try (ClusterClient client = new ClusterClient(operatorsFile(connection))) {
+            checkArgument(
+                    client.revokeTokens(name), "the cluster knows no token of %s; is the name spelled right?", name);
+        }
+        spec.commandLine().getOut().println("Revoked the tokens of " + name + ".");
+    }
+
+    private static ClusterFile operatorsFile(ConnectionOption connection) throws IOException {
+        ClusterFile cluster = connection.read();
+        cluster.credentials().requireOperator();
+        return cluster;
+    }
+
+    private static boolean holdsToken(Path file) throws IOException {
+        try {
+            return Token.parse(ClusterFile.read(file).credentials().secret()).isPresent();
+        } catch (IllegalArgumentException _) {
+            return false;
+        }
+    }
+}

@@ -1,0 +1,59 @@
+package org.reachline.cluster;
+
+import static com.google.common.base.Preconditions.checkArgument;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.hash.Hashing;
+import com.google.common.io.BaseEncoding;
+import java.security.SecureRandom;
+import java.util.HexFormat;
+import java.util.Optional;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.reachline.platform.transport.Credentials;
+
+/**
+ * What admits one engineer's requests, in place of the cluster's secret. Its text holds the owner's name, so that a
+ * command knows as whom it submits. The cluster goes only by what it has stored under the token's digest.
+ */
+public record Token(String owner, String text) {
+    private static final Pattern FORM = Pattern.compile("token\\.([\\w-]+)\\.\\p{XDigit}{64}");
+    private static final int RANDOM_BYTES = 32;
+    private static final int LONGEST_NAME = 200;
+
+    public static Token generate(String owner) {
+        requireName(owner);
+        byte[] random = new byte[RANDOM_BYTES];
+        new SecureRandom().nextBytes(random);
+        String name = BaseEncoding.base64Url().omitPadding().encode(owner.getBytes(UTF_8));
+        return new Token(owner, "token." + name + "." + HexFormat.of().formatHex(random));
+    }
+
+    /** Returns nothing for a text that is not shaped like a token. */
+    public static Optional<Token> parse(String text) {
+        Matcher form = FORM.matcher(text);
+        return form.matches() && BaseEncoding.base64Url().canDecode(form.group(1))
+                ? Optional.of(new Token(new String(BaseEncoding.base64Url().decode(form.group(1)), UTF_8), text))
+                : Optional.empty();
+    }
+
+    public static void requireName(String owner) {
+        checkArgument(
+                !owner.isBlank()
+                        && owner.length() <= LONGEST_NAME
+                        && owner.chars().noneMatch(Character::isISOControl)
+                        && UTF_8.newEncoder().canEncode(owner),
+                "a token's name has 1 to %s characters, and no line break or other control character",
+                LONGEST_NAME);
+    }
+
+    /** Returns all that a cluster stores of it. It depends on the cluster's secret, so a new secret ends every token. */
+    public String digestUnder(Credentials cluster) {
+        return Hashing.sha256().hashString(text + " " + cluster.secret(), UTF_8).toString();
+    }
+
+    @Override
+    public String toString() {
+        return "a token of " + owner;
+    }
+}

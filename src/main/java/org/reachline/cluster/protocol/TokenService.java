@@ -1,0 +1,19 @@
+package org.reachline.cluster.protocol;
+
+import java.util.concurrent.CompletableFuture;
+import org.reachline.cluster.Token;
+import org.reachline.cluster.UnavailableException;
+
+/**
+ * The tokens that a cluster admits, known by their {@link Token#digestUnder digests}. Thread-safe. Any future may fail with
+ * {@link UnavailableException}, and every call is then safe to repeat.
+ */
+public interface TokenService {
+    /** Completes once the token is durable. An owner may have several. */
+    CompletableFuture<Void> addToken(String owner, String digest);
+
+    /** Ends all tokens of an owner. Completes once that is durable, with whether the owner ever had one. */
+    CompletableFuture<Boolean> revokeTokens(String owner);
+
+    CompletableFuture<Boolean> admitsToken(String digest);
+}

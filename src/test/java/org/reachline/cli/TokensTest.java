@@ -1,0 +1,169 @@
+package org.reachline.cli;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.io.MoreFiles;
+import java.io.IOException;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.Base64;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.reachline.check.Status;
+import org.reachline.cluster.ClusterFile;
+import org.reachline.cluster.Token;
+import org.reachline.cluster.web.ClusterClient;
+import org.reachline.platform.transport.Peer;
+import org.reachline.testing.Models;
+import org.reachline.testing.ReservedPorts;
+
+/** Engineers with tokens, on a cluster of processes. */
+@Timeout(300)
+class TokensTest {
+    private static final String OPERATOR = "--cluster=./cluster/cluster.json";
+    private static final String ADA = "--cluster=./ada.json";
+    private static final String BOB = "--cluster=./bob.json";
+
+    /** Has far too many states to end during the test. */
+    private static final String ENDLESS = """
+            module Pump { place power = 1, level  transition fill : power[1, inf] -> power + level }
+            configuration Cell { instance pump : Pump }
+            """;
+
+    @TempDir
+    Path folder;
+
+    @AfterEach
+    void stop() throws Exception {
+        Run.reachline(folder, "cluster", "down", "--data", "cluster").expect(0);
+    }
+
+    @Test
+    void aTokenSubmitsAsItsOwnerReadsAllCancelsItsOwnAndEndsWhenRevoked() throws Exception {
+        Files.writeString(folder.resolve("pusher.tnces"), Models.PUSHER);
+        Files.writeString(folder.resolve("endless.tnces"), ENDLESS);
+        Run.clusterUp(folder, 3, ReservedPorts.take(6)).expect(0);
+        run("token", "create", "Ada Müller", "-o", "./ada.json", OPERATOR).expect(0);
+        run("token", "create", "bob", "-o", "./bob.json", OPERATOR).expect(0);
+        ClusterFile cluster = ClusterFile.read(folder.resolve("cluster/cluster.json"));
+        String token =
+                ClusterFile.read(folder.resolve("ada.json")).credentials().secret();
+        assertThat(folder.resolve("ada.json"))
+                .content()
+                .doesNotContain(
+                        cluster.credentials().secret(), cluster.credentials().privateKey());
+        assertThat(Files.getPosixFilePermissions(folder.resolve("ada.json")))
+                .isEqualTo(PosixFilePermissions.fromString("rw-------"));
+
+        String checked = run("check", "./pusher.tnces", "--json", ADA)
+                .results()
+                .getFirst()
+                .job();
+        assertThat(run("result", checked, "--json", BOB).results().getFirst().status())
+                .isEqualTo(Status.COMPLETE);
+        assertThat(run("status", BOB).expect(0).out()).containsPattern(checked + ".*Ada Müller");
+
+        String adas = submitEndless(ADA);
+        String bobs = submitEndless(BOB);
+        Run cancel = run("cancel", bobs, adas, ADA).expect(2);
+        assertThat(cancel.err()).contains(bobs + " belongs to bob");
+        assertThat(cancel.out()).contains(adas + " cancelled");
+        assertThat(run("result", adas, BOB).expect(3).err()).contains("cancelled by Ada Müller");
+        assertThat(run("cancel", bobs, "--json", OPERATOR).expect(0).out()).contains("cancelled by the operator");
+
+        assertOnlyServesJobs(cluster, token);
+
+        run("token", "revoke", "Ada Müller", OPERATOR).expect(0);
+        assertThat(run("token", "revoke", "ada", OPERATOR).expect(2).err()).contains("no token of ada");
+        assertThat(cluster.catalog()).allMatch(member -> send(member, "/", token, null) == 401);
+        stop();
+        assertThat(storedText()).contains("tokens/grant/").doesNotContain(token.substring(token.lastIndexOf('.')));
+        Run.reachline(folder, "cluster", "up", "--data", "cluster").expect(0);
+        assertThat(run("status", ADA).expect(3).err()).contains("revoked");
+        run("status", BOB).expect(0);
+        run("token", "create", "Ada Müller", "-o", "./ada.json", OPERATOR).expect(0);
+        run("status", ADA).expect(0);
+    }
+
+    private void assertOnlyServesJobs(ClusterFile cluster, String token) throws Exception {
+        assertThat(Run.reachline(folder, "node", "--data", "rogue", "--threads", 1, "--memory", "200m", ADA)
+                        .expect(2)
+                        .err())
+                .contains("holds a token");
+        assertThat(run("catalog", "recover", ADA).expect(2).err()).contains("holds a token");
+        assertThat(run("token", "revoke", "bob", ADA).expect(2).err()).contains("holds a token");
+        assertThat(run("token", "create", "eve", "-o", "./cluster/cluster.json", OPERATOR)
+                        .expect(2)
+                        .err())
+                .contains("only secret");
+
+        Peer member = cluster.catalog().getFirst();
+        String job = "{%s\"sources\": {\"main\": \"m\", \"files\": {\"m\": \"\"}}}";
+        assertThat(send(member, "/", token, null)).isEqualTo(200);
+        assertThat(send(member, "/api/v1/jobs", token, job.formatted(""))).isEqualTo(201);
+        assertThat(send(member, "/api/v1/jobs", token, job.formatted("\"owner\": \"bob\", ")))
+                .isEqualTo(403);
+        assertThat(send(member, "/api/v1/tokens", token, "{\"name\": \"eve\"}")).isEqualTo(403);
+        assertThat(send(member, "/api/v1/tokens/revoke", token, "{\"name\": \"bob\"}"))
+                .isEqualTo(403);
+        String renamed = "token.Ym9i" + token.substring(token.lastIndexOf('.'));
+        assertThat(Token.parse(renamed).map(Token::owner)).hasValue("bob");
+        assertThat(send(member, "/", renamed, null)).isEqualTo(401);
+    }
+
+    /** Gives the token as a browser does, or with a body as a program does. Returns the status. */
+    private static int send(Peer member, String path, String token, String body) {
+        try (HttpClient http = HttpClient.newHttpClient()) {
+            HttpRequest.Builder request = HttpRequest.newBuilder(
+                            ClusterClient.page(member).resolve(path))
+                    .header("Accept", "*/*");
+            if (body == null) {
+                request.header(
+                        "Authorization",
+                        "Basic " + Base64.getEncoder().encodeToString(("any:" + token).getBytes(UTF_8)));
+            } else {
+                request.header("Authorization", "Bearer " + token).POST(HttpRequest.BodyPublishers.ofString(body));
+            }
+            return http.send(request.build(), HttpResponse.BodyHandlers.discarding())
+                    .statusCode();
+        } catch (IOException | InterruptedException e) {
+            throw new AssertionError(e);
+        }
+    }
+
+    /** Returns the bytes of the nodes' logs and of their copies of the catalog. */
+    private String storedText() throws IOException {
+        StringBuilder text = new StringBuilder();
+        for (Path file : MoreFiles.fileTraverser().depthFirstPreOrder(folder.resolve("cluster"))) {
+            if (Files.isRegularFile(file)
+                    && (file.toString().contains("/catalog/") || file.toString().endsWith(".log"))) {
+                text.append(Files.readString(file, StandardCharsets.ISO_8859_1));
+            }
+        }
+        return text.toString();
+    }
+
+    private String submitEndless(String connection) throws Exception {
+        return run("submit", "./endless.tnces", "--method=explore", connection)
+                .expect(0)
+                .out()
+                .strip()
+                .split("\\s", -1)[0];
+    }
+
+    /** Runs a client's command in this process, with "./" for the test's folder. */
+    private Run run(String... arguments) {
+        return Run.of(Stream.of(arguments)
+                .map(word -> word.replace("./", folder + "/"))
+                .toArray());
+    }
+}

@@ -61,15 +61,18 @@ public record KeepLoss(Switch change, List<Instance> restarted, Formula harmless
         if (restarted.isEmpty()) {
             return Optional.empty();
         }
-        List<Formula> asDeclared = restarted.stream()
-                .flatMap(KeepLoss::placesOf)
-                .<Formula>map(place -> new Formula.Comparison(
+        return Optional.of(new KeepLoss(
+                change, restarted, harmless(change, source, restarted.stream().flatMap(KeepLoss::placesOf))));
+    }
+
+    /** Returns the formula that holds where a switch is closed, or some places of its source have their declared tokens. */
+    public static Formula harmless(Switch change, Configuration source, Stream<Integer> places) {
+        List<Formula> asDeclared = places.<Formula>map(place -> new Formula.Comparison(
                         new Formula.Sum(List.of(place), 0),
                         Formula.Relation.EQUAL,
                         new Formula.Sum(List.of(), source.places().get(place).tokens())))
                 .toList();
-        Formula harmless = new Formula.Or(List.of(new Formula.Not(change.guard()), new Formula.And(asDeclared)));
-        return Optional.of(new KeepLoss(change, restarted, harmless));
+        return new Formula.Or(List.of(new Formula.Not(change.guard()), new Formula.And(asDeclared)));
     }
 
     private static Map<String, String> modulesByPath(Model model, int configuration) {

@@ -11,7 +11,11 @@ public sealed interface Claim {
     /** Returns the same claim for a model that has only these configurations, in this order. */
     default Claim select(List<Integer> configurations) {
         return switch (this) {
-            case Holds holds -> new Holds(holds.formula().select(configurations), scope().select(configurations));
+            case Holds holds ->
+                new Holds(
+                        holds.formula().select(configurations),
+                        holds.premise().select(configurations),
+                        scope().select(configurations));
             case LeadsTo leads ->
                 new LeadsTo(
                         leads.trigger().select(configurations),
@@ -30,10 +34,18 @@ public sealed interface Claim {
         };
     }
 
-    /** The formula holds in the initial state. If it is local, it holds in each state in which its configuration is entered. */
-    record Holds(StateFormula formula, ClaimScope scope) implements Claim {
+    /**
+     * The formula holds in the initial state. If it is local, it holds in each state in which its configuration is entered.
+     *
+     * @param premise the P of {@code AG (P implies Q)}, without which the claim is vacuous; for any other formula the truth
+     */
+    record Holds(StateFormula formula, StateFormula premise, ClaimScope scope) implements Claim {
         /** Holds in every model, so no task is asked. */
         public static final Holds ALWAYS = new Holds(StateFormula.truth());
+
+        public Holds(StateFormula formula, ClaimScope scope) {
+            this(formula, StateFormula.truth(), scope);
+        }
 
         public Holds(StateFormula formula) {
             this(formula, ClaimScope.WHOLE_GRAPH);

@@ -1,8 +1,13 @@
 package org.reachline.property;
 
+import static java.util.Objects.requireNonNullElse;
+
+import java.math.BigInteger;
 import org.jspecify.annotations.Nullable;
 import org.reachline.model.Claim;
+import org.reachline.model.ClaimScope;
 import org.reachline.model.Model;
+import org.reachline.model.StateFormula;
 import org.reachline.model.task.Verdict;
 
 /**
@@ -24,7 +29,7 @@ final class SharedCheck implements AutoCloseable {
     static Claim sharedPart(Claim claim) {
         return switch (claim) {
             case Claim.Holds holds ->
-                new Claim.Holds(holds.formula(), claim.scope().judgingAll());
+                new Claim.Holds(holds.formula(), holds.premise(), claim.scope().judgingAll());
             case Claim.LeadsTo leads ->
                 new Claim.LeadsTo(
                         leads.trigger(),
@@ -36,8 +41,27 @@ final class SharedCheck implements AutoCloseable {
         };
     }
 
-    /** Formulas are known by their identity, so the shared ones stand for the claim's. */
     Verdict judge(Claim claim, TraceBuilder trace) {
+        Verdict verdict = decide(claim, trace);
+        // A failure, or a wait that takes time, has already shown that the premise can hold.
+        boolean mayBeVacuous =
+                verdict.holds() && BigInteger.ZERO.equals(requireNonNullElse(verdict.value(), BigInteger.ZERO));
+        return mayBeVacuous && !hasPremise(claim.scope()) ? verdict.asVacuous() : verdict;
+    }
+
+    private boolean hasPremise(ClaimScope scope) {
+        StateFormula premise =
+                shared instanceof Claim.LeadsTo leads ? leads.trigger() : ((Claim.Holds) shared).premise();
+        if (premise.equals(StateFormula.truth())) {
+            return true;
+        }
+        try (SetAlgebra own = formulas.algebra.scratch()) {
+            return !own.isEmpty(own.intersection(formulas.satisfying(premise), formulas.judged(scope, own)));
+        }
+    }
+
+    /** Formulas are known by their identity, so the shared ones stand for the claim's. */
+    private Verdict decide(Claim claim, TraceBuilder trace) {
         if (responses != null && shared instanceof Claim.LeadsTo sides && claim instanceof Claim.LeadsTo own) {
             return responses.judge(
                     new Claim.LeadsTo(sides.trigger(), sides.response(), own.least(), own.limit(), own.scope()), trace);

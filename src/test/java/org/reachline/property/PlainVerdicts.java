@@ -67,6 +67,18 @@ public final class PlainVerdicts {
     }
 
     private Verdict verdict() {
+        Verdict verdict = decide();
+        StateFormula premise = switch (claim) {
+            case Claim.Holds holds -> holds.premise();
+            case Claim.LeadsTo leads -> leads.trigger();
+            default -> StateFormula.truth();
+        };
+        boolean vacuous = !premise.equals(StateFormula.truth())
+                && satisfying(premise).stream().noneMatch(state -> scope.judges(state.configuration()));
+        return vacuous ? verdict.asVacuous() : verdict;
+    }
+
+    private Verdict decide() {
         return switch (claim) {
             case Claim.Holds holds -> new Verdict(satisfying(holds.formula()).containsAll(entered()), null, null);
             case Claim.Count count ->
@@ -116,7 +128,8 @@ public final class PlainVerdicts {
             assertThat(satisfying(count.formula())).contains(states.getLast());
         } else if (claim instanceof Claim.LeadsTo leads) {
             new PlainResponses(graph, leads, this::satisfying).checkTrace(verdict, path);
-        } else if (claim instanceof Claim.Holds(StateFormula.Not(StateFormula.ExistsUntil until), var _)) {
+        } else if (claim
+                instanceof Claim.Holds(StateFormula.Not(StateFormula.ExistsUntil until), StateFormula _, var _)) {
             assertThat(states).containsAnyElementsOf(satisfying(until.goal()));
         }
     }

@@ -16,6 +16,7 @@ import org.reachline.model.Formula;
 import org.reachline.model.Invariant;
 import org.reachline.model.Property;
 import org.reachline.model.language.text.Allowance;
+import org.reachline.semantics.warning.PropertyPlaces;
 
 /**
  * Lists the obligations of one model, a method for each kind. Each list comes from this model alone, so nothing is

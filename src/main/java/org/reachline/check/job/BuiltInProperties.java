@@ -2,10 +2,12 @@ package org.reachline.check.job;
 
 import com.google.common.collect.ImmutableListMultimap;
 import com.google.common.collect.Multimaps;
+import com.google.common.collect.Sets;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.reachline.check.KeepLoss;
 import org.reachline.model.Configuration;
@@ -14,6 +16,7 @@ import org.reachline.model.Model;
 import org.reachline.model.language.ParsedModel;
 import org.reachline.model.language.text.Allowance;
 import org.reachline.model.language.text.FindingRules;
+import org.reachline.model.language.text.UnkeptInstance;
 import org.reachline.model.task.Goal;
 import org.reachline.model.task.Witness;
 
@@ -21,12 +24,14 @@ import org.reachline.model.task.Witness;
  * What the engines are asked for the built-in properties, and which of their answers are findings. Not thread-safe.
  *
  * <p>Engines look for a standstill if the task asks them to. Other questions are put as further invariants, which come
- * after a configuration's own: what each {@code keep all} switch may lose, and last the watch of {@link PlannedEnds}.
+ * after a configuration's own: what each {@code keep all} switch may lose, what each other switch does not keep, and last the watch of {@link PlannedEnds}.
  */
 final class BuiltInProperties {
     private final Model model;
     private final FindingRules rules;
     private final ImmutableListMultimap<Integer, KeepLoss> lossesBySource;
+    private final List<UnkeptInstance> unkept;
+    private final ImmutableListMultimap<Integer, UnkeptInstance> unkeptBySource;
     private final PlannedEnds plannedEnds;
 
     BuiltInProperties(ParsedModel parsed) {
@@ -37,6 +42,11 @@ final class BuiltInProperties {
                         !allows(Allowance.KEEP_ALL_LOSES_NOTHING, loss.change().source()))
                 .toList();
         lossesBySource = Multimaps.index(losses, loss -> loss.change().source());
+        unkept = parsed.unkeptInstances().stream()
+                .filter(instance ->
+                        !allows(Allowance.NOT_KEPT, instance.change().source()))
+                .toList();
+        unkeptBySource = Multimaps.index(unkept, instance -> instance.change().source());
         plannedEnds = new PlannedEnds(model, rules);
     }
 
@@ -52,6 +62,20 @@ final class BuiltInProperties {
         return index >= 0 && index < losses.size() ? Optional.of(losses.get(index)) : Optional.empty();
     }
 
+    /** Returns the instances whose state a switch can lose, in the model's order, given all witnesses of a complete check. */
+    List<UnkeptInstance> notKept(Stream<Witness> all) {
+        Set<UnkeptInstance> lost = Sets.newIdentityHashSet();
+        all.forEach(witness -> unkeptAt(witness.goal()).ifPresent(lost::add));
+        return unkept.stream().filter(lost::contains).toList();
+    }
+
+    private Optional<UnkeptInstance> unkeptAt(Goal goal) {
+        int index =
+                furtherIndex(goal) - lossesBySource.get(goal.configuration()).size();
+        List<UnkeptInstance> instances = unkeptBySource.get(goal.configuration());
+        return index >= 0 && index < instances.size() ? Optional.of(instances.get(index)) : Optional.empty();
+    }
+
     boolean seeksStandstill() {
         return !rules.allows(Allowance.NO_STANDSTILL);
     }
@@ -63,6 +87,7 @@ final class BuiltInProperties {
     /** Whether a path to a goal of the watched model need not show a finding, so that an engine must not stop at it. */
     boolean mayBeNoFinding(Goal goal) {
         return isPlannedEnd(goal)
+                || unkeptAt(goal).isPresent()
                 || ((goal.kind() == Goal.Kind.STANDSTILL || isWatch(goal))
                         && !plannedEnds.isSurelyUnplanned(goal.configuration()));
     }
@@ -91,6 +116,7 @@ final class BuiltInProperties {
 
     private Stream<Witness> shownBy(List<Witness> witnesses) {
         return witnesses.stream()
+                .filter(witness -> unkeptAt(witness.goal()).isEmpty())
                 .flatMap(witness -> witness.goal().kind() == Goal.Kind.STANDSTILL || isWatch(witness.goal())
                         ? plannedEnds.unplanned(witness).stream()
                         : Stream.of(witness));
@@ -103,6 +129,14 @@ final class BuiltInProperties {
             invariants.add(new Invariant(
                     KeepLoss.PROPERTY, loss.harmless(), loss.change().location()));
         }
+        for (UnkeptInstance instance : unkeptBySource.get(index)) {
+            Stream<Integer> places =
+                    IntStream.range(instance.firstPlace(), instance.endPlace()).boxed();
+            invariants.add(new Invariant(
+                    Allowance.NOT_KEPT.word(),
+                    KeepLoss.harmless(instance.change(), own, places),
+                    instance.change().location()));
+        }
         if (seeksStandstill()) {
             plannedEnds
                     .watch(index)
@@ -113,7 +147,9 @@ final class BuiltInProperties {
     }
 
     private boolean isWatch(Goal goal) {
-        return furtherIndex(goal) == lossesBySource.get(goal.configuration()).size();
+        return furtherIndex(goal)
+                == lossesBySource.get(goal.configuration()).size()
+                        + unkeptBySource.get(goal.configuration()).size();
     }
 
     /** Is negative unless the goal is a further invariant. */

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -33,6 +34,9 @@ final class DroppedClaims {
     private final List<Verdict> verdicts;
     /** By the index of their claims, in order. */
     private final Map<Integer, StateFormula> reaches = new LinkedHashMap<>();
+
+    private final Map<Integer, StateFormula.Marking> premises = new HashMap<>();
+
     /** The goals that are markings, each with the index of the invariant that it violates. */
     private final Map<StateFormula.Marking, Integer> watched = new LinkedHashMap<>();
 
@@ -43,10 +47,16 @@ final class DroppedClaims {
         verdicts = new ArrayList<>(known);
         for (int index = 0; index < claims.size(); index++) {
             if (isOpen(known.get(index))
-                    && claims.get(index) instanceof Claim.Holds(StateFormula formula, ClaimScope scope)
+                    && claims.get(index)
+                            instanceof Claim.Holds(StateFormula formula, StateFormula premise, ClaimScope scope)
                     && !scope.isLocal()
                     && atoms(formula).allMatch(DroppedClaims::isReach)) {
                 reaches.put(index, formula);
+                if (premise instanceof StateFormula.Marking marking
+                        && known.get(index).equals(Verdict.UNDECIDED)) {
+                    premises.put(index, marking);
+                    watched.putIfAbsent(marking, watched.size());
+                }
                 for (StateFormula atom : atoms(formula).toList()) {
                     if (atom instanceof StateFormula.ExistsUntil(StateFormula _, StateFormula.Marking goal)) {
                         watched.putIfAbsent(goal, watched.size());
@@ -86,7 +96,8 @@ final class DroppedClaims {
                 ? Optional.empty()
                 : Optional.of(new FollowUps.Question(
                         () -> ModelPart.asking(model, new KeepGroups(model, true), model.initial(), List.of()),
-                        answer -> reaches.forEach((index, reach) -> verdicts.set(index, judge(reach, answer))),
+                        answer -> reaches.forEach((index, reach) ->
+                                verdicts.set(index, withVacuity(index, judge(reach, answer), answer))),
                         cause -> whyUnanswered = cause,
                         answer -> reaches.values().stream()
                                 .map(reach -> judge(reach, answer).trace())
@@ -101,6 +112,11 @@ final class DroppedClaims {
     /** Returns one for each claim. */
     List<Verdict> verdicts() {
         return verdicts;
+    }
+
+    private Verdict withVacuity(int claim, Verdict verdict, PartAnswer answer) {
+        StateFormula premise = premises.get(claim);
+        return premise != null && !holds(StateFormula.existsFinally(premise), answer) ? verdict.asVacuous() : verdict;
     }
 
     private Verdict judge(StateFormula formula, PartAnswer answer) {

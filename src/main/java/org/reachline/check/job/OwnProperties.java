@@ -2,6 +2,7 @@ package org.reachline.check.job;
 
 import static com.google.common.base.Preconditions.checkState;
 
+import com.google.common.collect.Lists;
 import com.google.common.collect.Streams;
 import java.util.IdentityHashMap;
 import java.util.List;
@@ -54,6 +55,11 @@ final class OwnProperties {
                 room.ask(named);
             }
         });
+    }
+
+    /** Returns for each property whether it holds only because its premise never does. */
+    List<Boolean> vacuous() {
+        return Lists.transform(verdicts, Verdict::vacuous);
     }
 
     /** Leaves out the local properties of configurations that are not entered. Throws {@link IllegalStateException} if a trace is wrong. */

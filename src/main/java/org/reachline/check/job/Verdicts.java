@@ -37,6 +37,7 @@ final class Verdicts {
     private final Map<Goal, Counterexample> counterexamples;
 
     private final OwnProperties own;
+    private final List<PartAnswer> answers;
     private final List<Share> shares = new ArrayList<>();
     private final List<ConfigurationResult> configurations = new ArrayList<>();
 
@@ -48,6 +49,7 @@ final class Verdicts {
         this.parsed = parsed;
         this.counterexamples = counterexamples;
         this.own = own;
+        this.answers = answers;
         ListMultimap<Integer, Counterexample> found = ArrayListMultimap.create();
         counterexamples.forEach((goal, counterexample) -> {
             if (counterexample.kind() != Counterexample.Kind.PROPERTY) {
@@ -89,7 +91,9 @@ final class Verdicts {
                 doubts.stream()
                         .filter(doubt -> doubt.what() == Allowance.NO_TIME_LOCK)
                         .map(UndecidedProperty::configuration)
-                        .toList()));
+                        .toList(),
+                properties.notKept(answers.stream().flatMap(PartAnswer::findings)),
+                own.vacuous()));
         boolean edgesKnown = shares.stream().allMatch(share -> share.edges() != null);
         return new Result.Complete(
                 label.model(),

@@ -39,7 +39,7 @@ final class ClaimFormat {
     static void write(Claim claim, TaskOrder order, NumberWriter out) {
         switch (claim) {
             case Claim.Holds holds -> {
-                write(Kind.HOLDS, List.of(holds.formula()), order, out);
+                write(Kind.HOLDS, List.of(holds.formula(), holds.premise()), order, out);
                 write(holds.scope(), order, out);
             }
             case Claim.LeadsTo leads -> {
@@ -69,7 +69,7 @@ final class ClaimFormat {
         }
         List<StateFormula> operands = in.readList(() -> readFormula(in));
         return switch (kind) {
-            case HOLDS -> new Claim.Holds(operands.getFirst(), readScope(in));
+            case HOLDS -> new Claim.Holds(operands.getFirst(), operands.getLast(), readScope(in));
             case LEADS_TO ->
                 new Claim.LeadsTo(
                         operands.getFirst(), operands.getLast(), in.readLong() - 1, in.readLong(), readScope(in));

@@ -12,7 +12,7 @@ record ClaimGraph(LabelledGraph graph, List<NetGraph> nets) {
     /** Returns the claim's vertex. */
     int add(Claim claim) {
         int vertex = switch (claim) {
-            case Claim.Holds holds -> inOrder(vertex(Kind.HOLDS, 0), holds.formula());
+            case Claim.Holds holds -> inOrder(vertex(Kind.HOLDS, 0), holds.formula(), holds.premise());
             case Claim.LeadsTo leads ->
                 inOrder(
                         vertex(Kind.LEADS_TO, Hashes.of(leads.least(), leads.limit())),

@@ -176,6 +176,7 @@ public final class ModelReader {
                 model,
                 builder.openInputs(),
                 builder.requiredEvents(),
+                builder.unkeptInstances(),
                 builder.droppedInvariants(),
                 builder.bases(),
                 builder.findingRules(),

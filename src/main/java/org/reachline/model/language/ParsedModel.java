@@ -10,6 +10,7 @@ import org.reachline.model.language.text.DroppedInvariant;
 import org.reachline.model.language.text.FindingRules;
 import org.reachline.model.language.text.OpenInput;
 import org.reachline.model.language.text.RequiredEvent;
+import org.reachline.model.language.text.UnkeptInstance;
 
 /**
  * A model, with what only its text shows.
@@ -21,6 +22,7 @@ public record ParsedModel(
         Model model,
         List<OpenInput> openInputs,
         List<RequiredEvent> requiredEvents,
+        List<UnkeptInstance> unkeptInstances,
         List<DroppedInvariant> droppedInvariants,
         Map<String, String> bases,
         FindingRules findingRules,
@@ -31,6 +33,7 @@ public record ParsedModel(
         assumptions = List.copyOf(assumptions);
         openInputs = List.copyOf(openInputs);
         requiredEvents = List.copyOf(requiredEvents);
+        unkeptInstances = List.copyOf(unkeptInstances);
         droppedInvariants = List.copyOf(droppedInvariants);
         bases = Map.copyOf(bases);
     }
@@ -47,6 +50,7 @@ public record ParsedModel(
     ParsedModel(Model model, List<Property> properties, List<UnreadToolData> unreadToolData) {
         this(
                 model,
+                List.of(),
                 List.of(),
                 List.of(),
                 List.of(),

@@ -71,6 +71,7 @@ public record TimeScale(long unit) {
                                         verdict.holds(),
                                         claim instanceof Claim.LeadsTo ? stretch(verdict.value()) : verdict.value(),
                                         stretch(verdict.least()),
+                                        verdict.vacuous(),
                                         verdict.trace())
                                 .mapTrace(entry -> entry, (_, moves) -> stretch(moves)))
                 .toList();

@@ -15,15 +15,21 @@ import org.reachline.model.Move;
  * @param value the longest time, the number of states or the bound, if the claim has one. It is negative for
  *     a time that is only known to be {@link #atLeast} so long.
  * @param least the shortest time, if the claim asks for it and the response can come
+ * @param vacuous whether it holds only because its premise or its trigger never does
  * @param trace shows why the claim fails, or leads to a counted state; otherwise null
  */
 public record Verdict(
         boolean holds,
         @Nullable BigInteger value,
         @Nullable BigInteger least,
+        boolean vacuous,
         @Nullable Trace trace) {
     /** Stands for a claim that could not be judged. One that fails has a trace, even if that is left out. */
     public static final Verdict UNDECIDED = new Verdict(false, null, null);
+
+    public Verdict(boolean holds, @Nullable BigInteger value, @Nullable BigInteger least, @Nullable Trace trace) {
+        this(holds, value, least, false, trace);
+    }
 
     public Verdict(boolean holds, @Nullable BigInteger value, @Nullable Trace trace) {
         this(holds, value, null, trace);
@@ -65,7 +71,11 @@ public record Verdict(
     }
 
     public Verdict withTrace(@Nullable Trace other) {
-        return new Verdict(holds, value, least, other);
+        return new Verdict(holds, value, least, vacuous, other);
+    }
+
+    public Verdict asVacuous() {
+        return new Verdict(holds, value, least, true, trace);
     }
 
     /** Returns the same verdict with its trace in other terms. {@code moves} gets the old entry, and the old moves. */

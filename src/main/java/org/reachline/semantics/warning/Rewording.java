@@ -4,7 +4,9 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Suppliers;
 import com.google.common.collect.LinkedHashMultimap;
+import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Maps;
+import com.google.common.collect.Multimaps;
 import com.google.common.collect.SetMultimap;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -12,13 +14,16 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.function.IntPredicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.reachline.model.Configuration;
 import org.reachline.model.Location;
+import org.reachline.model.Property;
 import org.reachline.model.language.ParsedModel;
 import org.reachline.model.language.text.OpenInput;
+import org.reachline.model.language.text.UnkeptInstance;
 import org.reachline.semantics.warning.Warning.Subject;
 
 /** Words a model's warning anew for some of its subjects, so that its message and line are theirs. Thread-safe. */
@@ -27,7 +32,17 @@ public final class Rewording {
     private final Supplier<Map<Subject, OpenInput>> openInputs;
     private final Supplier<SetMultimap<String, Location>> declarations;
 
+    private final ParsedModel parsed;
+    private final Supplier<Map<Subject, UnkeptInstance>> unkept;
+    private final Supplier<AbsentPlaces> absentPlaces;
+    private final ListMultimap<String, Property> properties;
+
     public Rewording(ParsedModel parsed) {
+        this.parsed = parsed;
+        unkept = Suppliers.memoize(() ->
+                Maps.uniqueIndex(parsed.unkeptInstances(), instance -> KeepWarnings.subject(parsed.model(), instance)));
+        absentPlaces = Suppliers.memoize(() -> new AbsentPlaces(parsed.model()));
+        properties = Multimaps.index(parsed.properties(), Property::name);
         List<Configuration> all = parsed.model().configurations();
         nets = Maps.uniqueIndex(all, Configuration::name);
         openInputs = Suppliers.memoize(() -> Maps.uniqueIndex(
@@ -61,7 +76,9 @@ public final class Rewording {
 
     /** The last subject of very many only counts the others. */
     private boolean isNamed(Subject subject) {
-        return subject.configuration() != null || declarations.get().containsKey(subject.name());
+        return subject.configuration() != null
+                || properties.containsKey(subject.name())
+                || declarations.get().containsKey(subject.name());
     }
 
     private Stream<Warning> aboutNamed(Warning warning, List<Subject> subjects) {
@@ -74,6 +91,15 @@ public final class Rewording {
             case UNCONNECTED_INPUT ->
                 grouped(subjects, this::input, Subject::configuration)
                         .map(group -> Warnings.unconnectedWarning(group.getKey(), group.getValue()));
+            case NOT_KEPT ->
+                KeepWarnings.of(
+                        parsed.model(), subjects.stream().map(unkept.get()::get).toList())
+                        .stream();
+            case VACUOUS_PROPERTY ->
+                subjects.stream()
+                        .map(subject -> Warnings.vacuousWarning(
+                                properties.get(subject.name()).getFirst()));
+            case ABSENT_PLACE -> subjects.stream().flatMap(this::absentPlace);
             case ZERO_TIME_CYCLE, TIME_LOCK_UNDECIDED ->
                 subjects.isEmpty() ? Stream.empty() : Stream.of(inConfigurations(warning, subjects));
         };
@@ -89,6 +115,13 @@ public final class Rewording {
                         ? warning.kind().allowance().word() + where(subjects)
                         : warning.message().replace(where(warning.subjects()), where(subjects)),
                 subjects);
+    }
+
+    private Stream<Warning> absentPlace(Subject subject) {
+        IntPredicate named =
+                index -> parsed.model().configurations().get(index).name().equals(subject.configuration());
+        return properties.get(subject.name()).stream()
+                .flatMap(property -> absentPlaces.get().of(property, named).stream());
     }
 
     private String where(List<Subject> subjects) {

@@ -20,7 +20,7 @@ public record Warning(Kind kind, Location location, String message, List<Subject
     /**
      * What tells one warning from another of its kind in every revision, wherever its declaration has moved.
      *
-     * @param name the path of an input or a transition; null for the configuration as a whole
+     * @param name an input, a transition, a property, or an instance at a switch; null for the configuration as a whole
      * @param configuration null if it concerns them all
      */
     @JsonInclude(JsonInclude.Include.NON_NULL)
@@ -37,7 +37,10 @@ public record Warning(Kind kind, Location location, String message, List<Subject
         NEVER_FIRES,
         SWITCH_ONLY,
         ZERO_TIME_CYCLE,
-        TIME_LOCK_UNDECIDED;
+        TIME_LOCK_UNDECIDED,
+        VACUOUS_PROPERTY,
+        NOT_KEPT,
+        ABSENT_PLACE;
 
         /** Returns what waives warnings of this kind. */
         public Allowance allowance() {

@@ -12,13 +12,16 @@ import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.reachline.model.Claim;
 import org.reachline.model.Configuration;
 import org.reachline.model.Location;
 import org.reachline.model.Model;
+import org.reachline.model.Property;
 import org.reachline.model.Transition;
 import org.reachline.model.language.ParsedModel;
 import org.reachline.model.language.text.FindingRules;
 import org.reachline.model.language.text.OpenInput;
+import org.reachline.model.language.text.UnkeptInstance;
 import org.reachline.model.task.Share;
 import org.reachline.semantics.warning.Warning.Kind;
 import org.reachline.semantics.warning.Warning.Subject;
@@ -56,17 +59,27 @@ public final class Warnings {
      * Returns the warnings, causes before their likely effects, given a share for each of the model's configurations.
      *
      * @param undecided the configurations in which a time lock was neither found nor ruled out
+     * @param notKept the instances whose state a switch can lose
+     * @param vacuous for each of the model's own properties, whether it holds only because its premise never does
      */
     public static List<Warning> of(
-            ParsedModel parsed, List<Share> shares, CycleSample sample, List<Integer> undecided) {
+            ParsedModel parsed,
+            List<Share> shares,
+            CycleSample sample,
+            List<Integer> undecided,
+            List<UnkeptInstance> notKept,
+            List<Boolean> vacuous) {
         Warnings warnings = new Warnings(parsed, shares);
         return Stream.of(
                         warnings.timeLockUndecided(undecided),
                         warnings.unconnected(parsed.openInputs()),
                         ZeroTimeCycles.find(
                                 parsed.model(), shares, warnings.enteredAndJudged(Kind.ZERO_TIME_CYCLE), sample),
+                        KeepWarnings.of(parsed.model(), notKept),
+                        warnings.absentPlaces(parsed.properties()),
                         warnings.neverEntered(),
                         warnings.neverFired(),
+                        warnings.vacuous(parsed.properties(), vacuous),
                         warnings.switchOnly())
                 .flatMap(Warnings::capped)
                 .toList();
@@ -187,6 +200,44 @@ public final class Warnings {
                 declaration,
                 "transition " + paths.getFirst() + " never fires" + others,
                 paths.stream().map(path -> new Subject(path, null)).toList());
+    }
+
+    private List<Warning> absentPlaces(List<Property> properties) {
+        if (properties.isEmpty() || shares.size() == 1) {
+            return List.of();
+        }
+        AbsentPlaces absent = new AbsentPlaces(model);
+        return properties.stream()
+                .flatMap(property ->
+                        absent.of(property, index -> isEntered(index) && judges(Kind.ABSENT_PLACE, index)).stream())
+                .toList();
+    }
+
+    /** It is normal for a station to rest in some configurations, so only a property that is vacuous in all is reported. */
+    private List<Warning> vacuous(List<Property> properties, List<Boolean> vacuous) {
+        Map<String, Property> suspects = new LinkedHashMap<>();
+        Set<String> meaningful = new HashSet<>();
+        for (int index = 0; index < vacuous.size(); index++) {
+            Property property = properties.get(index);
+            List<Integer> where =
+                    entered.stream().filter(property.claim().scope()::judges).toList();
+            if (!where.isEmpty() && !vacuous.get(index)) {
+                meaningful.add(property.name());
+            } else if (where.stream().anyMatch(net -> judges(Kind.VACUOUS_PROPERTY, net))) {
+                suspects.putIfAbsent(property.name(), property);
+            }
+        }
+        suspects.keySet().removeAll(meaningful);
+        return suspects.values().stream().map(Warnings::vacuousWarning).toList();
+    }
+
+    static Warning vacuousWarning(Property property) {
+        return new Warning(
+                Kind.VACUOUS_PROPERTY,
+                property.location(),
+                "property %s holds only because what stands before its '%s' never occurs"
+                        .formatted(property.name(), property.claim() instanceof Claim.LeadsTo ? "leads to" : "implies"),
+                List.of(new Subject(property.name(), null)));
     }
 
     private List<Warning> switchOnly() {

@@ -146,6 +146,8 @@ class WarningsTest {
                 parsed,
                 PlainExplorer.explore(parsed.model()).shares(),
                 new FrozenStates(Task.of(parsed.model()), 100_000),
+                List.of(),
+                List.of(),
                 List.of());
     }
 }

@@ -22,6 +22,9 @@ public enum Allowance {
     NEVER_FIRES,
     SWITCH_ONLY,
     ZERO_TIME_CYCLE,
+    VACUOUS_PROPERTY,
+    NOT_KEPT,
+    ABSENT_PLACE,
     TIME_LOCK_UNDECIDED;
 
     /** What {@code deny} can name. */

@@ -39,6 +39,7 @@ public final class ModelBuilder {
     /** For each configuration. */
     private final List<Signals> wirings = new ArrayList<>();
 
+    private final List<UnkeptInstance> unkeptInstances = new ArrayList<>();
     private final List<RequiredEvent> requiredEvents = new ArrayList<>();
     private final LimitedTotal budget = new LimitedTotal(Limit.ELEMENTS);
     private final EventReceivers receivers = new EventReceivers(budget);
@@ -78,9 +79,12 @@ public final class ModelBuilder {
             wirings.add(signals);
             nets.add(new Flattener(root, signals).flatten());
         }
-        List<Switch> changes = switches.values().stream()
-                .map(new Switches(modules, roots, wirings, budget)::flatten)
-                .toList();
+        Switches flattener = new Switches(modules, roots, wirings, budget);
+        List<Switch> changes = new ArrayList<>();
+        for (Declaration.Switch declared : switches.values()) {
+            changes.add(flattener.flatten(declared));
+            unkeptInstances.addAll(flattener.unkept(declared, changes.getLast()));
+        }
         return new Model(nets, changes, rules, settings.initial(blocks));
     }
 
@@ -113,6 +117,10 @@ public final class ModelBuilder {
 
     public List<RequiredEvent> requiredEvents() {
         return requiredEvents;
+    }
+
+    public List<UnkeptInstance> unkeptInstances() {
+        return unkeptInstances;
     }
 
     public List<DroppedInvariant> droppedInvariants() {

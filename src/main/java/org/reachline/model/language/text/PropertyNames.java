@@ -30,14 +30,18 @@ interface PropertyNames {
     /**
      * The formulas of a property.
      *
+     * @param premise as {@link Claim.Holds} has it
      * @param response null unless it is a {@code leads to}
      */
-    record Sides(StateFormula first, @Nullable StateFormula response) {
+    record Sides(
+            StateFormula first,
+            StateFormula premise,
+            @Nullable StateFormula response) {
         /** Fairness is left out of a claim that it has no bearing on, so that it does not change the claim's key. */
         Claim claim(Declaration.Property declared, ToIntFunction<Operand> numbers, ClaimScope scope) {
             if (response == null) {
                 boolean bears = first.parts().anyMatch(StateFormula.AllUntil.class::isInstance);
-                return new Claim.Holds(first, bears ? scope : scope.withoutFairness());
+                return new Claim.Holds(first, premise, bears ? scope : scope.withoutFairness());
             }
             requireStepBeforeLeast(declared, first instanceof StateFormula.Fires);
             Operand least = declared.least();
@@ -63,8 +67,17 @@ interface PropertyNames {
     default Sides sides(Declaration.Property declared) {
         PropertyExpression response = declared.response();
         return response == null
-                ? new Sides(resolve(declared.formula()), null)
-                : new Sides(side(declared.formula()), side(response));
+                ? new Sides(resolve(declared.formula()), premise(declared.formula()), null)
+                : new Sides(side(declared.formula()), StateFormula.truth(), side(response));
+    }
+
+    private StateFormula premise(PropertyExpression formula) {
+        return formula instanceof PropertyExpression.Applied always
+                        && always.operator() == Operator.AG
+                        && always.parts().getFirst() instanceof PropertyExpression.Applied inner
+                        && inner.operator() == Operator.IMPLIES
+                ? resolve(inner.parts().getFirst())
+                : StateFormula.truth();
     }
 
     private StateFormula side(PropertyExpression side) {

@@ -1,7 +1,9 @@
 package org.reachline.model.language.text;
 
+import com.google.common.collect.Lists;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import org.reachline.model.Switch;
 import org.reachline.model.language.diagnostic.LimitedTotal;
 import org.reachline.model.language.diagnostic.Spelling;
@@ -43,6 +45,26 @@ record Switches(
                 declared.urgent(),
                 false,
                 declared.name().location());
+    }
+
+    /** Takes a switch as it is declared and as {@link #flatten} has made it. */
+    List<UnkeptInstance> unkept(Declaration.Switch declared, Switch change) {
+        if (declared.kept().isEmpty()) {
+            return List.of();
+        }
+        InstanceScope target = configurations.get(declared.target());
+        Set<String> kept = Set.copyOf(Lists.transform(declared.kept(), Name::text));
+        List<UnkeptInstance> unkept = new ArrayList<>();
+        for (InstanceScope from : configurations.get(declared.source()).children) {
+            if (!kept.contains(from.name.text())
+                    && from.firstPlace < from.endPlace
+                    && target.block.instances.has(from.name)
+                    && alike(from, target.child(from.name))) {
+                budget.spend(from.endPlace - from.firstPlace, declared.name().location());
+                unkept.add(new UnkeptInstance(change, from.path(), from.firstPlace, from.endPlace));
+            }
+        }
+        return unkept;
     }
 
     private static List<Name> keptInstances(Declaration.Switch declared, InstanceScope source, InstanceScope target) {

@@ -1,4 +1,4 @@
-package org.reachline.check.comparison;
+package org.reachline.semantics.warning;
 
 import java.util.List;
 import java.util.Set;
@@ -12,11 +12,11 @@ import org.reachline.model.Property;
 import org.reachline.model.StateFormula;
 
 /** Tells which places and transitions a property of a model's text reads. A path reads none in a configuration that lacks it. */
-final class PropertyPlaces {
+public final class PropertyPlaces {
     private final Model model;
     private final List<StateFormula> parts;
 
-    PropertyPlaces(Model model, Property property) {
+    public PropertyPlaces(Model model, Property property) {
         this.model = model;
         parts = switch (property.claim()) {
             case Claim.Holds holds ->
@@ -31,7 +31,7 @@ final class PropertyPlaces {
     }
 
     /** Returns their names, sorted. */
-    Set<String> in(int configuration) {
+    public Set<String> in(int configuration) {
         Configuration net = model.configurations().get(configuration);
         return parts.stream()
                 .flatMap(part -> switch (part) {

@@ -1,8 +1,9 @@
 package org.reachline.cli;
 
 import static com.google.common.base.Preconditions.checkArgument;
+import static java.util.Objects.requireNonNull;
 
-import com.google.common.io.Files;
+import com.google.common.base.Suppliers;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.UncheckedIOException;
@@ -12,35 +13,37 @@ import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
-import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.reachline.check.Result;
-import org.reachline.check.export.GraphExport;
-import org.reachline.check.export.Marks;
+import org.reachline.check.export.ExportWatch;
 import org.reachline.check.report.Json;
 import org.reachline.check.report.Printable;
 import org.reachline.check.report.TextReport;
-import org.reachline.check.report.Wording;
 import org.reachline.cli.checking.Checks;
+import org.reachline.cli.checking.GraphLoader;
+import org.reachline.cli.checking.GraphVenue;
 import org.reachline.cli.checking.JobWatcher;
 import org.reachline.cli.checking.Ticket;
 import org.reachline.cli.checking.Venue;
 import org.reachline.cli.exit.ExitCode;
 import org.reachline.cli.option.CheckFlags;
 import org.reachline.cli.option.ConstantValues;
+import org.reachline.cli.option.ExportPart;
 import org.reachline.cli.option.ResourceLimits;
-import org.reachline.cli.output.ExportFile;
+import org.reachline.cli.output.ExportOutputs;
 import org.reachline.cli.output.ProgressLine;
 import org.reachline.cluster.web.ClusterClient;
 import org.reachline.model.Model;
+import org.reachline.model.language.ModelReader;
+import org.reachline.model.language.Sources;
 import org.reachline.model.task.CheckOptions;
-import org.reachline.model.task.Progress;
-import org.reachline.platform.concurrent.Completions;
 import org.reachline.platform.concurrent.Interruption;
 import org.reachline.platform.failure.NoVerdictException;
 import org.reachline.platform.memory.MemoryPool;
+import org.reachline.states.numbered.NumberedGraph;
+import org.reachline.states.part.GraphManifest;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
@@ -64,15 +67,16 @@ final class ExportCommand implements Callable<Integer> {
 
     @Option(
             names = "--format",
-            paramLabel = "aut|dot",
-            description = "Default: by the extension of FILE (.aut, .dot or .gv), and aut if it has none.")
-    private GraphExport.@Nullable Format format;
+            paramLabel = "aut|dot|parquet",
+            description = "Default: by the extension of FILE (.aut, .dot, .gv or .parquet), and aut if it has none.")
+    private ExportOutputs.@Nullable Format format;
 
     @Option(
             names = {"-o", "--output"},
             required = true,
             paramLabel = "FILE",
-            description = "Appears only when it is complete. It is gzipped if it ends in .gz; - is standard output.")
+            description =
+                    "Appears only when it is complete. It is gzipped if it ends in .gz; - is standard output. For parquet, a folder.")
     private Path output;
 
     @Option(
@@ -80,6 +84,12 @@ final class ExportCommand implements Callable<Integer> {
             paramLabel = "FILE",
             description = "Also write a table of each state's marking and findings.")
     private @Nullable Path markings;
+
+    @Option(
+            names = "--part",
+            paramLabel = "K/N",
+            description = "For parquet: write only the Kth of N equal shares of the states.")
+    private @Nullable String part;
 
     @Option(names = "--json", description = "Print the check's result as JSON.")
     private boolean json;
@@ -97,47 +107,57 @@ final class ExportCommand implements Callable<Integer> {
     public Integer call() throws IOException {
         CheckOptions options = flags.options();
         checkArgument(!options.failFast(), "export needs the whole graph, so it cannot --fail-fast");
-        GraphExport.Format chosen = format != null ? format : formatByExtension();
         checkArgument(
                 constants.values().isEmpty() || job == null, "a job's constants are fixed, so --set needs a MODEL");
-        if (model != null && job == null) {
-            Path file = model;
-            try (Checks checks = venue.open(options)) {
-                return export(
-                        checks.start(file.toString(), () -> constants.addTo(checks.collect(file))), chosen, options);
+        checkArgument((model == null) != (job == null), "give either a MODEL or --job ID");
+        try (ExportOutputs outputs = new ExportOutputs(
+                        format != null ? format : ExportOutputs.Format.byExtensionOf(output),
+                        output,
+                        part == null ? ExportPart.ALL : ExportPart.parse(part),
+                        markings);
+                GraphVenue graphs = new GraphVenue(venue, options.reuse())) {
+            checkArgument(
+                    !json || !outputs.useStandardOutput(),
+                    "--json prints to standard output, so the graph and the markings need other files");
+            Checked checked = model == null ? awaitJob() : check(model, graphs, options);
+            if (json) {
+                spec.commandLine().getOut().println(Json.write(checked.result()));
             }
-        }
-        checkArgument(model == null && job != null, "give either a MODEL or --job ID");
-        try (ClusterClient client = venue.connection().open();
-                JobWatcher watcher = new JobWatcher(client)) {
-            return export(watcher.await(CompletableFuture.completedFuture(job)), chosen, options);
+            if (!(checked.result() instanceof Result.Complete complete)) {
+                err().println(TextReport.of(
+                        checked.result(),
+                        () -> ModelReader.read(checked.sources().get())));
+                return checked.result() instanceof Result.Stopped ? ExitCode.NO_VERDICT : ExitCode.of(checked.result());
+            }
+            String summary = Interruption.call(
+                    deadline(options, complete),
+                    () -> write(checked.sources().get(), complete, graphs, options, outputs));
+            err().println(Printable.line(output + ": " + summary));
+            return ExitCode.CLEAN;
         }
     }
 
-    private int export(Ticket ticket, GraphExport.Format chosen, CheckOptions options) throws IOException {
-        PrintWriter err = spec.commandLine().getErr();
-        try (ExportFile file = new ExportFile(output);
-                ExportFile table = markings == null ? null : new ExportFile(markings)) {
-            checkArgument(table == null || !file.isSameAs(table), "the graph and the markings need a file each");
-            checkArgument(
-                    !json || !(file.isStandardOutput() || (table != null && table.isStandardOutput())),
-                    "--json prints to standard output, so the graph and the markings need other files");
-            Result result;
-            try (ProgressLine _ = ProgressLine.of(err, List.of(ticket))) {
-                result = ticket.result().join();
-            }
-            if (json) {
-                spec.commandLine().getOut().println(Json.write(result));
-            }
-            if (!(result instanceof Result.Complete complete)) {
-                err.println(TextReport.of(result, ticket.model()));
-                return result instanceof Result.Stopped ? ExitCode.NO_VERDICT : ExitCode.of(result);
-            }
-            long edges = Interruption.call(
-                    deadline(options, complete), () -> write(ticket.model().get(), complete, chosen, file, table));
-            err.println(Printable.line("%s: %s, %s"
-                    .formatted(output, Wording.count(complete.states(), "state"), Wording.count(edges, "edge"))));
-            return ExitCode.CLEAN;
+    private record Checked(Result result, Supplier<Sources> sources) {}
+
+    private Checked check(Path file, GraphVenue graphs, CheckOptions options) {
+        try (Checks checks = graphs.open(options.keepingGraph(options.method()))) {
+            Supplier<Sources> sources = Suppliers.memoize(() -> constants.addTo(checks.collect(file)));
+            return new Checked(await(checks.start(file.toString(), sources)), sources);
+        }
+    }
+
+    private Checked awaitJob() throws IOException {
+        try (ClusterClient client = venue.connection().open();
+                JobWatcher watcher = new JobWatcher(client)) {
+            Result result = await(watcher.await(CompletableFuture.completedFuture(job)));
+            Sources sources = client.sources(requireNonNull(job));
+            return new Checked(result, () -> sources);
+        }
+    }
+
+    private Result await(Ticket ticket) {
+        try (ProgressLine _ = ProgressLine.of(err(), List.of(ticket))) {
+            return ticket.result().join();
         }
     }
 
@@ -152,45 +172,34 @@ final class ExportCommand implements Callable<Integer> {
         return Interruption.after(Duration.ofMillis(Math.max(limitMillis - spentMillis, LEAST_WRITING_MILLIS)));
     }
 
-    private long write(
-            Model checked,
-            Result.Complete result,
-            GraphExport.Format chosen,
-            ExportFile file,
-            @Nullable ExportFile table) {
-        AtomicReference<Progress> progress = new AtomicReference<>(Progress.NONE);
-        ResourceLimits limits = venue.limits();
-        GraphExport export = new GraphExport(
-                checked, Marks.of(result), limits.threads(), MemoryPool.ofProcess(limits.memoryBytes()), progress::set);
-        try (ProgressLine _ = new ProgressLine(
-                spec.commandLine().getErr(), progress::get, () -> "writing " + Wording.number(result.states()))) {
-            long edges = export.write(result.states(), result.edges(), chosen, file.stream());
-            if (table != null) {
-                export.writeMarkings(result.states(), table.stream());
-                table.commit();
-            }
-            file.commit();
-            return edges;
-        } catch (IOException failure) {
-            throw new UncheckedIOException(failure);
-        } catch (CancellationException | CompletionException failure) {
-            throw Completions.unwrap(failure) instanceof CancellationException
-                    ? new NoVerdictException(
-                            NoVerdictException.Reason.CANCELLED,
-                            "the time limit has passed before the whole graph was written")
-                    : failure;
+    private String write(
+            Sources sources, Result.Complete result, GraphVenue graphs, CheckOptions options, ExportOutputs outputs) {
+        Model checked = ModelReader.read(sources);
+        try {
+            return new GraphLoader(graphs, options, this::await)
+                    .withGraph(sources, checked, result, manifest -> write(checked, manifest, result, graphs, outputs));
+        } catch (CancellationException _) {
+            throw new NoVerdictException(
+                    NoVerdictException.Reason.CANCELLED,
+                    "the time limit has passed before the whole graph was written");
         }
     }
 
-    private GraphExport.Format formatByExtension() {
-        String extension = Files.getFileExtension(output.toString().replaceFirst("\\.gz$", ""));
-        return switch (extension) {
-            case "", "aut" -> GraphExport.Format.AUT;
-            case "dot", "gv" -> GraphExport.Format.DOT;
-            default ->
-                throw new IllegalArgumentException(
-                        "export does not write .%s files; end the name in .aut, .dot or .gv, or give --format"
-                                .formatted(extension));
-        };
+    private String write(
+            Model checked, GraphManifest manifest, Result.Complete result, GraphVenue graphs, ExportOutputs outputs) {
+        ResourceLimits limits = venue.limits();
+        NumberedGraph.Means means =
+                new NumberedGraph.Means(venue.folder(), limits.threads(), MemoryPool.ofProcess(limits.memoryBytes()));
+        ExportWatch watch = new ExportWatch(note -> err().println(Printable.line(output + ": " + note)));
+        try (NumberedGraph graph = NumberedGraph.load(checked, manifest, graphs.graphs(), means);
+                ProgressLine _ = new ProgressLine(err(), watch::progress, () -> "writing")) {
+            return outputs.write(graph, result, limits.threads(), watch);
+        } catch (IOException failure) {
+            throw new UncheckedIOException(failure);
+        }
+    }
+
+    private PrintWriter err() {
+        return spec.commandLine().getErr();
     }
 }

@@ -99,7 +99,7 @@ final class NodeCommand implements Callable<Integer> {
             throws IOException, InterruptedException {
         while (true) {
             try {
-                return new ApiServer(node.jobs(), cluster.credentials(), api);
+                return new ApiServer(node.jobs(), node.graphs(), cluster.credentials(), api);
             } catch (IOException e) {
                 if (!promoted) {
                     throw e;

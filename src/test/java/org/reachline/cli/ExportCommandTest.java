@@ -5,8 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.common.collect.ObjectArrays;
 import java.io.IOException;
 import java.io.InputStream;
+import java.nio.channels.FileChannel;
+import java.nio.channels.FileLock;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -58,8 +61,8 @@ class ExportCommandTest {
 
         assertThat(Files.readAllLines(outputs.resolve("graph.aut")))
                 .hasSize(10)
-                .startsWith("des (0, 9, 8)", "(0, \"wait 0, fire ctl.go cyl.start\", 1)")
-                .contains("(3, \"wait 0, switch derate\", 4)");
+                .startsWith("des (0, 9, 8)", "(0, \"wait 0, fire ctl.go cyl.start\", 7)")
+                .contains("(5, \"wait 0, switch derate\", 4)");
     }
 
     @Test
@@ -70,7 +73,7 @@ class ExportCommandTest {
         assertThat(lines).filteredOn(line -> line.contains(" -> ")).hasSize(9);
         assertThat(lines)
                 .filteredOn(line -> line.contains("color=red"))
-                .containsExactly("  7 [label=\"Slow\\nctl.worn\\ncyl.extended\", color=red];");
+                .containsExactly("  1 [label=\"Slow\\nctl.worn\\ncyl.extended\", color=red];");
     }
 
     @Test
@@ -122,12 +125,12 @@ class ExportCommandTest {
                 .containsExactly(
                         "state\tconfiguration\tmarking\tfindings",
                         "0\tC\tgate.idle\t",
-                        "1\tC\tgate.jammed\tproperty no_standstill",
-                        "2\tC\t2*gate.crushed\tdeadlock, invariant gate.whole");
+                        "1\tC\t2*gate.crushed\tdeadlock, invariant gate.whole",
+                        "2\tC\tgate.jammed\tproperty no_standstill");
         assertThat(Files.readAllLines(outputs.resolve("graph.dot")))
                 .contains(
-                        "  1 [label=\"C\\ngate.jammed\", xlabel=\"property no_standstill\", color=orange];",
-                        "  2 [label=\"C\\n2*gate.crushed\", xlabel=\"invariant gate.whole\", color=red];");
+                        "  2 [label=\"C\\ngate.jammed\", xlabel=\"property no_standstill\", color=orange];",
+                        "  1 [label=\"C\\n2*gate.crushed\", xlabel=\"invariant gate.whole\", color=red];");
     }
 
     @Test
@@ -151,6 +154,20 @@ class ExportCommandTest {
                         "Manual\tgate.jammed\t",
                         "Off\t\tplanned end");
         assertThat(outputs.resolve("graph.dot")).content().doesNotContain("color=red");
+    }
+
+    @Test
+    void theNextExportDeletesWhatAKilledOneHasLeftButNotWhatAnotherIsWriting() throws IOException {
+        Files.writeString(outputs.resolve("graph.aut.1234.reachline.partial"), "des");
+        Path busy = Files.writeString(outputs.resolve("graph.aut.5678.reachline.partial"), "des");
+
+        try (FileChannel writer = FileChannel.open(busy, StandardOpenOption.WRITE);
+                FileLock _ = writer.lock()) {
+            export(Models.PUSHER, "graph.aut").expect(0);
+        }
+
+        assertThat(outputs.toFile().list())
+                .containsExactlyInAnyOrder("graph.aut", busy.getFileName().toString());
     }
 
     private Run export(String text, String output, String... options) throws IOException {

@@ -1,5 +1,6 @@
 package org.reachline.check.export;
 
+import java.util.function.Supplier;
 import org.reachline.check.report.Printable;
 import org.reachline.model.State;
 
@@ -11,9 +12,7 @@ record AutWriter() implements GraphWriter {
     }
 
     @Override
-    public String state(int number, State state, boolean deadlock) {
-        return "";
-    }
+    public void state(long number, Supplier<State> shown, boolean deadlock, StringBuilder out) {}
 
     /** The format has no escapes, so a double quote becomes a single one. */
     @Override
@@ -22,7 +21,7 @@ record AutWriter() implements GraphWriter {
     }
 
     @Override
-    public void edge(int source, String quotedLabel, int target, StringBuilder out) {
+    public void edge(long source, String quotedLabel, long target, StringBuilder out) {
         out.append('(')
                 .append(source)
                 .append(", ")

@@ -21,7 +21,8 @@ record DotWriter(Model model, Supplier<StateFindings> findings) implements Graph
     }
 
     @Override
-    public String state(int number, State state, boolean deadlock) {
+    public void state(long number, Supplier<State> shown, boolean deadlock, StringBuilder out) {
+        State state = shown.get();
         String label = Stream.concat(
                         Stream.of(model.configurations()
                                 .get(state.configuration())
@@ -30,12 +31,12 @@ record DotWriter(Model model, Supplier<StateFindings> findings) implements Graph
                 .map(DotWriter::escape)
                 .collect(Collectors.joining("\\n"));
         String found = findings.get().in(state).stream().map(DotWriter::escape).collect(Collectors.joining("\\n"));
-        return "  " + number + " [label=\"" + label + '"'
+        out.append("  " + number + " [label=\"" + label + '"'
                 + (found.isEmpty() ? "" : ", xlabel=\"" + found + '"')
                 + (deadlock && !findings.get().endsAsPlanned(state)
                         ? ", color=red"
                         : found.isEmpty() ? "" : ", color=orange")
-                + (number == 0 ? ", peripheries=2];\n" : "];\n");
+                + (number == 0 ? ", peripheries=2];\n" : "];\n"));
     }
 
     @Override
@@ -44,7 +45,7 @@ record DotWriter(Model model, Supplier<StateFindings> findings) implements Graph
     }
 
     @Override
-    public void edge(int source, String quotedLabel, int target, StringBuilder out) {
+    public void edge(long source, String quotedLabel, long target, StringBuilder out) {
         out.append("  ").append(source).append(" -> ").append(target);
         out.append(" [label=").append(quotedLabel).append("];\n");
     }

@@ -17,17 +17,18 @@ record MarkingsWriter(Model model, Supplier<StateFindings> findings) implements 
     }
 
     @Override
-    public String state(int number, State state, boolean deadlock) {
+    public void state(long number, Supplier<State> shown, boolean deadlock, StringBuilder out) {
+        State state = shown.get();
         List<String> found = findings.get().in(state);
         String ending = findings.get().endsAsPlanned(state) ? "planned end" : "deadlock";
-        return Stream.of(
-                        Integer.toString(number),
+        out.append(Stream.of(
+                        Long.toString(number),
                         model.configurations().get(state.configuration()).name(),
                         String.join(" ", Markings.describe(model, state)),
                         Stream.concat(deadlock ? Stream.of(ending) : Stream.empty(), found.stream())
                                 .collect(Collectors.joining(", ")))
                 .map(Printable::line)
-                .collect(Collectors.joining("\t", "", "\n"));
+                .collect(Collectors.joining("\t", "", "\n")));
     }
 
     @Override
@@ -36,7 +37,7 @@ record MarkingsWriter(Model model, Supplier<StateFindings> findings) implements 
     }
 
     @Override
-    public void edge(int source, String quotedLabel, int target, StringBuilder out) {}
+    public void edge(long source, String quotedLabel, long target, StringBuilder out) {}
 
     @Override
     public String ending() {

@@ -44,7 +44,7 @@ final class TimeLockedStates {
         return true;
     }
 
-    /** Goes breadth first, as the walk does. Returns whether there was room for all. */
+    /** Goes breadth first. Returns whether there was room for all. */
     private boolean rememberFrom(State start) {
         if (lockedBytes > REMEMBERED_BYTES) {
             locked.clear();

@@ -14,6 +14,7 @@ import org.reachline.cluster.local.LocalChecker;
 import org.reachline.model.language.Sources;
 import org.reachline.model.task.CheckOptions;
 import org.reachline.platform.store.FolderStore;
+import org.reachline.platform.store.Store;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
@@ -56,11 +57,23 @@ public final class Venue {
         if (connection.isGiven()) {
             return new ClusterChecks(connection, options, old);
         }
-        checkArgument(options.spread() <= 1, "--spread needs a cluster: give --cluster FILE or set REACHLINE_CLUSTER");
+        return openHere(options, old, store());
+    }
+
+    /** Returns the folder for this machine's store, checkpoints and temporary files. */
+    public Path folder() {
         Path folder = data == null ? cacheFolder() : data;
         checkArgument(Files.isDirectory(folder) || !Files.exists(folder), "%s is not a folder", folder);
-        FolderStore store = new FolderStore(folder.resolve("store"), storeBytes);
-        return new LocalChecks(new LocalChecker(folder, store, limits.threads(), limits.memoryBytes()), options, old);
+        return folder;
+    }
+
+    Store store() {
+        return new FolderStore(folder().resolve("store"), storeBytes);
+    }
+
+    Checks openHere(CheckOptions options, @Nullable Sources old, Store store) {
+        checkArgument(options.spread() <= 1, "--spread needs a cluster: give --cluster FILE or set REACHLINE_CLUSTER");
+        return new LocalChecks(new LocalChecker(folder(), store, limits.threads(), limits.memoryBytes()), options, old);
     }
 
     private static Path cacheFolder() {

@@ -48,7 +48,8 @@ public final class CheckFlags {
 
     @Option(
             names = "--keep-graph",
-            description = "Keep the graph in the store for queries and edits, even where that slows the check.")
+            description =
+                    "Keep the whole graph in the store for queries, exports and edits, even where that slows the check.")
     private boolean keepGraph;
 
     public CheckOptions options() {

@@ -1,12 +1,14 @@
 package org.reachline.cli.output;
 
+import java.io.Closeable;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Path;
+import java.util.Optional;
 import java.util.zip.GZIPOutputStream;
 
 /** An {@link OutputFile} that is gzipped if its name ends in {@code .gz}. The name {@code -} is standard output. */
-public final class ExportFile implements AutoCloseable {
+public final class ExportFile implements Closeable {
     private static final int BUFFER_BYTES = 1 << 16;
 
     private final OutputFile file;
@@ -20,6 +22,11 @@ public final class ExportFile implements AutoCloseable {
 
     public OutputStream stream() {
         return stream;
+    }
+
+    /** Returns a file on the disk that takes the bytes as they are, if any does. */
+    Optional<Path> plainFile() {
+        return stream instanceof GZIPOutputStream ? Optional.empty() : file.partial();
     }
 
     public boolean isSameAs(ExportFile other) throws IOException {

@@ -7,11 +7,13 @@ import java.io.FileDescriptor;
 import java.io.FileOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.nio.channels.Channels;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
-import java.util.UUID;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import org.reachline.platform.store.DurableFiles;
 
@@ -22,6 +24,7 @@ import org.reachline.platform.store.DurableFiles;
 public final class OutputFile implements AutoCloseable {
     private final Path target;
     private final @Nullable Path partial;
+    private final @Nullable FileChannel channel;
     private final @Nullable FileDescriptor standardStream;
     private final OutputStream stream;
 
@@ -32,6 +35,7 @@ public final class OutputFile implements AutoCloseable {
         if (standardStream != null || (Files.exists(file) && (!Files.isRegularFile(file) || isDescriptor(file)))) {
             target = file;
             partial = null;
+            channel = null;
             // Opened a second time, a standard stream would have a position of its own, and be overwritten.
             stream = standardStream != null
                     ? new FileOutputStream(standardStream)
@@ -41,9 +45,15 @@ public final class OutputFile implements AutoCloseable {
         Path named = Files.exists(file) ? file.toRealPath() : file.toAbsolutePath();
         Path folder = Files.createDirectories(requireNonNull(named.getParent())).toRealPath();
         target = folder.resolve(named.getFileName());
-        partial = folder.resolve(".reachline-" + UUID.randomUUID() + DurableFiles.PARTIAL_SUFFIX);
+        PartialFiles.deleteAbandoned(target);
+        partial = PartialFiles.newName(target);
         partial.toFile().deleteOnExit();
-        stream = Files.newOutputStream(partial, StandardOpenOption.CREATE_NEW);
+        channel = PartialFiles.create(partial);
+        stream = Channels.newOutputStream(channel);
+    }
+
+    Optional<Path> partial() {
+        return Optional.ofNullable(partial);
     }
 
     public OutputStream stream() {
@@ -65,7 +75,7 @@ public final class OutputFile implements AutoCloseable {
 
     public void commit() throws IOException {
         if (partial != null) {
-            DurableFiles.sync(partial);
+            requireNonNull(channel).force(true);
             DurableFiles.copyAccess(target, partial);
             Files.move(partial, target, StandardCopyOption.ATOMIC_MOVE);
         }

@@ -21,6 +21,7 @@ import org.reachline.platform.store.FolderStore;
 import org.reachline.platform.store.ReplicatedStore;
 import org.reachline.platform.transport.Peer;
 import org.reachline.platform.transport.Transport;
+import org.reachline.states.part.GraphSource;
 import org.reachline.states.part.PartStore;
 
 /** The engine of a real node. It keeps the store's entries and its checkpoints in one folder. Thread-safe. */
@@ -49,6 +50,10 @@ public final class CheckingEngine implements Engine, AutoCloseable {
                 transport, folder.resolve("checkpoints"), memory, new TaskSpaces(), new PartStore(store));
         disk = new DiskWatch(folder, explorer::storedRuns, Ticker.systemTicker());
         drivers = new DriverThreads(threads);
+    }
+
+    public GraphSource graphs() {
+        return new PartStore(store);
     }
 
     @Override

@@ -35,6 +35,7 @@ import org.reachline.platform.store.Release;
 import org.reachline.platform.transport.NettyTransport;
 import org.reachline.platform.transport.Peer;
 import org.reachline.platform.transport.Topic;
+import org.reachline.states.part.GraphSource;
 
 /**
  * One running node. Thread-safe.
@@ -52,6 +53,7 @@ public final class Node implements AutoCloseable {
     private final EventLoop loop;
     private final NodeWorker worker;
     private final JobService jobs;
+    private final GraphSource graphs;
     private volatile boolean closed;
 
     private Node(NodeConfig config, Closer parts) throws IOException {
@@ -65,6 +67,7 @@ public final class Node implements AutoCloseable {
         catalog = own(CatalogMember.start(transport, config.data().resolve(CATALOG_FOLDER), listing(config.cluster())));
         CheckingEngine engine =
                 own(new CheckingEngine(transport, config.data(), config.threads(), config.memoryBytes()));
+        graphs = engine.graphs();
         loop = own(new EventLoop(transport));
         Duration retention = config.retention();
         long retentionMillis = retention == null ? RetentionLedger.NOT_GIVEN : retention.toMillis();
@@ -123,6 +126,11 @@ public final class Node implements AutoCloseable {
     /** Returns the cluster's jobs. Only a catalog member can reach them. */
     public JobService jobs() {
         return jobs;
+    }
+
+    /** Returns the graphs that the cluster keeps. */
+    public GraphSource graphs() {
+        return graphs;
     }
 
     /** Whether this node has no part in any job, nor in the catalog. */

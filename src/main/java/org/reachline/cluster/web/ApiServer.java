@@ -22,6 +22,8 @@ import org.eclipse.jetty.util.ssl.SslContextFactory;
 import org.eclipse.jetty.util.thread.QueuedThreadPool;
 import org.reachline.cluster.protocol.JobService;
 import org.reachline.platform.transport.Credentials;
+import org.reachline.states.part.GraphSource;
+import org.reachline.states.part.PartStore;
 
 /** Serves the API, the metrics and the web page, all behind the {@link Gate}. Each request has a thread. */
 public final class ApiServer implements AutoCloseable {
@@ -47,11 +49,23 @@ public final class ApiServer implements AutoCloseable {
 
     private final Javalin server;
 
+    /** Makes one that has no graphs. */
     public ApiServer(JobService jobs, Credentials credentials, InetSocketAddress listen) throws IOException {
-        this(jobs, credentials, listen, !listen.getAddress().isLoopbackAddress());
+        this(jobs, PartStore.NONE, credentials, listen);
+    }
+
+    public ApiServer(JobService jobs, GraphSource graphs, Credentials credentials, InetSocketAddress listen)
+            throws IOException {
+        this(jobs, graphs, credentials, listen, !listen.getAddress().isLoopbackAddress());
     }
 
     ApiServer(JobService jobs, Credentials credentials, InetSocketAddress listen, boolean secure) throws IOException {
+        this(jobs, PartStore.NONE, credentials, listen, secure);
+    }
+
+    private ApiServer(
+            JobService jobs, GraphSource graphs, Credentials credentials, InetSocketAddress listen, boolean secure)
+            throws IOException {
         server = Javalin.create(config -> {
             config.startup.showJavalinBanner = false;
             config.startup.showOldJavalinVersionWarning = false;
@@ -63,6 +77,7 @@ public final class ApiServer implements AutoCloseable {
             config.jetty.modifyServer(jetty -> jetty.setErrorHandler(ApiErrors.beforeRoutes()));
             config.routes.before(new Gate(credentials, jobs, InetAddress::isLoopbackAddress));
             new ApiRoutes(jobs, credentials).addTo(config.routes);
+            new GraphRoutes(graphs).addTo(config.routes);
             addPage(config.routes);
         });
         try {

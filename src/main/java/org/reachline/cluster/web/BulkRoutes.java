@@ -88,7 +88,7 @@ final class BulkRoutes {
         };
     }
 
-    private static <T> T read(byte[] body, Class<T> type) {
+    static <T> T read(byte[] body, Class<T> type) {
         try {
             return Cbor.read(body, type);
         } catch (UncheckedIOException e) {
@@ -98,7 +98,7 @@ final class BulkRoutes {
     }
 
     /** Returns only when the body is sent, so that its room is held as long as it is. */
-    private static void reply(Context context, byte[] body) throws IOException {
+    static void reply(Context context, byte[] body) throws IOException {
         context.contentType(BulkMessages.TYPE).res().setContentLength(body.length);
         context.res().getOutputStream().write(body);
     }

@@ -33,6 +33,7 @@ import org.reachline.model.language.Sources;
 import org.reachline.platform.store.Cbor;
 import org.reachline.platform.transport.Credentials;
 import org.reachline.platform.transport.Peer;
+import org.reachline.states.part.GraphSource;
 
 /**
  * Calls a cluster's API, on whichever catalog member answers. Thread-safe; calls block.
@@ -125,6 +126,11 @@ public final class ClusterClient implements AutoCloseable {
                 .unpack();
     }
 
+    /** Returns the graphs that the cluster keeps. */
+    public GraphSource graphs() {
+        return new RemoteGraphs(members);
+    }
+
     /** Lists jobs, newest first, in as many requests as the query's limit takes. */
     public List<JobSummary> jobs(JobQuery query) {
         List<JobSummary> jobs = new ArrayList<>();
@@ -174,11 +180,15 @@ public final class ClusterClient implements AutoCloseable {
     }
 
     static <T> T readBulk(HttpResponse<byte[]> response, Class<T> type) {
+        return Cbor.read(bulkBody(response), type);
+    }
+
+    static byte[] bulkBody(HttpResponse<byte[]> response) {
         if (response.statusCode() == HttpStatus.NOT_FOUND.getCode()) {
             throw new RefusedException(
                     "the cluster runs an earlier release: upgrade it, or use that release's command");
         }
-        return Cbor.read(body(response), type);
+        return body(response);
     }
 
     private static <T> T read(HttpResponse<byte[]> response, Class<T> type) {

@@ -72,6 +72,11 @@ public record CheckOptions(
         return new CheckOptions(reuse, method, spread, maxStates, false, checkpointMillis, timeLimitMillis, keepGraph);
     }
 
+    /** For a check by some method whose graph is to be read afterwards. */
+    public CheckOptions keepingGraph(Method by) {
+        return new CheckOptions(reuse, by, spread, maxStates, false, checkpointMillis, timeLimitMillis, true);
+    }
+
     /** Returns the error of a job that has reached its time limit. */
     public String timeLimitError() {
         return "the time limit of "

@@ -183,6 +183,11 @@ public final class IndexedNet {
         return arcs[transition].testsHold(marking);
     }
 
+    /** Whether a transition forces no other, whatever the marking. */
+    public boolean startsNothingElse(int transition) {
+        return followers(transition).length == 0;
+    }
+
     /** Returns a transition and all that it may force, directly or not. */
     public BitSet cascade(int transition) {
         BitSet cascade = new BitSet();

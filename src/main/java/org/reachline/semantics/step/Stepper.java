@@ -53,23 +53,45 @@ public final class Stepper {
     }
 
     long visitSteps(State state, boolean urgent, Selection selection, StepVisitor visitor) {
-        starterCount = 0;
-        firstOpening = WaitRange.FOREVER;
-        lastClosing = 0;
-        horizon = urgent ? 0 : WaitRange.FOREVER;
+        forgetStarters(urgent);
         for (int transition : net.spontaneous()) {
-            if (selection != Selection.WITHOUT_ANYTIME || !net.anytime(transition)) {
-                consider(transition, state.marking(), state.clocks());
+            if ((selection != Selection.WITHOUT_ANYTIME || !net.anytime(transition))
+                    && net.isEnabled(transition, state.marking())) {
+                consider(transition, state.clocks());
             }
         }
         boolean more = starterCount > 0;
         builder.moveTo(state.marking());
         clocks = state.clocks();
         StepBuilder.Completion completion = (transitions, count) -> visitor.step(wait, transitions, count);
-        long lastWait = more && horizon == WaitRange.FOREVER ? Math.min(lastClosing, timeToStop(state)) : horizon;
+        long lastWait = lastWait(state);
         boolean jumps = selection == Selection.AT_BOUNDS && lastWait - firstOpening > SHORT_WAIT;
         for (wait = firstOpening; more && wait <= lastWait; wait = jumps ? nextBound(lastWait) : nextWait()) {
             more = start(0, completion);
+        }
+        return horizon;
+    }
+
+    /** Receives a spontaneous transition, and the first and the last wait after which it starts steps. */
+    @FunctionalInterface
+    public interface StartVisitor {
+        void start(int transition, long firstWait, long lastWait);
+    }
+
+    /**
+     * Tells when each transition starts steps from a state, and returns the wait after which one is due. The first {@code count} of {@code enabled} are all
+     * the spontaneous transitions that the marking enables.
+     */
+    public long visitStarts(State state, boolean urgent, int[] enabled, int count, StartVisitor visitor) {
+        forgetStarters(urgent);
+        for (int index = 0; index < count; index++) {
+            consider(enabled[index], state.clocks());
+        }
+        long lastWait = lastWait(state);
+        for (int index = 0; index < starterCount; index++) {
+            if (openings[index] <= lastWait) {
+                visitor.start(starters[index], openings[index], Math.min(closings[index], lastWait));
+            }
         }
         return horizon;
     }
@@ -120,10 +142,19 @@ public final class Stepper {
         }
     }
 
-    private void consider(int transition, int[] marking, long[] clocks) {
-        if (!net.isEnabled(transition, marking)) {
-            return;
-        }
+    private void forgetStarters(boolean urgent) {
+        starterCount = 0;
+        firstOpening = WaitRange.FOREVER;
+        lastClosing = 0;
+        horizon = urgent ? 0 : WaitRange.FOREVER;
+    }
+
+    private long lastWait(State state) {
+        return starterCount > 0 && horizon == WaitRange.FOREVER ? Math.min(lastClosing, timeToStop(state)) : horizon;
+    }
+
+    /** The transition is enabled. */
+    private void consider(int transition, long[] clocks) {
         long opening = WaitRange.opening(net.timedTakes(transition), clocks);
         long closing = WaitRange.closing(net.timedTakes(transition), clocks);
         if (opening <= closing) {

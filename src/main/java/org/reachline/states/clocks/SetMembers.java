@@ -9,6 +9,7 @@ import static org.reachline.states.clocks.Sets.child;
 import static org.reachline.states.clocks.Sets.end;
 
 import java.util.Arrays;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.reachline.states.part.ClockDiagrams;
 
@@ -89,6 +90,13 @@ public final class SetMembers {
                 visitor.branch(from, end(words[index]), child(words[index]));
             }
         }
+    }
+
+    /** Returns the set whose top level has the branches that a caller gives, by rising values. It may make other sets meanwhile. */
+    public int nodeOf(Consumer<ClockDiagrams.BranchVisitor> branches) {
+        int base = stack.top;
+        branches.accept((low, end, child) -> stack.put(base, low, end, child));
+        return store.make(stack, base);
     }
 
     /** Returns the set of the first {@code count} members of a table, at least one. */

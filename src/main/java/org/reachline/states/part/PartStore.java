@@ -13,7 +13,7 @@ import org.reachline.platform.store.Store;
  *
  * <p>The store may lose any of them. So a reader must expect that a part of a manifest is gone, and then has the graph computed again.
  */
-public final class PartStore {
+public final class PartStore implements GraphSource {
     public static final PartStore NONE = new PartStore(Store.NONE);
 
     private static final byte[] PART = ("part " + GraphPart.VERSION + " ").getBytes(US_ASCII);
@@ -32,6 +32,7 @@ public final class PartStore {
         return get(part.name()).isPresent();
     }
 
+    @Override
     public Optional<PackedPart> get(PartName name) {
         return store.get(keyOf(name)).map(bytes -> new PackedPart(name, bytes));
     }
@@ -41,6 +42,7 @@ public final class PartStore {
         store.put(Bytes.concat(MANIFEST, subject), Cbor.write(manifest));
     }
 
+    @Override
     public Optional<GraphManifest> manifest(byte[] subject) {
         return store.getLatest(Bytes.concat(MANIFEST, subject)).map(bytes -> Cbor.read(bytes, GraphManifest.class));
     }

@@ -55,6 +55,7 @@ import org.reachline.platform.store.FolderStore;
 import org.reachline.platform.store.Store;
 import org.reachline.property.PlainVerdicts;
 import org.reachline.testing.Draft;
+import org.reachline.testing.MemoryStore;
 import org.reachline.testing.Models;
 import org.reachline.testing.Outcomes;
 import org.reachline.testing.PlainExplorer;

@@ -21,6 +21,7 @@ import org.reachline.model.task.Progress;
 import org.reachline.model.task.Task;
 import org.reachline.platform.concurrent.Interruption;
 import org.reachline.platform.memory.MemoryPool;
+import org.reachline.testing.MemoryStore;
 import org.reachline.testing.Models;
 
 /** One long piece of work shows as progress, so that its run is not ended as stuck. */

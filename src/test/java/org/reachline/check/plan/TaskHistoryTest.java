@@ -7,6 +7,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.reachline.model.task.Task;
+import org.reachline.testing.MemoryStore;
 import org.reachline.testing.Models;
 
 final class TaskHistoryTest {

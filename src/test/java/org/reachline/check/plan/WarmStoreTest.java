@@ -27,6 +27,7 @@ import org.reachline.platform.store.Store;
 import org.reachline.states.markings.DiagramWriter;
 import org.reachline.states.markings.MarkingDiagram;
 import org.reachline.states.markings.PlaceGroup;
+import org.reachline.testing.MemoryStore;
 import org.reachline.testing.Models;
 import org.reachline.testing.Outcomes;
 import org.reachline.testing.PlainExplorer;

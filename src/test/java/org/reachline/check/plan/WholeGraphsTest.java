@@ -23,6 +23,7 @@ import org.reachline.platform.store.Store;
 import org.reachline.states.part.PackedPart;
 import org.reachline.states.part.PartStore;
 import org.reachline.testing.DenseModels;
+import org.reachline.testing.MemoryStore;
 import org.reachline.testing.Models;
 import org.reachline.testing.PartStates;
 import org.reachline.testing.PlainExplorer;

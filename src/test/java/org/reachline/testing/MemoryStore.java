@@ -1,4 +1,4 @@
-package org.reachline.check.plan;
+package org.reachline.testing;
 
 import java.nio.ByteBuffer;
 import java.util.Map;
@@ -8,8 +8,8 @@ import java.util.concurrent.atomic.AtomicInteger;
 import org.reachline.platform.store.Store;
 
 /** A store on the heap that counts its reads. */
-final class MemoryStore implements Store {
-    final AtomicInteger reads = new AtomicInteger();
+public final class MemoryStore implements Store {
+    public final AtomicInteger reads = new AtomicInteger();
     private final Map<ByteBuffer, byte[]> values = new ConcurrentHashMap<>();
 
     @Override

@@ -1,0 +1,19 @@
+package org.reachline.check.export.parquet;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import java.util.List;
+
+/**
+ * The content of {@code manifest.json}, which a folder has only while it holds a whole graph.
+ *
+ * @param graph the digest that each file carries too
+ */
+record ExportManifest(String format, int version, String graph, long states, long edges, List<FileEntry> files) {
+    static final String FORMAT = "reachline graph";
+    static final int VERSION = 1;
+
+    ExportManifest {
+        checkArgument(FORMAT.equals(format) && graph != null && files != null, "it is no manifest of a graph");
+    }
+}

@@ -1,0 +1,77 @@
+package org.reachline.check.export.parquet;
+
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.apache.parquet.schema.GroupType;
+import org.apache.parquet.schema.LogicalTypeAnnotation;
+import org.apache.parquet.schema.MessageType;
+import org.apache.parquet.schema.PrimitiveType.PrimitiveTypeName;
+import org.apache.parquet.schema.Type;
+import org.apache.parquet.schema.Types;
+import org.reachline.model.Configuration;
+import org.reachline.model.Model;
+import org.reachline.model.Place;
+
+/**
+ * The columns of a model's states: {@code id}, {@code configuration}, and the groups {@code marking} and {@code clocks}. Those have a column
+ * for each name of a place, or of a timed place, in any configuration. Immutable.
+ */
+final class StateColumns {
+    static final int ID = 0;
+    static final int CONFIGURATION = 1;
+    static final int FIRST_OF_PLACES = 2;
+    static final int NONE = -1;
+
+    final Model model;
+    final MessageType schema;
+
+    /** By configuration and place. */
+    final int[][] tokenColumns;
+
+    /** Likewise, with {@link #NONE} for a place that has no clock. */
+    final int[][] clockColumns;
+
+    StateColumns(Model model) {
+        this.model = model;
+        List<Configuration> nets = model.configurations();
+        Map<String, Integer> places = new LinkedHashMap<>();
+        Map<String, Integer> timed = new LinkedHashMap<>();
+        tokenColumns = new int[nets.size()][];
+        clockColumns = new int[nets.size()][];
+        for (int index = 0; index < nets.size(); index++) {
+            tokenColumns[index] = nets.get(index).places().stream()
+                    .mapToInt(place -> places.computeIfAbsent(place.name(), _ -> FIRST_OF_PLACES + places.size()))
+                    .toArray();
+        }
+        for (int index = 0; index < nets.size(); index++) {
+            List<Place> own = nets.get(index).places();
+            long[] stops = nets.get(index).clockStops();
+            clockColumns[index] = IntStream.range(0, stops.length)
+                    .map(place -> stops[place] == 0
+                            ? NONE
+                            : timed.computeIfAbsent(
+                                    own.get(place).name(), _ -> FIRST_OF_PLACES + places.size() + timed.size()))
+                    .toArray();
+        }
+        List<Type> fields = new ArrayList<>(List.of(
+                Types.required(PrimitiveTypeName.INT64).named("id"),
+                Types.required(PrimitiveTypeName.BINARY)
+                        .as(LogicalTypeAnnotation.stringType())
+                        .named("configuration")));
+        group("marking", PrimitiveTypeName.INT32, places.keySet()).ifPresent(fields::add);
+        group("clocks", PrimitiveTypeName.INT64, timed.keySet()).ifPresent(fields::add);
+        schema = new MessageType("states", fields);
+    }
+
+    /** Parquet has no empty groups. */
+    private static Optional<Type> group(String name, PrimitiveTypeName type, Set<String> members) {
+        List<Type> fields =
+                members.stream().<Type>map(Types.required(type)::named).toList();
+        return fields.isEmpty() ? Optional.empty() : Optional.of(new GroupType(Type.Repetition.REQUIRED, name, fields));
+    }
+}

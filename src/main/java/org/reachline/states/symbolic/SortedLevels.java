@@ -1,0 +1,77 @@
+package org.reachline.states.symbolic;
+
+import java.util.Arrays;
+import java.util.function.IntUnaryOperator;
+import org.reachline.platform.memory.MemoryAccount;
+import org.reachline.platform.memory.MemoryPool;
+import org.reachline.states.clocks.ClockSets;
+import org.reachline.states.part.PartDiagrams;
+
+/**
+ * Rewrites the sets of a part so that their members, compared level by level, are in the same order as when they are compared clock by
+ * clock. Which clocks share a level depends on the course of the search, but that order does not. One thread uses it.
+ *
+ * <p>It holds if each clock that tells more than those before it is on the lowest level so far. A clock tells more if it is the first of its
+ * level, or stops later than the earlier ones of that level. Any other gets a level of its own, which few sets need.
+ */
+public final class SortedLevels implements AutoCloseable {
+    private final MemoryAccount memory;
+    private final ClockSets sets;
+    private final ClockLayouts layouts;
+    private final PartDiagrams original;
+    private final PartLoader loader;
+    private final PartDiagrams sorted = new PartDiagrams();
+    private final IntUnaryOperator copyOriginal;
+    private final IntUnaryOperator copyRewritten;
+
+    public SortedLevels(PartDiagrams original, MemoryPool pool) {
+        this.original = original;
+        memory = new MemoryAccount(pool);
+        sets = new ClockSets(memory);
+        layouts = new ClockLayouts(sets, memory);
+        loader = new PartLoader(sets, layouts, original);
+        copyOriginal = sorted.copierFrom(original);
+        copyRewritten = sorted.copierFrom(new SetDiagrams(sets, layouts));
+    }
+
+    /** Returns the sets that have been added. */
+    public PartDiagrams diagrams() {
+        return sorted;
+    }
+
+    /** Adds one of the original sets, for a marking whose clocks have these stops, and returns its new number. */
+    public int add(int set, long[] stops) {
+        int[] levels = sortedLevels(original.levelsOf(set), stops);
+        if (Arrays.equals(levels, original.levelsOf(set))) {
+            return copyOriginal.applyAsInt(set);
+        }
+        int loaded = loader.load(set, stops);
+        ClockLayouts.Conversion conversion = layouts.join(sets.labelOf(loaded), layouts.of(stops, levels).id);
+        int rewritten = sets.intern(sets.label(layouts.convert(sets.unlabel(loaded), conversion), conversion.joined()));
+        sets.tidy();
+        return copyRewritten.applyAsInt(rewritten);
+    }
+
+    @Override
+    public void close() {
+        memory.close();
+    }
+
+    private static int[] sortedLevels(int[] levels, long[] stops) {
+        int[] sorted = new int[levels.length];
+        int[] newLevels = new int[levels.length + 1];
+        long[] latestStops = new long[levels.length + 1];
+        int lowest = 0;
+        for (int clock = 0; clock < levels.length; clock++) {
+            int level = levels[clock];
+            if (level != ClockLayout.ZERO && stops[clock] > latestStops[level]) {
+                if (latestStops[level] == 0 || newLevels[level] != lowest) {
+                    newLevels[level] = ++lowest;
+                }
+                latestStops[level] = stops[clock];
+            }
+            sorted[clock] = newLevels[level];
+        }
+        return sorted;
+    }
+}

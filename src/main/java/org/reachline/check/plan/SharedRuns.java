@@ -10,10 +10,12 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.reachline.check.Answer;
+import org.reachline.check.CoveringTask;
 import org.reachline.check.Failures;
 import org.reachline.check.TaskRun;
 import org.reachline.check.TaskRunner;
 import org.reachline.explore.shard.Sighting;
+import org.reachline.model.Model;
 import org.reachline.model.task.CheckOptions;
 import org.reachline.model.task.Progress;
 import org.reachline.model.task.Witness;
@@ -66,6 +68,11 @@ public final class SharedRuns implements TaskRunner {
     @Override
     public CompletableFuture<List<Witness>> trace(byte[] task, List<Sighting> sightings, Duration allowance) {
         return runner.trace(task, sightings, allowance);
+    }
+
+    @Override
+    public CompletableFuture<Void> keepGraph(Model model, List<CoveringTask> cover) {
+        return runner.keepGraph(model, cover);
     }
 
     private void deliver(Key key, Shared shared, Answer answer, @Nullable Throwable failure) {

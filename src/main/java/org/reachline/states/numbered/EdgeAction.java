@@ -29,7 +29,7 @@ public final class EdgeAction {
         label = switchName == null ? "fire " + String.join(" ", transitions) : "switch " + switchName;
         Hasher hasher = Hashing.murmur3_128().newHasher().putString(label, UTF_8);
         transitions.forEach(name -> hasher.putInt(name.length()));
-        id = hasher.hash().asLong() >>> Long.SIZE - ID_BITS;
+        id = hasher.hash().asLong() >>> (Long.SIZE - ID_BITS);
     }
 
     @JsonProperty("transitions")

@@ -7,7 +7,6 @@ import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.util.Arrays;
 import java.util.IdentityHashMap;
-import java.util.Map;
 import org.reachline.states.part.PartDiagrams;
 
 /**
@@ -43,7 +42,7 @@ record RankedSets(MemorySegment words) {
                 out.set(start + 1, before + (end - low) * sizes[child]);
             });
         }
-        Map<int[], Integer> layouts = new IdentityHashMap<>();
+        IdentityHashMap<int[], Integer> layouts = new IdentityHashMap<>();
         for (int set = 0; set < part.setCount(); set++) {
             if (layouts.putIfAbsent(part.levelsOf(set), out.size()) == null) {
                 Arrays.stream(part.levelsOf(set)).forEach(out::add);

@@ -8,19 +8,18 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
-import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.reachline.catalog.disk.CatalogFolder;
-import org.reachline.catalog.disk.FenceFile;
-import org.reachline.catalog.guard.Floor;
-import org.reachline.catalog.guard.Survey;
+import org.reachline.catalog.disk.CopyLabel;
+import org.reachline.catalog.disk.DiskProbe;
+import org.reachline.catalog.disk.Seed;
 import org.reachline.catalog.leftover.LeftoverCopies;
 import org.reachline.catalog.protocol.Group;
+import org.reachline.catalog.protocol.GroupId;
 import org.reachline.catalog.protocol.Listing;
 import org.reachline.catalog.protocol.Roster;
 import org.reachline.catalog.raft.MemberTuning;
 import org.reachline.catalog.raft.Replica;
-import org.reachline.cluster.schedule.Lead;
 import org.reachline.platform.transport.Peer;
 import org.reachline.platform.transport.Topic;
 import org.reachline.platform.transport.Transport;
@@ -28,21 +27,32 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * A node's part in the catalog. Every node runs one. It lies dormant, without Ratis, unless its folder holds a copy or
- * a member calls on it. That is also how a wiped member and a newly appointed one get their copy.
+ * A node's part in the catalog. Every node runs one. It only stores the list of members, and starts no Ratis, unless that
+ * list or a leader names it. That is also how a wiped member and a newly appointed one get their copy.
  */
 public final class CatalogMember implements Catalog, AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(CatalogMember.class);
 
-    private final ReplicaSupervisor keeper;
-    private final CatalogRequestHandler reception;
+    private final LocalCopyManager copies;
+    private final ReplicaRunner runner;
+    private final ReplicaSupervisor supervisor;
+    private final CatalogRequestHandler handler;
+    private final boolean startedWithCopy;
     private final LeftoverCopies leftovers;
     private @Nullable BatchingLead lead;
 
-    private CatalogMember(ReplicaSupervisor keeper, LeftoverCopies leftovers) {
-        this.leftovers = leftovers;
-        this.keeper = keeper;
-        reception = new CatalogRequestHandler(keeper, this::lead);
+    private CatalogMember(Transport transport, CatalogFolder folder, Listing listing, MemberTuning tuning)
+            throws IOException {
+        folder.makePrivate();
+        startedWithCopy = !folder.current().isEmpty();
+        Seat seat = new Seat(listing);
+        copies = new LocalCopyManager(transport.self(), folder, seat);
+        runner = new ReplicaRunner(transport, copies, tuning);
+        supervisor = new ReplicaSupervisor(transport, folder, seat, copies, runner, this::lead, tuning);
+        CopyReader reader = new CopyReader(seat, copies, runner, tuning.diskPatience());
+        handler = new CatalogRequestHandler(
+                seat, supervisor, runner, copies, reader, new DiskProbe(folder.folder()), this::lead);
+        leftovers = new LocalLeftovers(copies, seat, tuning.checkEvery());
     }
 
     /**
@@ -52,45 +62,31 @@ public final class CatalogMember implements Catalog, AutoCloseable {
     public static void form(Path folder, Listing listing) throws IOException {
         CatalogFolder files = new CatalogFolder(folder);
         checkArgument(files.current().isEmpty(), "%s already holds a catalog", folder);
-        files.seed(Roster.first(new Group(Group.FIRST_GENERATION, listing.members()), listing), files.emptyTable());
+        files.create(new CopyLabel(GroupId.NONE, Roster.first(new Group(listing.members()))), Seed::writeEmpty);
     }
 
     public static boolean hasCopyIn(Path folder) throws IOException {
-        return new CatalogFolder(folder).current().isPresent();
+        return !new CatalogFolder(folder).current().isEmpty();
     }
 
     /** Serves {@link Topic#CATALOG}, and returns at once. */
     public static CatalogMember start(Transport transport, Path folder, Listing listing) throws IOException {
-        return start(transport, folder, listing, MemberTuning.DEFAULT, Survey::floor);
+        return start(transport, folder, listing, MemberTuning.DEFAULT);
     }
 
-    static CatalogMember start(
-            Transport transport,
-            Path folder,
-            Listing listing,
-            MemberTuning tuning,
-            Function<Survey, Optional<Floor>> admission)
+    static CatalogMember start(Transport transport, Path folder, Listing listing, MemberTuning tuning)
             throws IOException {
-        Path root = folder.toAbsolutePath().normalize();
-        LocalCopyManager custody = new LocalCopyManager(transport, new CatalogFolder(root), listing);
-        if (!custody.hasCopy()
+        CatalogMember member = new CatalogMember(
+                transport, new CatalogFolder(folder.toAbsolutePath().normalize()), listing, tuning);
+        if (!member.startedWithCopy
                 && listing.members().stream()
                         .anyMatch(peer -> peer.name().equals(transport.self().name()))) {
-            LOG.warn("This node is listed as a catalog member but has no copy, and waits for one from a leader. "
+            LOG.warn("This node is listed as a catalog member but has no copy, and waits for one from the others. "
                     + "A new cluster needs 'reachline cluster form' while this node is stopped; one that has lost every copy, "
                     + "'reachline catalog recover'");
         }
-        ReplicaSupervisor keeper = new ReplicaSupervisor(
-                transport,
-                custody,
-                new IdleCopy(transport, listing, tuning.checkEvery()),
-                new Fences(transport, new FenceFile(root)),
-                tuning,
-                replica -> new Surveyor(transport, replica, listing, admission));
-        CatalogMember member = new CatalogMember(
-                keeper, new SetAsideCopies(transport.self(), new CatalogFolder(root), listing, keeper::replica));
-        keeper.start();
-        transport.serve(Topic.CATALOG, member.reception::answer);
+        transport.serve(Topic.CATALOG, member.handler::answer);
+        member.supervisor.start();
         return member;
     }
 
@@ -100,19 +96,19 @@ public final class CatalogMember implements Catalog, AutoCloseable {
 
     /** Tells whether this node holds a copy of the catalog. */
     public boolean isMember() {
-        return keeper.hasCopy();
+        return supervisor.hasReadItsFolder() ? copies.hasCurrent() : startedWithCopy;
     }
 
     /**
      * Tells whether this node is a member that counts again since it started, and lacks nothing that it held before.
      */
     public boolean caughtUp() {
-        return keeper.replica().filter(replica -> replica.hasCaughtUp()).isPresent();
+        return runner.replica().filter(replica -> replica.hasCaughtUp()).isPresent();
     }
 
     @Override
     public synchronized Optional<Lead> lead() {
-        Replica replica = keeper.replica().orElse(null);
+        Replica replica = runner.replica().orElse(null);
         OptionalLong term = replica == null ? OptionalLong.empty() : replica.leadingTerm();
         if (replica == null || term.isEmpty()) {
             return Optional.empty();
@@ -126,26 +122,26 @@ public final class CatalogMember implements Catalog, AutoCloseable {
 
     @Override
     public Optional<Peer> leader() {
-        return keeper.replica().flatMap(replica -> replica.leader());
+        return runner.replica().flatMap(replica -> replica.leader());
     }
 
-    /** Returns nothing while this node holds no copy, or has not yet read it. */
+    /** Returns nothing while this node runs in no group. */
     @Override
     public List<Peer> members() {
-        return keeper.replica().map(replica -> replica.group().members()).orElse(List.of());
+        return runner.replica().map(replica -> replica.members().members()).orElse(List.of());
     }
 
     @Override
     public void close() {
-        reception.close();
-        keeper.close();
+        handler.close();
+        supervisor.close();
     }
 
     /** Only the operator can tell that the only copy is an old one. */
     private static void reportIfAlone(Replica replica) {
-        if (replica.group().members().size() == 1 && replica.changedAtMillis() > 0) {
+        if (replica.members().members().size() == 1 && replica.changedAtMillis() > 0) {
             LOG.info(
-                    "The catalog's only copy last changed at {}. If this disk was restored, later jobs and results are gone",
+                    "The catalog's only copy last changed at {}. If this disk was restored, later jobs and results are missing until a later disk returns",
                     Instant.ofEpochMilli(replica.changedAtMillis()));
         }
     }

@@ -8,29 +8,49 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.function.Supplier;
+import org.reachline.catalog.disk.DiskProbe;
 import org.reachline.catalog.protocol.CatalogRequest;
 import org.reachline.catalog.protocol.Group;
-import org.reachline.catalog.protocol.MemberStanding;
 import org.reachline.catalog.protocol.Roster;
 import org.reachline.catalog.raft.Replica;
 import org.reachline.platform.concurrent.ThreadPools;
 import org.reachline.platform.store.Cbor;
 
 /**
- * Answers the calls to a node's part of the catalog, off the I/O thread. Those of members go one at a time, and may wait
- * for a write. Those that only read have a thread of their own, so that a recovery can use a copy whose disk hangs.
+ * Answers the calls to a node's part of the catalog, off the I/O thread. Those that need no disk are answered at once,
+ * and those that only read have a thread of their own, so that a founding can use a copy whose disk takes no write.
+ *
+ * <p>Calls that reach Ratis go one at a time. That must stay so: Ratis 3.3.0 can acknowledge an entry before its sync,
+ * or in a term that has ended, if appends overlap.
  */
 final class CatalogRequestHandler implements AutoCloseable {
     private static final int MAX_WAITING_CALLS = 64;
 
-    private final ReplicaSupervisor keeper;
+    private final Seat seat;
+    private final ReplicaSupervisor supervisor;
+    private final ReplicaRunner runner;
+    private final CopyReader reader;
+    private final LocalCopyManager copies;
+    private final DiskProbe probe;
     private final Supplier<Optional<Catalog.Lead>> lead;
-    private final ExecutorService decoder = ThreadPools.refusing("catalog-decoder-", 1, MAX_WAITING_CALLS);
-    private final ExecutorService reader = ThreadPools.refusing("catalog-looks-", 1, MAX_WAITING_CALLS);
-    private final ExecutorService writer = ThreadPools.refusing("catalog-calls-", 1, MAX_WAITING_CALLS);
+    private final ExecutorService decoder = ThreadPools.refusing("catalog-decoder-", 1, 64 * MAX_WAITING_CALLS);
+    private final ExecutorService reads = ThreadPools.refusing("catalog-reads-", 1, MAX_WAITING_CALLS);
+    private final ExecutorService writes = ThreadPools.refusing("catalog-calls-", 1, MAX_WAITING_CALLS);
 
-    CatalogRequestHandler(ReplicaSupervisor keeper, Supplier<Optional<Catalog.Lead>> lead) {
-        this.keeper = keeper;
+    CatalogRequestHandler(
+            Seat seat,
+            ReplicaSupervisor supervisor,
+            ReplicaRunner runner,
+            LocalCopyManager copies,
+            CopyReader reader,
+            DiskProbe probe,
+            Supplier<Optional<Catalog.Lead>> lead) {
+        this.seat = seat;
+        this.supervisor = supervisor;
+        this.runner = runner;
+        this.copies = copies;
+        this.reader = reader;
+        this.probe = probe;
         this.lead = lead;
     }
 
@@ -41,102 +61,74 @@ final class CatalogRequestHandler implements AutoCloseable {
     @Override
     public void close() {
         decoder.shutdown();
-        reader.shutdown();
-        writer.shutdown();
+        reads.shutdown();
+        writes.shutdown();
     }
 
     private CompletableFuture<byte[]> decodeAndAnswer(byte[] bytes) {
-        CatalogRequest<?> request = Cbor.read(bytes, CatalogRequest.class);
+        checkState(supervisor.hasReadItsFolder(), "this node has not read its folder yet");
+        CatalogRequest<?> request = Cbor.readMessage(bytes, CatalogRequest.class);
         Executor thread = switch (request) {
-            case CatalogRequest.Ping _, CatalogRequest.Probe _, CatalogRequest.Fence _, CatalogRequest.Restart _ ->
-                Runnable::run;
             case CatalogRequest.Look _,
-                    CatalogRequest.Outcome _,
-                    CatalogRequest.Measure _,
-                    CatalogRequest.ListFiles _,
-                    CatalogRequest.ReadFile _ -> reader;
+                    CatalogRequest.Close _,
+                    CatalogRequest.Start _,
+                    CatalogRequest.Probe _,
+                    CatalogRequest.Confirm _ -> Runnable::run;
+            case CatalogRequest.Read _, CatalogRequest.ListKeys _, CatalogRequest.ReadValues _ -> reads;
             case CatalogRequest.Ask _,
-                    CatalogRequest.Tail _,
                     CatalogRequest.Raft _,
                     CatalogRequest.Regroup _,
                     CatalogRequest.Succession _,
-                    CatalogRequest.Get _ -> writer;
+                    CatalogRequest.Get _,
+                    CatalogRequest.StartEmpty _ -> writes;
         };
         return CompletableFuture.completedFuture(request).thenComposeAsync(this::reply, thread);
     }
 
     private CompletableFuture<byte[]> reply(CatalogRequest<?> request) {
         try {
-            CompletableFuture<?> reply = switch (request) {
-                case CatalogRequest.Look _ -> CompletableFuture.completedFuture(keeper.look());
-                case CatalogRequest.Ask ask -> CompletableFuture.completedFuture(answer(ask));
-                case CatalogRequest.Tail(MemberStanding asker) -> CompletableFuture.completedFuture(tailFor(asker));
-                case CatalogRequest.Raft call ->
-                    CompletableFuture.completedFuture(replicaFor(call.caller()).answer(call));
+            Object reply = switch (request) {
+                case CatalogRequest.Look look -> {
+                    seat.learn(look.roster());
+                    yield supervisor.standing();
+                }
+                case CatalogRequest.Close close -> {
+                    seat.pledge(close);
+                    yield true;
+                }
+                case CatalogRequest.Read read -> reader.answer(read);
+                case CatalogRequest.Start start -> {
+                    seat.accept(start);
+                    yield true;
+                }
+                case CatalogRequest.ListKeys call -> Loan.answer(call, reader.lend(call.digest()));
+                case CatalogRequest.ReadValues call -> Loan.answer(call, reader.lend(call.digest()));
+                case CatalogRequest.Ask ask -> replica().answer(ask);
+                case CatalogRequest.Raft call -> answer(call);
                 case CatalogRequest.Regroup(Group wanted) ->
                     replica().regroup(wanted).thenApply(_ -> wanted);
                 case CatalogRequest.Succession(String former, String successor) ->
-                    Successions.note(requireLead(), replica().group(), former, successor);
-                case CatalogRequest.Get(String key) ->
-                    CompletableFuture.completedFuture(requireLead().get(key).orElse(new byte[0]));
-                case CatalogRequest.Ping _ -> CompletableFuture.completedFuture(true);
-                case CatalogRequest.Probe _ -> keeper.probe();
-                case CatalogRequest.Measure(long generation) ->
-                    CompletableFuture.completedFuture(Loan.measure(keeper.toLend(generation)));
-                case CatalogRequest.ListFiles(long generation) ->
-                    CompletableFuture.completedFuture(Loan.list(keeper.toLend(generation)));
-                case CatalogRequest.ReadFile part ->
-                    CompletableFuture.completedFuture(
-                            Loan.read(keeper.toLend(part.generation()).copy(), part));
-                case CatalogRequest.Fence fence -> {
-                    keeper.fence(fence);
-                    yield CompletableFuture.completedFuture(true);
+                    Successions.note(requireLead(), replica().members(), former, successor);
+                case CatalogRequest.Get(String key) -> requireLead().get(key).orElse(new byte[0]);
+                case CatalogRequest.Confirm _ -> requireLead().confirm().thenApply(_ -> true);
+                case CatalogRequest.Probe _ -> probe.start();
+                case CatalogRequest.StartEmpty(Roster roster) -> {
+                    copies.addEmpty(roster);
+                    yield true;
                 }
-                case CatalogRequest.Outcome(long generation) ->
-                    CompletableFuture.completedFuture(keeper.founds(generation));
-                case CatalogRequest.Restart restart -> keeper.restart(restart);
             };
-            return reply.thenApply(Cbor::write);
+            return (reply instanceof CompletableFuture<?> later ? later : CompletableFuture.completedFuture(reply))
+                    .thenApply(Cbor::write);
         } catch (IOException e) {
             return CompletableFuture.failedFuture(e);
         }
     }
 
-    private CatalogRequest.Ask.Reply answer(CatalogRequest.Ask ask) throws IOException {
-        Optional<MemberStanding> idle = keeper.idleStanding();
-        Optional<MemberStanding> unproven = keeper.replica()
-                .filter(own -> !own.roster().sharesCatalogWith(ask.asker().roster()))
-                .map(Replica::standing)
-                .filter(own -> own.mayBePastOf(ask.asker().roster()));
-        if (unproven.isPresent()) {
-            return new CatalogRequest.Ask.Reply(unproven.get());
+    private CatalogRequest.Raft.Reply answer(CatalogRequest.Raft call) throws IOException {
+        if (runner.replica().filter(run -> run.group().equals(call.group())).isEmpty()) {
+            supervisor.hint(call.caller());
         }
-        if (keeper.hasCopy() && idle.isEmpty()) {
-            return new CatalogRequest.Ask.Reply(replicaFor(ask.asker()).answer(ask));
-        }
-        keeper.hearOf(ask.asker());
-        idle.ifPresent(own -> requireFellow(own.roster(), ask.asker()));
-        return new CatalogRequest.Ask.Reply(idle.orElse(null));
-    }
-
-    private byte[] tailFor(MemberStanding asker) throws IOException {
-        MemberStanding own = keeper.idleStanding()
-                .or(() -> keeper.replica().map(Replica::standing).filter(run -> run.standsOutside() && !run.admitted()))
-                .orElseThrow(() -> new IOException("this member can be elected itself"));
-        requireFellow(own.roster(), asker);
-        return keeper.tailAfter(asker.last());
-    }
-
-    private Replica replicaFor(MemberStanding caller) throws IOException {
-        keeper.hearOf(caller);
-        Replica replica = replica();
-        requireFellow(replica.roster(), caller);
-        return replica;
-    }
-
-    private static void requireFellow(Roster own, MemberStanding caller) {
-        checkState(own.sharesCatalogWith(caller.roster()), "this node holds another cluster's catalog");
-        checkState(!caller.group().isLaterThan(own.group()), "this member is moving to the recovered catalog");
+        return replica().answer(call);
     }
 
     private Catalog.Lead requireLead() throws IOException {
@@ -144,6 +136,6 @@ final class CatalogRequestHandler implements AutoCloseable {
     }
 
     private Replica replica() throws IOException {
-        return keeper.replica().orElseThrow(() -> new IOException("this node's part of the catalog is not running"));
+        return runner.replica().orElseThrow(() -> new IOException("this node's part of the catalog is not running"));
     }
 }

@@ -1,82 +1,77 @@
 package org.reachline.catalog;
 
-import static com.google.common.base.Preconditions.checkArgument;
-
 import com.google.common.base.Throwables;
+import com.google.common.collect.Iterables;
+import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.IOException;
-import java.nio.channels.Channels;
-import java.nio.channels.FileChannel;
-import java.nio.file.Path;
 import java.time.Duration;
-import java.util.concurrent.CompletionException;
-import org.reachline.catalog.disk.Copy;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.concurrent.TimeoutException;
+import org.reachline.catalog.disk.Table;
 import org.reachline.catalog.protocol.CatalogRequest;
-import org.reachline.catalog.protocol.MemberStanding;
-import org.reachline.catalog.raft.StoredCopy;
-import org.reachline.platform.store.DurableFiles;
+import org.reachline.platform.transport.Peer;
 import org.reachline.platform.transport.Transport;
 
-/** Carries the files of a copy from a node that can only read them to one that can start a recovery from them. */
+/** Carries the contents of a copy to the members that seed a group from it. The lender writes nothing. */
 final class Loan {
     private static final Duration TIMEOUT = Duration.ofSeconds(30);
-    private static final int PART_BYTES = 1 << 20;
+    private static final Duration PAUSE = Duration.ofMillis(200);
+    private static final int TRIES = 3;
+    private static final int PAGE_KEYS = 20_000;
 
-    private Loan() {}
+    private final Transport transport;
+    private final Peer lender;
+    private final long digest;
 
-    static String[] list(StoredCopy lent) throws IOException {
-        return lent.contentFiles().stream()
-                .map(file -> lent.copy().folder().relativize(file).toString())
-                .toArray(String[]::new);
+    Loan(Transport transport, Peer lender, long digest) {
+        this.transport = transport;
+        this.lender = lender;
+        this.digest = digest;
     }
 
-    static long measure(StoredCopy lent) throws IOException {
-        return lent.contentFiles().stream()
-                .mapToLong(file -> file.toFile().length())
-                .sum();
+    static CatalogRequest.ListKeys.Reply answer(CatalogRequest.ListKeys call, Table lent) {
+        SortedMap<String, Long> rest = lent.fingerprints("").tailMap(call.from());
+        SortedMap<String, Long> page = new TreeMap<>();
+        Iterables.limit(rest.entrySet(), PAGE_KEYS).forEach(entry -> page.put(entry.getKey(), entry.getValue()));
+        return new CatalogRequest.ListKeys.Reply(page);
     }
 
-    static byte[] read(Copy lent, CatalogRequest.ReadFile part) throws IOException {
-        try (FileChannel file = FileChannel.open(fileOf(lent, part.name()))) {
-            return Channels.newInputStream(file.position(part.offset())).readNBytes(PART_BYTES);
+    static byte[][] answer(CatalogRequest.ReadValues call, Table lent) throws IOException {
+        byte[][] values = new byte[call.keys().size()][];
+        for (int i = 0; i < values.length; i++) {
+            values[i] = lent.get(call.keys().get(i)).orElseThrow();
         }
+        return values;
     }
 
-    /** Fills an empty copy, and throws unless that then holds all that the lender has told of. */
-    static void fetch(Transport transport, MemberStanding lender, StoredCopy target) throws IOException {
-        long generation = lender.group().generation();
-        for (String name : ask(transport, lender, new CatalogRequest.ListFiles(generation))) {
-            DurableFiles.write(fileOf(target.copy(), name), output -> {
-                long offset = 0;
-                byte[] part;
-                do {
-                    part = ask(transport, lender, new CatalogRequest.ReadFile(generation, name, offset));
-                    output.write(part);
-                    offset += part.length;
-                } while (part.length > 0);
-            });
+    SortedMap<String, Long> fingerprints() throws IOException {
+        SortedMap<String, Long> all = new TreeMap<>();
+        SortedMap<String, Long> page;
+        do {
+            page = ask(new CatalogRequest.ListKeys(digest, all.isEmpty() ? "" : all.lastKey() + '\0'))
+                    .fingerprints();
+            all.putAll(page);
+        } while (page.size() == PAGE_KEYS);
+        return all;
+    }
+
+    byte[][] values(List<String> keys) throws IOException {
+        return ask(new CatalogRequest.ReadValues(digest, keys));
+    }
+
+    /** A call fails if the lender sets the copy aside just then. */
+    private <R> R ask(CatalogRequest<R> request) throws IOException {
+        for (int tries = 1; ; tries++) {
+            try {
+                return request.call(transport, lender, TIMEOUT);
+            } catch (IOException e) {
+                if (tries == TRIES || Throwables.getRootCause(e) instanceof TimeoutException) {
+                    throw new IOException(lender.name() + " could not hand over its copy: " + e.getMessage(), e);
+                }
+                Uninterruptibles.sleepUninterruptibly(PAUSE);
+            }
         }
-        if (target.salvageable().last().compareTo(lender.last()) < 0) {
-            throw failure(lender, "its files end before entry " + lender.last().index());
-        }
-    }
-
-    private static <R> R ask(Transport transport, MemberStanding lender, CatalogRequest<R> request) throws IOException {
-        try {
-            return request.send(transport, lender.member(), TIMEOUT).join();
-        } catch (CompletionException e) {
-            throw failure(lender, Throwables.getRootCause(e).toString());
-        }
-    }
-
-    private static IOException failure(MemberStanding lender, String cause) {
-        return new IOException(
-                "%s has the best copy, but could not hand it over: %s. Run this again, or stop that node to give up what only it holds"
-                        .formatted(lender.member().name(), cause));
-    }
-
-    private static Path fileOf(Copy copy, String name) {
-        Path file = copy.folder().resolve(name).normalize();
-        checkArgument(file.startsWith(copy.folder()), "%s is no file of a copy", name);
-        return file;
     }
 }

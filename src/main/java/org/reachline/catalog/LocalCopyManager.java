@@ -1,279 +1,297 @@
 package org.reachline.catalog;
 
-import java.io.Closeable;
+import static com.google.common.base.Preconditions.checkState;
+
+import com.google.common.collect.Iterables;
 import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
-import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.reachline.catalog.disk.CatalogFolder;
 import org.reachline.catalog.disk.Copy;
-import org.reachline.catalog.disk.DamageException;
-import org.reachline.catalog.disk.DiskProbe;
-import org.reachline.catalog.disk.ReadFailure;
+import org.reachline.catalog.disk.CopyLabel;
+import org.reachline.catalog.disk.Seed;
 import org.reachline.catalog.disk.Table;
 import org.reachline.catalog.protocol.CatalogRequest;
-import org.reachline.catalog.protocol.Departure;
-import org.reachline.catalog.protocol.Generations;
-import org.reachline.catalog.protocol.Group;
+import org.reachline.catalog.protocol.CopySummary;
+import org.reachline.catalog.protocol.GroupId;
 import org.reachline.catalog.protocol.Listing;
-import org.reachline.catalog.protocol.MemberStanding;
-import org.reachline.catalog.protocol.Position;
 import org.reachline.catalog.protocol.Roster;
-import org.reachline.catalog.raft.LogTail;
 import org.reachline.catalog.raft.StoredCopy;
-import org.reachline.catalog.raft.StoredRoster;
 import org.reachline.platform.transport.Peer;
-import org.reachline.platform.transport.Transport;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Takes up and gives up this node's copy of the catalog. Any thread may ask whether there is one. All else is for one
- * thread, which changes nothing while Ratis runs on the copy.
+ * The copies of the catalog on this node's disk. Another cluster's are left as they are, and are not told of.
+ * Thread-safe: changes take turns and may wait for the disk, while lists come from memory.
  */
 final class LocalCopyManager {
-    static final String OVERTAKEN = "it has gone on or been recovered since this command looked at it. Run this again";
-
     private static final Logger LOG = LoggerFactory.getLogger(LocalCopyManager.class);
 
-    private final Transport transport;
+    private record Shelves(List<HeldCopy> current, List<HeldCopy> aside) {
+        Stream<HeldCopy> all() {
+            return Stream.concat(current.stream(), aside.stream());
+        }
+    }
+
+    private interface Move {
+        void run() throws IOException;
+    }
+
+    private final Peer self;
     private final CatalogFolder folder;
-    private final Listing listing;
-    private final DiskProbe probe;
-    private volatile boolean hasCopy;
+    private final Seat seat;
+    private volatile Shelves shelves = new Shelves(List.of(), List.of());
 
-    LocalCopyManager(Transport transport, CatalogFolder folder, Listing listing) throws IOException {
-        this.listing = listing;
-        this.transport = transport;
+    /** Whether the current copy was to be set aside, and the disk did not allow that. It is a leftover where it lies. */
+    private volatile boolean abandoned;
+
+    /** Whether copies have moved since they were last listed, so that a name may mean another one. */
+    private volatile boolean moved;
+
+    private volatile boolean inspecting;
+
+    LocalCopyManager(Peer self, CatalogFolder folder, Seat seat) {
+        this.self = self;
         this.folder = folder;
-        probe = new DiskProbe(folder.folder());
-        folder.makePrivate();
-        hasCopy = folder.current().isPresent();
+        this.seat = seat;
     }
 
-    Listing listing() {
-        return listing;
+    /** Finds the copies, and the list of members. One that may be another cluster's counts only beside a copy. */
+    void load() throws IOException {
+        rescan();
+        folder.readRoster()
+                .filter(stored -> seat.listing().trustIn(stored) == Listing.Trust.PROVEN
+                        || shelves.all()
+                                .anyMatch(held -> stored.owns(held.label().roster())))
+                .ifPresent(seat::restore);
+        shelves.current().forEach(held -> seat.restore(held.label().roster()));
     }
 
-    boolean hasCopy() {
-        return hasCopy;
+    /** Also notices copies that an operator has deleted, or has put among those that are set aside. */
+    synchronized void rescan() throws IOException {
+        Shelves before = shelves;
+        List<HeldCopy> current = new ArrayList<>();
+        for (Copy copy : folder.current()) {
+            HeldCopy known = hold(copy, before.current());
+            HeldCopy found = moved ? hold(copy, List.of()) : known;
+            current.add(found.label().equals(known.label()) ? known : found);
+        }
+        List<HeldCopy> aside = new ArrayList<>();
+        for (Copy copy : folder.shelved()) {
+            HeldCopy held = hold(copy, before.aside());
+            if (!before.aside().contains(held)) {
+                before.current().forEach(held::succeed);
+            }
+            aside.add(held);
+        }
+        shelves = new Shelves(current, aside);
+        moved = false;
     }
 
-    /** Finds the copy, for any thread that only reads. */
-    Copy current() throws IOException {
-        return folder.current().orElseThrow(() -> new IOException("this node has just given up its copy"));
+    boolean hasCurrent() {
+        return !shelves.current().isEmpty();
     }
 
-    /** Tells any thread how many bytes the disk has left, or 0 if it takes no write. */
-    CompletableFuture<Long> probe() {
-        return probe.start();
+    /** Tells whether this node has a copy of this catalog that it has not given up. */
+    boolean holdsCopy() {
+        return !abandoned && shelves.current().stream().anyMatch(this::isOwn);
     }
 
-    /** Finds the current or the superseded copy, for any thread that only reads. */
-    StoredCopy toLend(long generation) throws IOException {
-        return folder.generation() == generation
-                ? stored(current())
-                : superseded()
-                        .filter(stored -> stored.copy().generation() == generation)
-                        .orElseThrow(() -> new IOException("this node has no copy of generation " + generation));
+    /** Returns the copy with which this node can rejoin a group. */
+    Optional<HeldCopy> currentOf(GroupId group) {
+        return shelves.current().stream()
+                .filter(held -> !abandoned && !moved && held.label().group().equals(group))
+                .findAny();
     }
 
-    /** Returns the copy to run on. Having one makes this node a member, also if the operator has put it back. */
-    Optional<Copy> open() throws IOException {
-        Optional<Copy> copy = folder.current();
-        hasCopy = copy.isPresent();
-        if (hasCopy) {
-            folder.forgetDeparture();
+    /** Lists this catalog's copies, from the latest group. */
+    List<HeldCopy> own() {
+        return shelves.all()
+                .filter(this::isOwn)
+                .sorted(Comparator.comparingLong(held -> -held.label().group().serial()))
+                .toList();
+    }
+
+    List<HeldCopy> leftovers() {
+        Shelves now = shelves;
+        return (abandoned ? now.all() : now.aside().stream())
+                .filter(this::isOwn)
+                .toList();
+    }
+
+    /** Forgets what is known of the current copy, since a run changes it. */
+    synchronized void doubtCurrent() {
+        shelves.current().forEach(HeldCopy::doubt);
+    }
+
+    boolean isInspecting() {
+        return inspecting;
+    }
+
+    /** Reads the copies, from the latest group back to the first that has had a leader. For one thread. */
+    List<CopySummary> inspect() throws IOException {
+        if (moved) {
+            rescan();
+        }
+        List<CopySummary> found = new ArrayList<>();
+        long enough = -1;
+        inspecting = true;
+        try {
+            for (HeldCopy held : own()) {
+                if (held.label().group().serial() >= enough) {
+                    CopySummary summary = inspectOrMend(held);
+                    found.add(summary);
+                    if (summary.condition() == CopySummary.Condition.READ && summary.hasHadLeader()) {
+                        enough = summary.group().serial();
+                    }
+                }
+            }
+        } finally {
+            inspecting = false;
+        }
+        return found;
+    }
+
+    /** Reads the copy that has a digest. */
+    Table open(long digest) throws IOException {
+        for (HeldCopy held : usable(summary -> summary.digest() == digest)) {
+            StoredCopy stored = held.read();
+            if (stored.summary().digest() == digest) {
+                return stored.table();
+            }
+            held.doubt();
+        }
+        throw new IOException("this node no longer has that copy");
+    }
+
+    /** Makes the first copy of a new group. It borrows only what this node's best copy lacks. */
+    synchronized Copy seed(CatalogRequest.Start start, Loan loan) throws IOException {
+        CopySummary source = start.source();
+        boolean equal = !usable(summary -> summary.digest() == source.digest()).isEmpty();
+        Copy copy = create(new CopyLabel(start.group(), start.roster()), draft -> {
+            List<HeldCopy> usable = usable(_ -> true);
+            Table own = equal
+                    ? open(source.digest())
+                    : usable.isEmpty()
+                            ? draft.snapshots().read()
+                            : usable.getFirst().read().table();
+            new Seed(start.position(), source.changedAtMillis(), equal ? own.fingerprints("") : loan.fingerprints())
+                    .writeTo(draft, own, loan::values);
+        });
+        // Foundings may break for as long as other disks are full. One copy of the same contents keeps their rank.
+        for (HeldCopy same :
+                Iterables.skip(usable(summary -> summary.digest() == source.digest() && summary.intact()), 1)) {
+            discard(same);
         }
         return copy;
     }
 
-    /** Gives up a copy that is a {@link MistakenRecovery}, and returns the members that go on instead. */
-    List<Peer> giveWayIfMistaken(Copy copy) throws IOException {
-        Optional<Group> survivors = MistakenRecovery.survivorsOf(stored(copy), transport);
-        if (survivors.isEmpty()) {
-            return List.of();
-        }
-        folder.setAsideAsEmpty();
-        hasCopy = false;
-        LOG.warn(
-                "Moved this node's copy of the catalog to {}: an earlier release's 'catalog recover' made it, it holds no job, "
-                        + "and the members {} are alive. Give all nodes and clients a connection file that names those",
-                folder.asideFolder(),
-                survivors.get().names());
-        return survivors.get().members();
+    /** Gives a founder an empty catalog to start from. */
+    synchronized void addEmpty(Roster roster) throws IOException {
+        checkState(!seat.isAdmitted(), "this member runs");
+        var _ = create(new CopyLabel(GroupId.NONE, roster), Seed::writeEmpty);
     }
 
-    /** Tells whether this node has no copy and may take a caller's, or the caller holds a later generation of its own. */
-    boolean isBehind(MemberStanding caller) throws IOException {
-        if (folder.current().isEmpty()) {
-            return listing.welcomes(caller, transport.self());
-        }
-        return Generations.isLater(caller.group().generation(), folder.generation())
-                && caller.holdsLog()
-                && roster().map(caller.roster()::sharesCatalogWith)
-                        .orElseGet(() -> listing.welcomes(caller, transport.self()));
+    /** Makes a new current copy, and sets any other aside. */
+    synchronized Copy create(CopyLabel label, CatalogFolder.Filling filling) throws IOException {
+        move(() -> folder.create(label, filling));
+        return shelves.current().getFirst().copy();
     }
 
-    /** Joins a caller that it is behind, if that has a place for this node. Any earlier copy is set aside. */
-    void follow(MemberStanding caller) throws IOException {
-        Group group = caller.invited();
-        if (group.contains(transport.self()) && mayJoin(group)) {
-            noteWritesLeftOut(caller.roster());
-            join(caller.roster());
-        } else if (hasCopy) {
-            depart(Departure.supersededBy(group), caller.roster());
-        }
-    }
-
-    /** Starts anew with the catalog's roster, so that no call of another old copy can bring the old one back. */
-    void replace(Roster present) throws IOException {
-        noteWritesLeftOut(present);
-        setAside("its history is not that of the members " + present.group().names());
-        join(present);
-    }
-
-    /**
-     * Returns the copy that the last recovery superseded. Until the new one has arrived, it may be all that is left if
-     * the recovery's source is lost.
-     */
-    Optional<StoredCopy> superseded() throws IOException {
-        long generation = latestGeneration();
-        for (Copy copy : folder.shelved()) {
-            if (Generations.isLater(generation, copy.generation())) {
-                return Optional.of(stored(copy));
-            }
-        }
-        return Optional.empty();
-    }
-
-    /** Returns the generation of this node's copy, or of the recovery that left it without one. */
-    long latestGeneration() throws IOException {
-        long superseding = folder.departure()
-                .filter(departure -> departure.log().equals(Position.NONE))
-                .map(Departure::generation)
-                .orElse(0L);
-        long own = folder.generation();
-        return Generations.isLater(superseding, own) ? superseding : own;
-    }
-
-    /** Reads the entries that continue another member's log. For any thread. */
-    byte[] tailAfter(Position end) throws IOException {
-        return LogTail.read(stored(current()), end);
-    }
-
-    void extendLog(Position end, byte[] tail) throws IOException {
-        if (LogTail.append(stored(current()), end, tail)) {
-            LOG.info("Took the entries after {} from a member that cannot lead", end.index());
-        }
-    }
-
-    Table emptyTable() {
-        return folder.emptyTable();
-    }
-
-    void prune() throws IOException {
-        folder.prune();
-    }
-
-    void seed(CatalogRequest.Restart request, Table contents) throws IOException {
-        seed(request, firstRoster(request, contents), contents, "this node");
-    }
-
-    /** Starts a generation from another node's copy, and tells when that last changed. */
-    long seedFrom(MemberStanding lender, CatalogRequest.Restart request) throws IOException {
-        folder.deleteBorrowed();
-        try (Closeable _ = folder::deleteBorrowed) {
-            StoredCopy borrowed = new StoredCopy(
-                    transport.self(), folder.borrowed(lender.group().generation()), lender.roster(), listing);
-            Loan.fetch(transport, lender, borrowed);
-            Table contents = borrowed.salvage();
-            // A large copy takes long enough for another recovery to begin to serve.
-            List<Peer> nodes = Stream.concat(request.successors().members().stream(), request.absent().stream())
-                    .toList();
-            if (Census.take(transport, nodes).supersedes(lender)) {
-                throw new IOException(OVERTAKEN);
-            }
-            Roster first = lender.roster().followedBy(firstRoster(request, contents));
-            noteWritesLeftOut(first);
-            seed(request, first, contents, lender.member().name());
-            return contents.changedAtMillis();
-        }
-    }
-
-    void depart(Departure departure, Roster present) throws IOException {
-        noteWritesLeftOut(present);
-        folder.noteDeparture(departure);
-        setAside("the members are now " + present.group().names());
-    }
-
-    void setAside(String reason) throws IOException {
-        folder.setAside();
-        hasCopy = false;
+    synchronized void setAside(String reason) throws IOException {
+        move(folder::setAside);
         LOG.warn("Moved this node's copy of the catalog to {}: {}", folder.asideFolder(), reason);
     }
 
-    /** Must be called before a copy is set aside that holds acknowledged writes which the catalog lacks. */
-    void noteLostWrites() throws IOException {
-        current().markUnique();
-        LOG.error(
-                "This node's copy holds acknowledged writes that the catalog has gone on without, so jobs and results "
-                        + "may be lost. It will be kept in {} until it is deleted by hand",
-                folder.asideFolder());
-    }
-
-    private Roster firstRoster(CatalogRequest.Restart request, Table contents) {
-        return Roster.first(request.successors(), listing)
-                .knownBy(request.certificates())
-                .having(request.absent())
-                .recoveredFrom(contents.position());
-    }
-
-    private void seed(CatalogRequest.Restart request, Roster first, Table contents, String source) throws IOException {
-        Roster roster = roster().map(old -> old.followedBy(first)).orElse(first);
-        folder.seed(roster, contents, new Handover(transport, request, roster)::fenceOldMembers);
-        hasCopy = true;
-        LOG.warn(
-                "Recovered the catalog from {}'s copy, with the members {}",
-                source,
-                first.group().names());
-    }
-
-    private StoredCopy stored(Copy copy) throws IOException {
-        return new StoredCopy(transport.self(), copy, StoredRoster.read(copy, listing), listing);
-    }
-
-    private void noteWritesLeftOut(Roster present) throws IOException {
-        Optional<Roster> own = roster();
-        if (own.isPresent() && present.leavesOut(current().readWatermark().position(), own.get())) {
-            noteLostWrites();
+    /** Gives up the copies of a group in which this member has caught up. A group's history does not fork. */
+    synchronized void discardLeftoversOf(GroupId group) throws IOException {
+        for (HeldCopy held : leftovers()) {
+            if (held.label().group().equals(group)) {
+                folder.delete(held.copy());
+            }
         }
+        rescan();
     }
 
-    private void join(Roster roster) throws IOException {
-        folder.join(roster);
-        hasCopy = true;
-        LOG.info(
-                "Joining the catalog's members {}",
-                roster.group().with(transport.self()).names());
-    }
-
-    /** Returns nothing without a copy, or if its roster is damaged. */
-    private Optional<Roster> roster() throws IOException {
-        Optional<Copy> copy = folder.current();
+    /** Gives up a leftover whose contents are in another copy. One that may be another cluster's is not deleted. */
+    synchronized void discard(HeldCopy held) throws IOException {
+        if (!leftovers().contains(held)) {
+            return;
+        }
         try {
-            return copy.isEmpty() ? Optional.empty() : Optional.of(StoredRoster.read(copy.get(), listing));
-        } catch (DamageException | ReadFailure _) {
-            return Optional.empty();
+            if (seat.listing().trustIn(held.label().roster()) == Listing.Trust.PROVEN
+                    || held.read().summary().wasNeverUsed()) {
+                folder.delete(held.copy());
+            } else {
+                LOG.info(
+                        "A copy of the catalog from before an upgrade or a change of secret is merged. It is kept in {}, which may be deleted",
+                        folder.retire(held.copy()));
+            }
+        } finally {
+            rescan();
         }
     }
 
-    /** With an empty copy, a node that has left would help a member that has missed this to lead a second catalog. */
-    private boolean mayJoin(Group group) throws IOException {
-        return folder.departure()
-                .map(departure -> Census.take(transport, group.members())
-                        .recalls(transport.self(), departure, group.generation()))
-                .orElse(true);
+    private CopySummary inspectOrMend(HeldCopy held) throws IOException {
+        CopySummary summary = held.inspect();
+        if (summary.condition() != CopySummary.Condition.UNUSABLE) {
+            return summary;
+        }
+        try {
+            synchronized (this) {
+                if (!seat.isAdmitted() && own().contains(held)) {
+                    StoredCopy.mend(held.copy());
+                }
+            }
+            return held.inspect();
+        } catch (IOException e) {
+            LOG.debug("The copy in {} cannot be mended", held.copy().folder(), e);
+            return summary;
+        }
+    }
+
+    /** Lists the copies that were found sound, from the best. */
+    private List<HeldCopy> usable(Predicate<CopySummary> wanted) {
+        Map<HeldCopy, CopySummary> found = new HashMap<>();
+        own().forEach(held -> held.summary()
+                .filter(summary -> summary.condition() != CopySummary.Condition.UNUSABLE && wanted.test(summary))
+                .ifPresent(summary -> found.put(held, summary)));
+        return found.entrySet().stream()
+                .sorted(Map.Entry.comparingByValue(CopySummary.PREFERENCE.reversed()))
+                .map(Map.Entry::getKey)
+                .toList();
+    }
+
+    private boolean isOwn(HeldCopy held) {
+        Roster ofCopy = held.label().roster();
+        return seat.listing().trustIn(ofCopy) == Listing.Trust.PROVEN
+                || seat.roster().filter(roster -> roster.owns(ofCopy)).isPresent();
+    }
+
+    private void move(Move move) throws IOException {
+        boolean done = false;
+        try {
+            move.run();
+            done = true;
+        } finally {
+            // In this order, a new copy is never taken for a leftover, even if its name could not be read.
+            abandoned = false;
+            moved = true;
+            rescan();
+            abandoned = !done;
+        }
+    }
+
+    private HeldCopy hold(Copy copy, List<HeldCopy> known) throws IOException {
+        Optional<HeldCopy> same =
+                known.stream().filter(each -> each.copy().equals(copy)).findAny();
+        return same.isPresent() ? same.get() : HeldCopy.of(copy, seat.listing(), self);
     }
 }

@@ -1,203 +1,130 @@
 package org.reachline.catalog;
 
-import static com.google.common.base.Preconditions.checkState;
-
+import com.google.common.base.Stopwatch;
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.IOException;
-import java.io.UncheckedIOException;
+import java.security.SecureRandom;
 import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
-import org.reachline.catalog.disk.Copy;
-import org.reachline.catalog.disk.DamageException;
-import org.reachline.catalog.disk.ReadFailure;
-import org.reachline.catalog.disk.Table;
+import org.reachline.catalog.disk.CatalogFolder;
+import org.reachline.catalog.disk.CopyLabel;
+import org.reachline.catalog.guard.Floor;
+import org.reachline.catalog.guard.Guard;
 import org.reachline.catalog.guard.Survey;
 import org.reachline.catalog.protocol.CatalogRequest;
-import org.reachline.catalog.protocol.Departure;
-import org.reachline.catalog.protocol.Generations;
 import org.reachline.catalog.protocol.Group;
 import org.reachline.catalog.protocol.MemberStanding;
-import org.reachline.catalog.protocol.Position;
 import org.reachline.catalog.protocol.Roster;
+import org.reachline.catalog.protocol.RunStanding;
+import org.reachline.catalog.raft.Admission;
 import org.reachline.catalog.raft.MemberTuning;
 import org.reachline.catalog.raft.Replica;
-import org.reachline.catalog.raft.StoredCopy;
 import org.reachline.platform.concurrent.SchedulingThread;
+import org.reachline.platform.store.Cbor;
 import org.reachline.platform.transport.Peer;
 import org.reachline.platform.transport.Transport;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Keeps a {@link Replica} running for as long as this node has a copy of the catalog. Thread-safe. Only its one thread
- * touches the folder, and a node without a copy starts neither that thread nor Ratis.
+ * Keeps this node in the catalog's group for as long as it is a member, on a thread of its own. It rejoins a confirmed
+ * leader if there is one, and otherwise leaves it to the {@link Founder}. A node that is no member only stores the list
+ * of members, and starts no Ratis.
  */
 final class ReplicaSupervisor implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(ReplicaSupervisor.class);
     private static final Duration STEP = Duration.ofMillis(100);
     private static final Duration PAUSE_AFTER_FAILURE = Duration.ofSeconds(1);
+    private static final Duration RESCAN_EVERY = Duration.ofSeconds(5);
     private static final Duration CLOSE_TIMEOUT = Duration.ofSeconds(30);
 
-    private record Run(Replica replica, Surveyor surveyor) {}
+    /** Where releases up to 0.3.0 kept the members that recoveries went on without. */
+    private static final String FORMER_MEMBERS_KEY = "catalog/former-members";
+
+    record FormerMembers(int version, List<Peer> peers) {}
 
     private final Transport transport;
-    private final LocalCopyManager custody;
-    private final IdleCopy idle;
-    private final Fences fences;
-    private final MemberTuning tuning;
-    private final Function<Replica, Surveyor> surveyors;
-    private final ScheduledThreadPoolExecutor thread = new SchedulingThread("catalog-keeper");
-    private final AtomicBoolean stepping = new AtomicBoolean();
-    private final Set<Peer> callers = ConcurrentHashMap.newKeySet();
-    private volatile @Nullable MemberStanding news;
-    private volatile @Nullable Run run;
-    private volatile long founding;
-    private boolean pruned;
+    private final CatalogFolder folder;
+    private final Seat seat;
+    private final LocalCopyManager copies;
+    private final ReplicaRunner runner;
+    private final Supplier<Optional<Catalog.Lead>> lead;
+    private final CensusPoller poller;
+    private final Founder founder;
+    private final long process = new SecureRandom().nextLong();
+    private final ScheduledThreadPoolExecutor thread = new SchedulingThread("catalog-supervisor");
+    private final Stopwatch sinceRescan = Stopwatch.createStarted();
+
+    private volatile boolean loaded;
+    private volatile @Nullable Roster stored;
+    private @Nullable Replica caughtUp;
+
     private String lastTrouble = "";
 
     ReplicaSupervisor(
             Transport transport,
-            LocalCopyManager custody,
-            IdleCopy idle,
-            Fences fences,
-            MemberTuning tuning,
-            Function<Replica, Surveyor> surveyors) {
+            CatalogFolder folder,
+            Seat seat,
+            LocalCopyManager copies,
+            ReplicaRunner runner,
+            Supplier<Optional<Catalog.Lead>> lead,
+            MemberTuning tuning) {
         this.transport = transport;
-        this.custody = custody;
-        this.idle = idle;
-        this.fences = fences;
-        this.tuning = tuning;
-        this.surveyors = surveyors;
+        this.folder = folder;
+        this.seat = seat;
+        this.copies = copies;
+        this.runner = runner;
+        this.lead = lead;
+        poller = new CensusPoller(transport, seat);
+        founder = new Founder(transport, tuning, this::stopEndedRun);
         thread.setExecuteExistingDelayedTasksAfterShutdownPolicy(false);
     }
 
     void start() {
-        if (hasCopy()) {
-            wake();
-        }
+        schedule(Duration.ZERO);
     }
 
-    boolean hasCopy() {
-        return custody.hasCopy();
+    /** Until this is so, the node must not answer, since it would seem empty. */
+    boolean hasReadItsFolder() {
+        return loaded;
     }
 
-    Optional<Replica> replica() {
-        return Optional.ofNullable(run).map(Run::replica);
+    /** Takes note of a caller whose group takes this node for a member. For any thread. */
+    void hint(Peer caller) {
+        poller.hint(caller);
     }
 
-    /** Returns where this node stands while it cannot start a run, if it can read its files. */
-    Optional<MemberStanding> idleStanding() {
-        return idle.standing().filter(_ -> run == null);
-    }
-
-    byte[] tailAfter(Position end) throws IOException {
-        return custody.tailAfter(end);
-    }
-
-    /** Tells how many bytes this node has for a new copy, or 0 if it could not run on one. */
-    CompletableFuture<Long> probe() {
-        return idleStanding().isPresent() ? CompletableFuture.completedFuture(0L) : custody.probe();
-    }
-
-    StoredCopy toLend(long generation) throws IOException {
-        return custody.toLend(generation);
-    }
-
-    /** Keeps this node from acknowledging anything that a new generation would supersede. Waits for no disk. */
-    void fence(CatalogRequest.Fence fence) {
-        if (hasCopy()) {
-            fences.add(fence);
-            replica().ifPresent(this::fenceIfCovered);
-        }
-    }
-
-    /** Tells whether this node is making a generation, or has come as far. */
-    boolean founds(long generation) throws IOException {
-        return founding == generation || !Generations.isLater(generation, custody.latestGeneration());
-    }
-
-    /** Tells where this node stands, also between two runs. The next recovery must rank above one that it waits for. */
-    CatalogRequest.Look.Reply look() throws IOException {
-        CatalogRequest.Look.Reply reply = lookAtCopy();
-        MemberStanding own = reply.standing();
-        return own == null
-                ? reply
-                : new CatalogRequest.Look.Reply(
-                        own.notBefore(fences.latestOver(own.roster())), reply.damaged(), reply.callers());
-    }
-
-    private CatalogRequest.Look.Reply lookAtCopy() throws IOException {
-        Optional<Replica> running =
-                replica().filter(replica -> replica.failure().isEmpty());
-        if (running.isPresent() || !hasCopy()) {
-            Optional<MemberStanding> own = running.map(Replica::syncedStanding);
-            Optional<MemberStanding> earlier =
-                    own.filter(MemberStanding::holdsLog).isPresent() ? Optional.empty() : superseded();
-            return new CatalogRequest.Look.Reply(
-                    earlier.or(() -> own).orElse(null),
-                    earlier.isPresent(),
-                    earlier.isPresent() || own.isEmpty() ? Set.copyOf(callers) : Set.of());
-        }
-        return idle.look(custody.current());
-    }
-
-    /** Takes note of a caller. A later generation than this node's copy supersedes that, and may name the node. */
-    void hearOf(MemberStanding caller) {
-        Group group = caller.invited();
-        idle.hearOf(group);
-        if (group.generation() > Group.FIRST_GENERATION) {
-            callers.addAll(group.members());
-        } else if (caller.holdsLog() && !hasCopy()) {
-            callers.add(caller.member());
-        }
-        boolean matters = replica()
-                .map(Replica::roster)
-                .map(own -> group.isLaterThan(own.group()) && own.sharesCatalogWith(caller.roster()))
-                .orElse(hasCopy() || group.contains(transport.self()));
-        if (matters) {
-            news = caller;
-            wake();
-        }
-    }
-
-    /** Starts a new generation from all that a copy holds, and tells when that last changed, once it runs. */
-    CompletableFuture<Long> restart(CatalogRequest.Restart request) {
-        return CompletableFuture.supplyAsync(
-                () -> {
-                    founding = request.successors().generation();
-                    try {
-                        return startGeneration(request);
-                    } catch (IOException e) {
-                        throw new UncheckedIOException(e);
-                    } finally {
-                        founding = 0;
-                    }
-                },
-                thread);
+    /** For any thread. */
+    MemberStanding standing() {
+        Optional<Roster> roster = seat.roster();
+        return new MemberStanding(
+                transport.self(),
+                process,
+                seat.listing(),
+                roster.orElse(null),
+                roster.equals(Optional.ofNullable(stored)),
+                copies.holdsCopy(),
+                seat.pledge(),
+                runner.replica().isEmpty() && (seat.isAdmitted() || runner.isChanging() || copies.isInspecting()),
+                runner.replica().map(Replica::glance).orElse(null));
     }
 
     @Override
     public void close() {
         thread.shutdown();
+        seat.guard().ifPresent(Guard::close);
         if (!Uninterruptibles.awaitTerminationUninterruptibly(thread, CLOSE_TIMEOUT)) {
             LOG.warn("The catalog is closing in the middle of a step");
         }
-        stop();
-    }
-
-    private void wake() {
-        if (stepping.compareAndSet(false, true)) {
-            schedule(Duration.ZERO);
-        }
+        runner.stop();
     }
 
     private void schedule(Duration delay) {
@@ -212,176 +139,172 @@ final class ReplicaSupervisor implements AutoCloseable {
         Duration pause = STEP;
         try {
             step();
-            if (!hasCopy()) {
-                fences.clear();
-            }
         } catch (IOException | RuntimeException | OutOfMemoryError e) {
             pause = PAUSE_AFTER_FAILURE;
-            if (!lastTrouble.equals(e.toString())) {
-                lastTrouble = e.toString();
-                LOG.warn("This catalog member is in trouble, and keeps trying: {}", lastTrouble);
-            }
+            report(e.toString());
         }
-        if (hasCopy()) {
-            schedule(pause);
-        } else {
-            stepping.set(false);
-        }
+        schedule(pause);
     }
 
     private void step() throws IOException {
-        MemberStanding caller = news;
-        news = null;
-        if (caller != null && custody.isBehind(caller)) {
-            stop();
-            idle.forget();
-            custody.follow(caller);
+        if (!loaded) {
+            copies.load();
+            stored = folder.readRoster().orElse(null);
+            loaded = true;
         }
-        Run current = run;
-        if (current == null) {
-            startRun();
-            return;
+        stopEndedRun();
+        Optional<Seat.Order> order = seat.takeOrder();
+        if (order.isPresent()) {
+            runner.start(order.get());
         }
-        Optional<String> failure = current.replica().failure();
-        if (failure.isEmpty()) {
-            maintain(current);
-            return;
-        }
-        stop();
-        if (!current.replica().hasDiverged()) {
-            throw new IOException("it starts again from its disk, since " + failure.get());
-        }
-        custody.noteLostWrites();
-        custody.setAside(failure.get());
-    }
-
-    private void fenceIfCovered(Replica replica) {
-        if (fences.cover(replica.roster())) {
-            replica.guard().fence();
-        }
-    }
-
-    private void maintain(Run current) throws IOException {
-        Roster own = current.replica().roster();
-        fences.maintain(own);
-        if (current.replica().guard().isFenced() && !fences.cover(own)) {
-            LOG.info("The recovery that this catalog member waited for was given up");
-            stop();
-            return;
-        }
-        Optional<Survey> survey = current.surveyor().survey();
-        Optional<Departure> departure = survey.flatMap(Survey::departure);
-        Optional<Roster> replacement = survey.flatMap(Survey::replacement);
-        Optional<byte[]> tail = survey.flatMap(current.surveyor()::fetchTail);
-        if (departure.isPresent()) {
-            stop();
-            custody.depart(departure.get(), survey.orElseThrow().roster());
-        } else if (replacement.isPresent()) {
-            stop();
-            custody.replace(replacement.get());
-        } else if (tail.isPresent()) {
-            stop();
-            custody.extendLog(survey.orElseThrow().own().last(), tail.get());
-        } else {
-            current.replica().maintain();
-            if (!pruned && current.replica().hasCaughtUp()) {
-                pruned = true;
-                custody.prune();
+        MemberStanding own = standing();
+        CensusPoller.Part part = partOf(own, poller.last());
+        Census census = poller.poll(own, part);
+        Roster roster = own.roster();
+        if (roster != null) {
+            follow(census, own, roster);
+            if (part != CensusPoller.Part.UNSETTLED || census.electable().anyMatch(RunStanding::leads)) {
+                founder.rest();
+            } else if (poller.hasTriedAll()) {
+                founder.review(census, own, roster);
             }
         }
+        Optional<Replica> replica = runner.replica();
+        if (replica.isPresent()) {
+            maintain(replica.get());
+        }
+        tidyFolder();
     }
 
-    private void startRun() throws IOException {
-        Optional<Copy> copy = custody.open();
-        if (copy.isEmpty()) {
-            idle.forget();
+    private CensusPoller.Part partOf(MemberStanding own, Census census) {
+        Optional<Replica> settled =
+                runner.replica().filter(run -> run.hasCaughtUp() && run.leader().isPresent());
+        if (settled.isPresent()) {
+            return own.leads() ? CensusPoller.Part.LEADER : CensusPoller.Part.FOLLOWER;
+        }
+        Roster roster = own.roster();
+        List<Peer> members =
+                roster == null ? own.listing().members() : roster.group().members();
+        return own.holdsCopy() || own.pledge() != 0 || isAmong(members, own, census)
+                ? CensusPoller.Part.UNSETTLED
+                : CensusPoller.Part.BYSTANDER;
+    }
+
+    /** Joins the leader's group if that has a place for this node, and otherwise gives up any copy. */
+    private void follow(Census census, MemberStanding own, Roster roster) throws IOException {
+        MemberStanding leader = census.leader().orElse(null);
+        if (leader == null || leader.run() == null || leader.roster() == null) {
             return;
         }
-        fences.load();
+        RunStanding led = leader.run();
+        if (!seat.fits(leader.roster(), led.group().random())) {
+            return;
+        }
+        if (!isAmong(led.invited().members(), own, census)) {
+            // Another address under this node's name may yet turn out to be its own.
+            if (own.holdsCopy() && !isAmong(roster.group().members(), own, census) && poller.hasTriedAll()) {
+                runner.stop();
+                copies.setAside("the members are now " + roster.group().names());
+            }
+        } else if (own.run() == null) {
+            rejoin(led, leader.roster());
+        } else if (!own.runsIn(led.group()) && survey(led, new Guard(0)).isPresent()) {
+            runner.stop();
+        }
+    }
+
+    private void rejoin(RunStanding claim, Roster leaders) throws IOException {
+        Optional<Guard> before = seat.guard();
+        Guard guard = new Guard(claim.group().random());
+        RunStanding leader = survey(claim, guard).orElse(null);
+        if (leader != null
+                && leader.invited().member(transport.self().name()).isPresent()
+                && seat.rejoin(before, guard, leaders)) {
+            guard.admit(new Floor(leader.term(), leader.last()));
+            runner.rejoin(new Admission(new CopyLabel(leader.group(), leaders), leader.invited(), guard));
+        }
+    }
+
+    /** Returns the leader of a group if the other members confirm it. Blocks for a short while. */
+    private Optional<RunStanding> survey(RunStanding claim, Guard guard) {
+        String self = transport.self().name();
+        List<Peer> others = claim.members().members().stream()
+                .filter(member -> !member.name().equals(self))
+                .toList();
+        Map<String, RunStanding> answers = new HashMap<>();
+        new CatalogRequest.Ask(self, guard.run())
+                .sendToAll(transport, others, Census.TIMEOUT)
+                .forEach((member, run) -> answers.put(member.name(), run));
+        return new Survey(claim.group(), answers).confirmedLeader();
+    }
+
+    private void maintain(Replica replica) throws IOException {
+        replica.maintain();
+        if (!replica.equals(caughtUp) && replica.hasCaughtUp()) {
+            caughtUp = replica;
+            lastTrouble = "";
+            LOG.info("This catalog member has caught up, and counts again");
+            List<Peer> former = replica.read(table -> table.get(FORMER_MEMBERS_KEY))
+                    .map(bytes -> Cbor.read(bytes, FormerMembers.class).peers())
+                    .orElse(List.of());
+            // A connection file names nobody who joins later, so no founding need wait for this one's nodes again.
+            seat.learn(
+                    seat.roster().orElseThrow().having(seat.listing().members()).having(former));
+            copies.discardLeftoversOf(replica.group());
+        }
+        issueListIfChanged(replica);
+    }
+
+    /** The edition is drawn before the lead is confirmed, so that a deposed leader outranks no later change. */
+    private void issueListIfChanged(Replica replica) throws IOException {
+        Roster roster = seat.roster().orElseThrow();
+        Optional<Group> members = replica.settledMembers().filter(settled -> !settled.isSameAs(roster.group()));
+        if (members.isEmpty()) {
+            return;
+        }
+        Roster next = roster.changedTo(members.get(), replica.group(), System.currentTimeMillis());
+        boolean confirmed = lead.get()
+                .map(held -> held.confirm()
+                        .orTimeout(Census.TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
+                        .handle((_, failure) -> failure == null)
+                        .join())
+                .orElse(false);
+        if (confirmed && replica.settledMembers().equals(members)) {
+            seat.learn(next);
+        }
+    }
+
+    /** A full disk must not slow the other steps down. */
+    private void tidyFolder() {
         try {
-            callers.addAll(custody.giveWayIfMistaken(copy.get()));
-            if (!hasCopy()) {
-                idle.forget();
-                return;
+            Roster roster = seat.roster().orElse(null);
+            if (roster != null && !roster.equals(stored)) {
+                folder.writeRoster(roster);
+                stored = roster;
             }
-            Replica replica = new Replica(transport, copy.get(), custody.listing(), tuning);
-            idle.forget();
-            pruned = false;
-            run = new Run(replica, surveyors.apply(replica));
-            fenceIfCovered(replica);
+            if (sinceRescan.elapsed().compareTo(RESCAN_EVERY) >= 0) {
+                sinceRescan.reset().start();
+                copies.rescan();
+            }
         } catch (IOException e) {
-            idle.noteFailedStart(copy.get(), e);
-            if (!idle.canBeReplaced(copy.get())) {
-                throw idle.isUnusable()
-                        ? new IOException("its copy is damaged, and no better one has answered: " + e.getMessage(), e)
-                        : e;
-            }
-            custody.setAside(String.valueOf(e.getMessage()));
-            idle.forget();
+            report("it cannot keep its folder up to date: " + e.getMessage());
         }
     }
 
-    private long startGeneration(CatalogRequest.Restart request) throws IOException {
-        Optional<Replica> replica = replica();
-        checkState(
-                replica.isPresent() || !hasCopy() || idle.isUnusable() || request.lender() != null,
-                "this member cannot start on its copy: %s",
-                lastTrouble);
-        checkState(
-                replica.stream().allMatch(old -> request.successors().isLaterThan(old.group())),
-                "the catalog has been recovered since");
-        MemberStanding own = look().standing();
-        checkState(own == null || !request.isOvertakenBy(own), LocalCopyManager.OVERTAKEN);
-        MemberStanding lender = request.lender();
-        long changedAtMillis = lender == null ? seedFromOwnCopy(request) : seedFrom(lender, request);
-        idle.forget();
-        wake();
-        try {
-            startRun();
-        } catch (IOException e) {
-            LOG.debug("The next step starts the recovered copy again", e);
-        }
-        return changedAtMillis;
+    private void stopEndedRun() {
+        runner.stopIfEnded().ifPresent(cause -> report("it starts again from its disk, since " + cause));
     }
 
-    private long seedFrom(MemberStanding lender, CatalogRequest.Restart request) throws IOException {
-        stop();
-        return custody.seedFrom(lender, request);
-    }
-
-    private long seedFromOwnCopy(CatalogRequest.Restart request) throws IOException {
-        Optional<Replica> replica = replica();
-        Table table = replica.isPresent()
-                ? replica.get().stopWithWholeLog()
-                : idle.salvage().orElseGet(custody::emptyTable);
-        stop();
-        if (table.position().equals(Position.NONE) && superseded().isPresent()) {
-            table = custody.superseded().orElseThrow().salvage();
-        }
-        custody.seed(request, table);
-        return table.changedAtMillis();
-    }
-
-    /** Returns where a superseded copy stands, if it can be read and holds anything. */
-    private Optional<MemberStanding> superseded() throws IOException {
-        try {
-            Optional<StoredCopy> stored = custody.superseded();
-            if (stored.isEmpty()) {
-                return Optional.empty();
-            }
-            // The next recovery must supersede the last one too.
-            return Optional.of(stored.get().standing().notBefore(custody.latestGeneration()))
-                    .filter(MemberStanding::holdsLog);
-        } catch (DamageException | ReadFailure _) {
-            return Optional.empty();
+    private void report(String trouble) {
+        if (!lastTrouble.equals(trouble)) {
+            lastTrouble = trouble;
+            LOG.warn("This catalog member is in trouble, and keeps trying: {}", trouble);
         }
     }
 
-    private void stop() {
-        Run current = run;
-        run = null;
-        if (current != null) {
-            current.replica().close();
-        }
+    private static boolean isAmong(List<Peer> nodes, MemberStanding own, Census census) {
+        return nodes.stream()
+                .anyMatch(node -> census.has(node, own::isOfSameNodeAs)
+                        || Group.addressOf(node).equals(Group.addressOf(own.node())));
     }
 }

@@ -1,8 +1,17 @@
 /**
  * The replicated record of jobs, results and checkpoints.
  *
+ * <p>Raft assumes that a group's history never forks, which old disks would break. Four rules keep it so:
+ *
+ * <ol>
+ *   <li>A group is never resumed from disks alone. A restarted member rejoins only through a confirmed leader ({@code
+ *       ReplicaSupervisor} and {@code guard}).
+ *   <li>Without a leader, all members together found a new group ({@code Founder}).
+ *   <li>Every other copy is merged into that, and only then deleted ({@code leftover}).
+ *   <li>The newest list of members wins ({@code Seat}), so two catalogs that meet become one.
+ * </ol>
+ *
  * <p>A write goes from {@code BatchingLead} through {@code raft.Replica} and Ratis's log into {@code disk.Table}. A
- * call from another node goes through {@code CatalogRequestHandler} to that replica. {@code ReplicaSupervisor} starts a replica on the copy
- * that {@code LocalCopyManager} holds, and {@code Surveyor} admits it. {@code CatalogAdmin} runs in the operator's command.
+ * call from another node goes through {@code CatalogRequestHandler}. {@code CatalogAdmin} runs in the operator's command.
  */
 package org.reachline.catalog;

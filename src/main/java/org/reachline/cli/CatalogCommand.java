@@ -69,8 +69,8 @@ final class CatalogCommand {
     @Command(
             name = "recover",
             description = {
-                "Restart a catalog that has no leader because members are gone for good, from the best copy that is left.",
-                "Whatever only the missing members held is lost. Start every member that you can first."
+                "Restart a catalog that has no leader because members are gone for good, from the copies that are left.",
+                "What only the missing members held is merged if they return. Start every member that you can first."
             })
     void recover(
             @Mixin ConnectionOption connection,
@@ -80,7 +80,7 @@ final class CatalogCommand {
                             description = "Running nodes to make members too.")
                     @Nullable
                     List<String> additions,
-            @Option(names = "--start-empty", description = "If no copy is found, give up all jobs and results.")
+            @Option(names = "--start-empty", description = "If no copy is found, go on without jobs and results.")
                     boolean startEmpty)
             throws IOException, InterruptedException {
         List<Peer> nodes = Objects.requireNonNullElse(additions, List.<String>of()).stream()
@@ -93,18 +93,17 @@ final class CatalogCommand {
                 out().println("Left out, since they cannot write to their disks or have no room for the catalog: "
                         + names(recovery.unwritable()) + ".");
             }
-            out().println("No copy is deleted: a member that gives one up moves it to DATA/catalog/set-aside.");
+
             return recovery.members();
         });
     }
 
     private void change(ConnectionOption connection, Change change) throws IOException, InterruptedException {
         ClusterFile cluster = read(connection);
-        RecoveryFile lastRecovery = new RecoveryFile(
-                Path.of(connection.file() + ".recovered"), spec.commandLine().getErr());
+
         List<Peer> members;
         try (NettyTransport transport = NettyTransport.forCaller(cluster.credentials())) {
-            members = change.apply(new CatalogAdmin(transport, cluster.catalog(), lastRecovery));
+            members = change.apply(new CatalogAdmin(transport, cluster.catalog()));
         }
         out().println("The catalog's members are now " + names(members) + ".");
         cluster.withCatalog(members).write(connection.file());
@@ -132,20 +131,16 @@ final class CatalogCommand {
         String holders = recovery.unheard().isEmpty() ? "a damaged or restored disk" : names(recovery.unheard());
         if (recovery.earlier()) {
             out().println("The catalog has been recovered already.");
-            out().println("May be lost: jobs and results that only " + holders + " held.");
-            return;
-        }
-        if (recovery.source().isEmpty()) {
-            out().println(
-                            "No node that answered has a copy. All jobs and results are lost, and the catalog starts empty.");
-            return;
+        } else if (recovery.sources().isEmpty()) {
+            out().println("No node that answered has a copy, so the catalog starts empty.");
+        } else {
+            out().println("Kept all that the copies of " + names(recovery.sources()) + " held.");
         }
         String since = recovery.lastChange()
-                .map(time -> "after " + time.truncatedTo(ChronoUnit.SECONDS))
-                .orElse("at any time");
-        out().println("Kept the copy of "
-                + Printable.lines(recovery.source().get().name()) + ".");
-        out().println("May be lost: jobs and results acknowledged " + since + " that only " + holders + " held.");
+                .map(time -> " acknowledged after " + time.truncatedTo(ChronoUnit.SECONDS))
+                .orElse("");
+        out().println("May be lost: jobs and results" + since + " that only " + holders + " held.");
+        out().println("They are merged if a node returns with such a disk.");
     }
 
     /** A leader that has only just begun, as after the last change of members, does not list every node yet. */

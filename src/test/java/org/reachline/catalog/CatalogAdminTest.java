@@ -6,14 +6,11 @@ import static org.reachline.catalog.TestGroup.await;
 import static org.reachline.catalog.TestGroup.awaitTrue;
 import static org.reachline.testing.MemoryNetwork.peer;
 
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.reachline.catalog.disk.CatalogFolder;
-import org.reachline.catalog.protocol.Group;
 import org.reachline.platform.transport.Peer;
 
 class CatalogAdminTest {
@@ -73,25 +70,25 @@ class CatalogAdminTest {
     }
 
     @Test
-    void recoveryKeepsTheBestCopyAndSupersedesMembersThatReturn() throws Exception {
+    void recoveryKeepsTheBestCopyAndMembersThatReturnGiveWay() throws Exception {
         try (TestGroup group = new TestGroup(root, 5)) {
             group.put("job", "old");
             group.awaitAllCaughtUp();
             group.stop("a");
             group.put("job", "new");
             group.awaitAllCaughtUp();
-            long term = await(() -> group.standing(group.leader())).term();
+            long term = group.awaitRun(group.leader()).term();
             group.stop(group.names);
             group.start(List.of("a", "b", "spare"));
             List.of("a", "b").forEach(name -> await(() -> group.standing(name)));
 
             Recovery recovery = group.admin().recover(List.of(peer("spare")), false);
 
-            assertThat(recovery.source()).contains(peer("b"));
+            assertThat(recovery.sources()).contains(peer("b"));
             assertThat(recovery.lastChange()).isPresent();
             assertThat(recovery.unheard()).containsExactly(peer("c"), peer("d"), peer("e"));
             assertThat(recovery.members()).containsExactly(peer("a"), peer("b"), peer("spare"));
-            assertThat(await(() -> group.standing(group.leader())).term()).isGreaterThan(term);
+            assertThat(group.awaitRun(group.leader()).term()).isGreaterThan(term);
             group.start(List.of("c", "d", "e"));
             awaitTrue(() -> Stream.of("c", "d", "e")
                     .noneMatch(name -> group.member(name).isMember()));
@@ -134,22 +131,6 @@ class CatalogAdminTest {
     }
 
     @Test
-    void aCopyThatWasSupersededTwiceCanBePutBack() throws Exception {
-        try (TestGroup group = new TestGroup(root, 1)) {
-            group.put("job", "kept");
-            group.stop("a");
-            CatalogFolder folder = new CatalogFolder(group.folder("a"));
-            Path original = folder.current().orElseThrow().folder();
-            folder.join(TestGroup.roster(new Group(folder.generation() + 1, group.peers())));
-            folder.setAside();
-
-            Files.move(folder.asideFolder().resolve("1").resolve(original.getFileName()), original);
-            group.start("a");
-            assertThat(group.get("job")).isEqualTo("kept");
-        }
-    }
-
-    @Test
     void recoveryWithoutAnyCopySaysSoAndStartsEmpty() throws Exception {
         try (TestGroup group = new TestGroup(root, 1)) {
             group.put("job", "lost");
@@ -157,7 +138,7 @@ class CatalogAdminTest {
             group.wipe("a");
             group.start("a");
             assertThatThrownBy(() -> group.admin().recover(List.of(), false)).hasMessageContaining("--start-empty");
-            assertThat(group.admin().recover(List.of(), true).source()).isEmpty();
+            assertThat(group.admin().recover(List.of(), true).sources()).isEmpty();
             assertThat(group.get("job")).isEqualTo("absent");
         }
     }
@@ -173,9 +154,8 @@ class CatalogAdminTest {
             TestGroup.await(() -> group.standing("a"));
 
             assertThatThrownBy(() -> group.admin().recover(List.of(), false)).hasMessageContaining("--start-empty");
-            assertThat(CopyFiles.aside(group, "a")).doesNotExist();
 
-            assertThat(group.admin().recover(List.of(), true).source()).isEmpty();
+            assertThat(group.admin().recover(List.of(), true).sources()).isEmpty();
             assertThat(group.get("job")).isEqualTo("absent");
         }
     }

@@ -3,9 +3,11 @@ package org.reachline.catalog;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.reachline.catalog.TestGroup.await;
+import static org.reachline.catalog.TestGroup.awaitTrue;
 import static org.reachline.catalog.TestGroup.succeeds;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -112,13 +114,14 @@ class CatalogTest {
     }
 
     @Test
-    void aNodeThatIsNoMemberLiesDormant() throws IOException {
+    void aNodeThatIsNoMemberKeepsOnlyTheListOfMembers() throws IOException {
         try (TestGroup group = new TestGroup(root, 1)) {
             group.start("worker");
             group.put("job", "kept");
             assertThat(group.member("worker").isMember()).isFalse();
             assertThat(group.member("worker").members()).isEmpty();
-            assertThat(group.folder("worker")).doesNotExist();
+            awaitTrue(() -> Files.exists(group.folder("worker").resolve("members")));
+            assertThat(group.files("worker")).hasSize(1);
         }
     }
 

@@ -22,7 +22,6 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.reachline.catalog.FaultyDisks.Operation;
-import org.reachline.catalog.protocol.MemberStanding;
 import org.reachline.platform.transport.Peer;
 import org.reachline.testing.MemoryNetwork;
 import org.slf4j.LoggerFactory;
@@ -171,7 +170,7 @@ class ChangingMembersTortureTest {
         History kept = history;
         history = new History(random.split());
         settle(group);
-        MemberStanding lost = await(() -> group.standing(group.leader()));
+        long lostTerm = group.awaitRun(group.leader()).term();
         stop(group, names());
         for (String name : names()) {
             if (!name.equals(source)) {
@@ -182,7 +181,7 @@ class ChangingMembersTortureTest {
         }
         group.restore(source);
         history = kept;
-        TestGroup.awaitClock(lost.term() - lost.roster().origin().headStart());
+        TestGroup.awaitClock(lostTerm);
         start(group, names());
     }
 

@@ -7,7 +7,7 @@ import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.reachline.testing.KnownIssue;
 
 /** Old disks start with a connection file in which a member that they never knew has replaced one of them. */
 class ConvertedRosterTest {
@@ -20,7 +20,7 @@ class ConvertedRosterTest {
     }
 
     @Test
-    @ExpectedToFail(value = "a file of equal size may as well be an older one", withExceptions = AssertionError.class)
+    @KnownIssue(because = "a file of equal size may as well be an older one", failsWith = "to match given predicate")
     void disksOfAnEarlierReleaseWaitForTheSuccessor() throws IOException {
         assertTheyWait(true);
     }

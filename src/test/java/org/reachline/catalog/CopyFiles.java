@@ -2,7 +2,6 @@ package org.reachline.catalog;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.google.common.hash.Hashing;
 import com.google.common.primitives.Bytes;
 import com.google.common.primitives.Ints;
 import java.io.IOException;
@@ -11,12 +10,20 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.util.Map;
+import java.util.Set;
 import java.util.function.Predicate;
 import org.reachline.catalog.disk.CatalogFolder;
+import org.reachline.catalog.disk.Changes;
 import org.reachline.catalog.disk.Copy;
-import org.reachline.catalog.protocol.Group;
-import org.reachline.catalog.raft.StoredRoster;
+import org.reachline.catalog.disk.CopyLabel;
+import org.reachline.catalog.disk.Table;
+import org.reachline.catalog.protocol.GroupId;
+import org.reachline.catalog.protocol.Position;
+import org.reachline.catalog.protocol.Roster;
 import org.reachline.platform.store.Cbor;
+import org.reachline.platform.store.Checksum;
+import org.reachline.platform.store.Folders;
 
 /** Finds and damages the files of a member's copy. */
 final class CopyFiles {
@@ -43,17 +50,31 @@ final class CopyFiles {
         }
     }
 
-    /** Makes a stopped member's copy as the releases wrote it that stored only the members. */
+    /** Labels a stopped member's copy as the releases did that stored only the members, and no list beside it. */
     static void keepOnlyTheMembers(TestGroup group, String member) throws IOException {
-        Copy copy = new CatalogFolder(group.folder(member)).current().orElseThrow();
-        Group members =
-                StoredRoster.read(copy, TestGroup.listing(group.peers())).group();
-        byte[] content = Bytes.concat(Ints.toByteArray(1), Cbor.write(members));
-        Files.write(
-                copy.folder().resolve("group"),
-                Bytes.concat(
-                        content,
-                        Ints.toByteArray(Hashing.crc32c().hashBytes(content).asInt())));
+        Copy copy = new CatalogFolder(group.folder(member)).current().getFirst();
+        Roster roster = new CatalogFolder(group.folder(member))
+                .readRoster()
+                .orElse(copy.readLabel(TestGroup.listing(group.peers())).roster());
+        // A recovery's generation was about its second.
+        long generation = roster.recoveredUpTo() == 0 ? 1 : roster.edition().number() / 1000 + 1000;
+        byte[] content = Bytes.concat(
+                Ints.toByteArray(1),
+                Cbor.write(Map.of(
+                        "generation", generation, "members", roster.group().members())));
+        Files.write(copy.folder().resolve("group"), Bytes.concat(content, Ints.toByteArray(Checksum.of(content))));
+        Files.deleteIfExists(group.folder(member).resolve("members"));
+        Folders.deleteIfExists(aside(group, member));
+    }
+
+    /** Gives a stopped node the copy of a catalog with some values that has run under a certificate. */
+    static void plant(TestGroup group, String node, Roster roster, Map<String, byte[]> values) throws IOException {
+        new CatalogFolder(group.folder(node))
+                .create(new CopyLabel(new GroupId(roster.edition().number(), 1), roster), draft -> {
+                    Table table = draft.snapshots().newTable(new Position(1, 9), 0);
+                    table.apply(Changes.encode(values, Set.of()), 1);
+                    draft.snapshots().write(table);
+                });
     }
 
     static Path aside(TestGroup group, String member) {

@@ -8,12 +8,13 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.reachline.catalog.guard.Survey;
 import org.reachline.platform.transport.Peer;
 
 /** Damage costs only what lies behind it, and never in silence. */
@@ -31,7 +32,7 @@ class DamageTest {
             group.put("early", "kept");
             group.put("late", "damaged");
             if (inClosedFile) {
-                restartAndWrite(group);
+                writeInANewTerm(group);
             }
             group.awaitAllCaughtUp();
             group.stop(group.names);
@@ -50,7 +51,7 @@ class DamageTest {
             group.put("early", "kept");
             group.put("late", "damaged");
             if (members > 1) {
-                restartAndWrite(group);
+                writeInANewTerm(group);
             }
             group.stop(group.names);
             for (String name : group.names) {
@@ -73,7 +74,7 @@ class DamageTest {
         try (TestGroup group = new TestGroup(root, 1)) {
             putAroundSnapshot(group);
             if (inClosedFile) {
-                restartAndWrite(group);
+                writeInANewTerm(group);
             }
             group.stop("a");
             TestGroup.flipByte(CopyFiles.holding(group, "a", "precious"), offset);
@@ -86,22 +87,43 @@ class DamageTest {
         }
     }
 
+    /** A founding reads such a log as it is. Only a member that rejoins writes it anew. */
     @Test
     void aCrashWhileCoveredDamageIsCutOutCostsNothing() throws IOException {
-        try (TestGroup group = new TestGroup(root, 1)) {
+        try (TestGroup group = new TestGroup(root, 3)) {
             putAroundSnapshot(group);
+            group.awaitAllCaughtUp();
             group.stop("a");
             CopyFiles.damage(group, "a", "precious");
             Path file = CopyFiles.holding(group, "a", "?recious");
             byte[] bytes = Files.readAllBytes(file);
-            restartAndWrite(group);
-            group.stop("a");
-            Files.write(file, bytes, StandardOpenOption.CREATE_NEW);
-
             group.start("a");
-
+            group.awaitCaughtUp("a");
+            group.stop(group.names);
+            Files.write(file, bytes, StandardOpenOption.CREATE_NEW);
+            group.wipe("b");
+            group.wipe("c");
+            group.start(group.names);
             assertThat(group.get("late")).isEqualTo("damaged");
-            assertThat(group.get("latest")).isEqualTo("behind the damage");
+        }
+    }
+
+    @Test
+    void aMemberThatRejoinsSavesWhatItCutsFromItsLog() throws IOException {
+        try (TestGroup group = new TestGroup(root, 3)) {
+            group.put("job", "precious");
+            group.put("later", "written");
+            group.awaitAllCaughtUp();
+            group.stop("a");
+            CopyFiles.damage(group, "a", "precious");
+            group.start("a");
+            group.awaitCaughtUp("a");
+            assertThat(CopyFiles.named(group, "a", "/damaged-log/")).isNotEmptyFile();
+            group.stop(group.names);
+            group.wipe("b");
+            group.wipe("c");
+            group.start(group.names);
+            assertThat(group.get("job")).isEqualTo("precious");
         }
     }
 
@@ -120,15 +142,16 @@ class DamageTest {
     void oneSoundLogMendsTheOthers() throws IOException {
         try (TestGroup group = new TestGroup(root, 3)) {
             group.put("job", "precious");
-            restartAndWrite(group);
+            writeInANewTerm(group);
             group.stop(group.names);
             CopyFiles.damage(group, "a", "precious");
             Files.delete(CopyFiles.holding(group, "b", "precious"));
             group.start(group.names);
             assertThat(group.get("job")).isEqualTo("precious");
             group.awaitAllCaughtUp();
-            assertThat(CopyFiles.named(group, "a", "/damaged-log/")).isNotEmptyFile();
-            assertThat(CopyFiles.aside(group, "a")).doesNotExist();
+            assertThat(group.leftovers("a"))
+                    .as("a damaged copy is never deleted")
+                    .isNotEmpty();
         }
     }
 
@@ -146,14 +169,15 @@ class DamageTest {
             group.start(group.names);
             group.assertNoLeadOn(List.of("c"));
             assertThat(group.leads()).isEmpty();
-            assertThat(group.except("c").stream().map(name -> CopyFiles.aside(group, name)))
-                    .anyMatch(Files::notExists);
+            assertThat(group.except("c"))
+                    .allSatisfy(name -> assertThat(CopyFiles.holding(group, name, "on two members"))
+                            .exists());
         }
     }
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    void theOnlyMemberIsRecoveredWholeWithoutItsGroupFile(boolean deleted) throws Exception {
+    void theOnlyMemberStartsWholeWithoutItsGroupFile(boolean deleted) throws Exception {
         try (TestGroup group = new TestGroup(root, 1)) {
             group.put("job", "kept");
             group.stop("a");
@@ -163,15 +187,13 @@ class DamageTest {
                 Files.delete(file);
             }
             group.start("a");
-            group.assertStalls();
-            group.admin().recover(List.of(), false);
             assertThat(group.get("job")).isEqualTo("kept");
         }
     }
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    void theOnlyMemberIsRecoveredFromItsSpareWithoutItsGroupFileAndItsIndex(boolean deleted) throws Exception {
+    void theOnlyMemberStartsFromItsSpareWithoutItsGroupFileAndItsIndex(boolean deleted) throws Exception {
         try (TestGroup group = new TestGroup(root, 1)) {
             putIntoSnapshot(group, "early");
             group.put("late", "in the log");
@@ -184,9 +206,6 @@ class DamageTest {
                 }
             }
             group.start("a");
-            group.assertStalls();
-
-            group.admin().recover(List.of(), false);
 
             assertThat(group.get("early")).isEqualTo(LARGE);
             assertThat(group.get("late")).isEqualTo("in the log");
@@ -196,7 +215,7 @@ class DamageTest {
     @ParameterizedTest
     @ValueSource(ints = {1, 3})
     void rotInTheLogOfARunningMemberIsMendedWithoutLoss(int members) throws IOException {
-        try (TestGroup group = new TestGroup(root, members, IoErrorTest.WATCHFUL, Survey::floor)) {
+        try (TestGroup group = new TestGroup(root, members, IoErrorTest.WATCHFUL)) {
             group.put("job", "precious");
             group.put("later", "written");
             group.awaitAllCaughtUp();
@@ -216,7 +235,7 @@ class DamageTest {
 
     @Test
     void rotInTheGroupFileOfARunningMemberIsMended() throws IOException {
-        try (TestGroup group = new TestGroup(root, 1, IoErrorTest.WATCHFUL, Survey::floor)) {
+        try (TestGroup group = new TestGroup(root, 1, IoErrorTest.WATCHFUL)) {
             group.put("job", "kept");
             Path file = CopyFiles.named(group, "a", "/group");
             Files.delete(file);
@@ -273,7 +292,7 @@ class DamageTest {
 
     @Test
     void rotInEitherSnapshotOfTheOnlyMemberIsMendedWhileItRuns() throws IOException {
-        try (TestGroup group = new TestGroup(root, 1, IoErrorTest.WATCHFUL, Survey::floor)) {
+        try (TestGroup group = new TestGroup(root, 1, IoErrorTest.WATCHFUL)) {
             putIntoSnapshot(group, "job");
             Path name = CopyFiles.named(group, "a", ".values").getFileName();
             for (String folder : List.of("/spare-snapshot/", "/snapshots/")) {
@@ -303,7 +322,7 @@ class DamageTest {
     void aDamagedDigitOfTheStoredTermDoesNotBecomeTheCatalogs() throws IOException {
         try (TestGroup group = new TestGroup(root, 1)) {
             group.put("job", "kept");
-            long term = TestGroup.await(() -> group.standing("a")).term();
+            long term = group.awaitRun("a").term();
             group.stop("a");
             Files.writeString(CopyFiles.named(group, "a", "/raft-meta"), "term=" + (term + 8_000_000_000L) + "\n");
 
@@ -326,6 +345,7 @@ class DamageTest {
     /** Leaves a file of the log with one value that the snapshot covers, and two that it does not. */
     private static void putAroundSnapshot(TestGroup group) {
         group.put("job", "precious");
+        group.awaitAllCaughtUp();
         Path first = CopyFiles.named(group, "a", "/snapshots/");
         // So many small entries are worth a snapshot, and do not fill a file.
         for (int entry = 0; entry < 128; entry++) {
@@ -336,10 +356,12 @@ class DamageTest {
         group.put("late", "damaged");
     }
 
-    /** A new term closes the log's open file. */
-    private static void restartAndWrite(TestGroup group) throws IOException {
-        group.stop(group.names);
-        group.start(group.names);
+    /** A new term closes the log's open file. A lead ends if too much waits to be written. */
+    private static void writeInANewTerm(TestGroup group) {
+        group.awaitAllCaughtUp();
+        Catalog.Lead lead = TestGroup.await(() -> group.member(group.leader()).lead());
+        assertThat(TestGroup.succeeds(lead.write(Map.of("huge", new byte[256 << 20]), Set.of())))
+                .isFalse();
         group.put("latest", "behind the damage");
         group.awaitAllCaughtUp();
     }

@@ -1,12 +1,10 @@
 package org.reachline.catalog;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.reachline.catalog.TestGroup.await;
 
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.UUID;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotReplyProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotResult;
@@ -15,7 +13,8 @@ import org.apache.ratis.protocol.RaftPeerId;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.reachline.catalog.protocol.CatalogRequest;
-import org.reachline.catalog.protocol.MemberStanding;
+import org.reachline.catalog.protocol.RunStanding;
+import org.reachline.testing.MemoryNetwork;
 
 class DeposedLeaderTest {
     @TempDir
@@ -26,10 +25,15 @@ class DeposedLeaderTest {
         try (TestGroup group = new TestGroup(root, 3)) {
             // The leader's floor lies before its own term, and so does not stop the snapshot.
             String leader = group.leader();
-            MemberStanding before = await(() -> group.standing(leader));
+            RunStanding before = group.awaitRun(leader);
 
-            byte[] reply = new CatalogRequest.Raft(before, CatalogRequest.Raft.Kind.SNAPSHOT, 0, lateSnapshot(before))
-                    .send(group.network.join("deposed"), before.member(), Duration.ofMinutes(1))
+            byte[] reply = new CatalogRequest.Raft(
+                            MemoryNetwork.peer("deposed"),
+                            before.group(),
+                            CatalogRequest.Raft.Kind.SNAPSHOT,
+                            0,
+                            lateSnapshot(leader, before))
+                    .send(group.network.join("deposed"), MemoryNetwork.peer(leader), Duration.ofMinutes(1))
                     .join()
                     .message();
 
@@ -39,16 +43,15 @@ class DeposedLeaderTest {
         }
     }
 
-    private static byte[] lateSnapshot(MemberStanding receiver) {
+    private static byte[] lateSnapshot(String name, RunStanding receiver) {
         InstallSnapshotRequestProto.Builder request =
                 InstallSnapshotRequestProto.newBuilder().setLeaderTerm(receiver.term() - 1);
         request.getSnapshotChunkBuilder().setRequestIndex(1);
         request.getServerRequestBuilder()
                 .setRequestorId(RaftPeerId.valueOf("deposed").toByteString())
-                .setReplyId(RaftPeerId.valueOf(receiver.member().name()).toByteString())
+                .setReplyId(RaftPeerId.valueOf(name).toByteString())
                 .getRaftGroupIdBuilder()
-                .setId(RaftGroupId.valueOf(new UUID(0, receiver.group().generation()))
-                        .toByteString());
+                .setId(RaftGroupId.valueOf(receiver.group().asUuid()).toByteString());
         request.getLastRaftConfigurationLogEntryProtoBuilder()
                 .setIndex(1)
                 .getConfigurationEntryBuilder()

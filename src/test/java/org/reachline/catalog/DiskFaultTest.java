@@ -13,7 +13,6 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
@@ -25,8 +24,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.reachline.catalog.disk.CatalogFolder;
-import org.reachline.catalog.guard.Survey;
 import org.reachline.catalog.raft.MemberTuning;
 import org.reachline.platform.store.Folders;
 
@@ -47,9 +44,9 @@ class DiskFaultTest {
             group.start(group.names);
             assertThat(group.get("job")).isEqualTo("kept");
             group.awaitAllCaughtUp();
-            for (String name : List.of("a", "b")) {
-                assertThat(new CatalogFolder(group.folder(name)).asideFolder()).isNotEmptyDirectory();
-            }
+            group.awaitNoLeftovers(List.of("b", "d", "e"));
+            assertThat(List.of("a", "c"))
+                    .noneMatch(name -> group.leftovers(name).isEmpty());
             assertThat(CopyFiles.named(group, "d", "/raft-meta")).content().doesNotContain("garbage");
         }
     }
@@ -89,9 +86,10 @@ class DiskFaultTest {
 
     @Test
     void aLogThatEndsBeforeItsSnapshotIsContinuedWithoutAGap() throws IOException {
-        try (TestGroup group = new TestGroup(root, 1)) {
-            Path seed = CopyFiles.named(group, "a", "/snapshots/");
+        try (TestGroup group = new TestGroup(root, 3)) {
             group.put("job", "first");
+            group.awaitAllCaughtUp();
+            Path seed = CopyFiles.named(group, "a", "/snapshots/");
             group.stop("a");
             group.backUp("a");
             group.start("a");
@@ -102,12 +100,14 @@ class DiskFaultTest {
                     .relativize(CopyFiles.named(group, "a", "/raft-meta").getParent());
             Folders.deleteIfExists(group.folder("a").resolve(log));
             Files.move(group.folder("a-backup").resolve(log), group.folder("a").resolve(log));
+            Path mark = Files.createFile(group.folder("a").resolve("1/mark"));
             for (String value : List.of("second", "third")) {
                 group.start("a");
                 group.put("job", value);
+                group.awaitCaughtUp("a");
                 group.stop("a");
             }
-            assertThat(new CatalogFolder(group.folder("a")).asideFolder()).doesNotExist();
+            assertThat(mark).as("a file of the copy that was never given up").exists();
         }
     }
 
@@ -123,7 +123,6 @@ class DiskFaultTest {
             group.wipe(wiped);
             group.start(wiped);
             group.awaitCaughtUp(wiped);
-            assertThat(new CatalogFolder(group.folder(wiped)).asideFolder()).doesNotExist();
         }
     }
 
@@ -150,7 +149,7 @@ class DiskFaultTest {
             Path log = CopyFiles.named(group, "a", "/log_inprogress");
             TestGroup.flipByte(log, Bytes.indexOf(Files.readAllBytes(log), "damaged".getBytes(UTF_8)));
             group.start("a");
-            await(() -> group.member("a").members().stream().findAny());
+            await(() -> group.standing("a"));
             group.stop("a");
             group.start("a");
             group.assertStalls();
@@ -166,12 +165,12 @@ class DiskFaultTest {
     void aMemberThatCannotWriteAcknowledgesNothingAndRecoversByItself(boolean onLeader) throws IOException {
         MemberTuning steady = new MemberTuning(
                 MemberTuning.DEFAULT.electionTimeout().dividedBy(2), TestGroup.QUICK.snapshotAfterBytes());
-        try (TestGroup group = new TestGroup(root, 2, steady, Survey::floor)) {
+        try (TestGroup group = new TestGroup(root, 2, steady)) {
             group.put("job", "first");
             String leader = group.leader();
             String full = onLeader ? leader : group.except(leader).getFirst();
             Catalog.Lead lead = await(() -> group.member(leader).lead());
-            long next = await(() -> group.standing(leader)).last().index() + 1;
+            long next = group.awaitRun(leader).last().index() + 1;
             // The large write fills its segment, so the entry after it goes to a new file, which cannot be made.
             Files.createSymbolicLink(
                     CopyFiles.named(group, full, "/log_inprogress").resolveSibling("log_inprogress_" + (next + 1)),
@@ -197,16 +196,17 @@ class DiskFaultTest {
             group.put("job", "kept");
             group.awaitAllCaughtUp();
             String leader = group.leader();
-            long next = await(() -> group.standing(leader)).last().index() + 1;
+            long next = group.awaitRun(leader).last().index() + 1;
             // Each term starts a new file. Whoever is elected cannot make it, until it has restarted.
-            List<Path> obstacles = new ArrayList<>();
+
             for (String name : group.except(leader)) {
-                obstacles.add(Files.createSymbolicLink(
+                Files.createSymbolicLink(
                         CopyFiles.named(group, name, "/log_inprogress").resolveSibling("log_inprogress_" + next),
-                        root.resolve("no/room")));
+                        root.resolve("no/room"));
             }
             group.stop(leader);
-            awaitTrue(() -> !obstacles.stream().allMatch(Files::isSymbolicLink));
+            awaitTrue(() -> group.except(leader).stream()
+                    .anyMatch(name -> group.run(name).isEmpty()));
             group.start(leader);
             group.put("later", "written");
             assertThat(group.get("job")).isEqualTo("kept");
@@ -218,7 +218,7 @@ class DiskFaultTest {
         try (TestGroup group = new TestGroup(root, 3)) {
             String value = "x".repeat(20 << 20);
             group.put("result", value);
-            long written = await(() -> group.standing(group.leader())).last().index();
+            long written = group.awaitRun(group.leader()).last().index();
             group.put("filler", "x".repeat((int) TestGroup.QUICK.snapshotAfterBytes()));
             group.awaitAllCaughtUp();
             String leader = group.leader();
@@ -227,11 +227,13 @@ class DiskFaultTest {
             awaitTrue(() -> snapshotFiles(group, leader)
                     .map(file -> Longs.tryParse(file.getName()))
                     .anyMatch(index -> index != null && index >= written));
-            TestGroup.flipByte(await(() -> valueFile(group, leader)), 100);
+            Path rotten = await(() -> valueFile(group, leader));
+            TestGroup.flipByte(rotten, 100);
             assertThatThrownBy(() -> lead.get("result")).isInstanceOf(UnreadableException.class);
-            awaitTrue(() -> Files.exists(new CatalogFolder(group.folder(leader)).asideFolder()));
+            awaitTrue(() -> Files.notExists(rotten));
             assertThat(group.get("result")).isEqualTo(value);
             group.awaitAllCaughtUp();
+            group.awaitNoLeftovers(group.names);
         }
     }
 

@@ -1,26 +1,30 @@
 package org.reachline.catalog;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.reachline.catalog.TestGroup.await;
 import static org.reachline.catalog.TestGroup.awaitTrue;
 import static org.reachline.testing.MemoryNetwork.peer;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.AssertionFailedError;
 import org.reachline.catalog.disk.CatalogFolder;
 import org.reachline.catalog.protocol.Group;
 import org.reachline.catalog.protocol.Listing;
 import org.reachline.catalog.protocol.Roster;
 import org.reachline.platform.transport.Peer;
 
-/** Another cluster's copy counts for nothing, even if it is of a later generation. */
+/** Another cluster's copy counts for nothing, even if its list of members is newer. */
 class ForeignCopyTest {
+    private static final Map<String, byte[]> FOREIGN = Map.of("foreign", new byte[1]);
+
     @TempDir
     Path root;
 
@@ -31,15 +35,13 @@ class ForeignCopyTest {
             startOnAForeignCopy(group, "worker");
 
             group.assertNoLeadOn(List.of("worker"));
-
-            assertThat(group.get("job")).isEqualTo("kept");
-            assertThat(group.names)
-                    .allSatisfy(name -> assertThat(CopyFiles.aside(group, name)).doesNotExist());
+            assertUntouched(group, "worker");
+            assertThat(group.folder("worker").resolve("1")).isNotEmptyDirectory();
         }
     }
 
     @Test
-    void aMemberOnItCountsAsDownAndKeepsIt() throws IOException {
+    void aMemberOnItCountsAsEmptyAndKeepsIt() throws IOException {
         try (TestGroup group = new TestGroup(root, 3)) {
             group.put("job", "kept");
             group.awaitAllCaughtUp();
@@ -47,23 +49,10 @@ class ForeignCopyTest {
             group.wipe("c");
             startOnAForeignCopy(group, "c");
 
-            group.assertNoLeadOn(List.of("c"));
-
-            assertThat(group.get("job")).isEqualTo("kept");
-            assertThat(group.names)
-                    .allSatisfy(name -> assertThat(CopyFiles.aside(group, name)).doesNotExist());
-        }
-    }
-
-    @Test
-    void aNodeOnItIsNotCalledSilent() throws Exception {
-        try (TestGroup group = new TestGroup(root, 3)) {
-            group.put("job", "kept");
-            startOnAForeignCopy(group, "worker");
-            await(() -> group.standing("worker"));
-
-            assertThatThrownBy(() -> group.admin().recover(List.of(peer("worker")), false))
-                    .hasMessageContainingAll("worker answers at", "may be another cluster's");
+            group.awaitCaughtUp("c");
+            group.stop(group.names);
+            group.start(group.names);
+            assertUntouched(group, "c");
         }
     }
 
@@ -78,8 +67,9 @@ class ForeignCopyTest {
             group.start("b");
             await(() -> group.standing("b"));
 
-            assertThat(group.admin().recover(List.of(), false).members()).containsExactly(peer("b"));
+            assertThat(group.admin().recover(List.of(), false).sources()).containsExactly(peer("b"));
             assertThat(group.get("job")).isEqualTo("kept");
+            assertThat(group.get("foreign")).isEqualTo("absent");
         }
     }
 
@@ -107,19 +97,12 @@ class ForeignCopyTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "earlier releases did not store whose a copy is",
-            withExceptions = AssertionFailedError.class)
     void oneThatAnEarlierReleaseWroteForTheSameAddressesSupersedesNothing() throws IOException {
         try (TestGroup group = new TestGroup(root, 3)) {
             group.put("job", "kept");
             group.stop(group.names);
             group.wipe("c");
-            CatalogFolder folder = new CatalogFolder(group.folder("c"));
-            folder.seed(
-                    Roster.first(
-                            new Group(1_000_000, group.peers()), new Listing("another certificate", group.peers())),
-                    folder.emptyTable());
+            CopyFiles.plant(group, "c", foreignList(group.peers()), FOREIGN);
             CopyFiles.keepOnlyTheMembers(group, "c");
 
             group.start(group.names);
@@ -130,11 +113,25 @@ class ForeignCopyTest {
 
     /** That cluster ran on the same machines, and was recovered onto this one. */
     static void startOnAForeignCopy(TestGroup group, String name) throws IOException {
-        List<Peer> members = List.of(peer(name));
-        CatalogFolder folder = new CatalogFolder(group.folder(name));
-        folder.seed(
-                Roster.first(new Group(1_000_000, members), new Listing("another certificate", group.peers())),
-                folder.emptyTable());
+        CopyFiles.plant(group, name, foreignList(List.of(peer(name))).having(group.peers()), FOREIGN);
         group.start(name);
+    }
+
+    private static Roster foreignList(List<Peer> members) {
+        Group group = new Group(members);
+        long tomorrow = Instant.now().plus(Duration.ofDays(1)).toEpochMilli();
+        return Roster.first(group).knownBy(Set.of("another certificate")).recoveredOn(group, 1, tomorrow);
+    }
+
+    private static void assertUntouched(TestGroup group, String holder) throws IOException {
+        assertThat(group.get("job")).isEqualTo("kept");
+        assertThat(group.get("foreign")).isEqualTo("absent");
+        assertThat(group.member(group.leader()).members()).isEqualTo(group.peers());
+        CatalogFolder folder = new CatalogFolder(group.folder(holder));
+        group.awaitNoLeftovers(group.except(holder));
+        awaitTrue(() -> group.leftovers(holder).size() <= 1);
+        assertThat(Stream.concat(folder.current().stream(), folder.shelved().stream()))
+                .anySatisfy(copy ->
+                        assertThat(copy.snapshots().read().get("foreign")).isPresent());
     }
 }

@@ -1,33 +1,22 @@
 package org.reachline.catalog;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.reachline.catalog.TestGroup.await;
 
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.Optional;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.reachline.catalog.disk.CatalogFolder;
-import org.reachline.catalog.guard.Floor;
-import org.reachline.catalog.guard.Survey;
+import org.reachline.catalog.disk.CopyLabel;
 import org.reachline.catalog.protocol.Group;
-import org.reachline.testing.MemoryNetwork;
+import org.reachline.catalog.protocol.GroupId;
+import org.reachline.catalog.protocol.Roster;
 
-/** Each loss is first shown with members that trust their own disks, as plain Raft does. */
+/** Members that trusted their own disks, as plain Raft does, would lose an acknowledged write in each of these. */
 class GuardTest {
     @TempDir
     Path root;
-
-    @Test
-    void withoutTheGuardAnOlderDiskLosesAnAcknowledgedWrite() throws IOException {
-        try (TestGroup group = new TestGroup(root, 3, TestGroup.QUICK, GuardTest::trustOwnDisk)) {
-            bringBackAnOlderDisk(group);
-            assertThat(group.get("job")).isEqualTo("old");
-        }
-    }
 
     @Test
     void anOlderDiskWaitsForTheHolderOfTheLastWrite() throws IOException {
@@ -36,14 +25,6 @@ class GuardTest {
             group.assertStalls();
             group.start("a");
             assertThat(group.get("job")).isEqualTo("new");
-        }
-    }
-
-    @Test
-    void withoutTheGuardAWipedDiskLosesEverything() throws IOException {
-        try (TestGroup group = new TestGroup(root, 3, TestGroup.QUICK, GuardTest::trustOwnDisk)) {
-            bringBackAWipedDisk(group);
-            assertThat(group.get("job")).isEqualTo("absent");
         }
     }
 
@@ -83,27 +64,22 @@ class GuardTest {
             group.start(followers.getFirst());
             TestGroup.awaitTrue(() -> group.leads().isEmpty());
             group.assertStalls();
-            assertThat(await(() -> group.standing(followers.getFirst())).admitted())
-                    .isFalse();
+            assertThat(group.run(followers.getFirst())).isEmpty();
         }
     }
 
     @Test
     void membersThatHaveAllLostTheirCopiesFormNoEmptyCatalog() throws IOException {
-        Group members =
-                new Group(1, Stream.of("a", "b").map(MemoryNetwork::peer).toList());
+
         try (TestGroup group = new TestGroup(root, 2)) {
             group.stop(group.names);
             group.wipe("a");
             group.wipe("b");
-            new CatalogFolder(group.folder("a")).join(TestGroup.roster(members));
+            new CatalogFolder(group.folder("a"))
+                    .create(new CopyLabel(new GroupId(1, 1), Roster.first(new Group(group.peers()))), _ -> {});
             group.start(group.names);
             group.assertStalls();
         }
-    }
-
-    private static Optional<Floor> trustOwnDisk(Survey survey) {
-        return Optional.of(new Floor(survey.own().term(), survey.own().last()));
     }
 
     /** Leaves the last write on a alone, which is down. */

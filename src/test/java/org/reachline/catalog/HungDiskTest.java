@@ -21,7 +21,6 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.reachline.catalog.FaultyDisks.Operation;
-import org.reachline.catalog.guard.Survey;
 import org.reachline.catalog.protocol.Position;
 import org.reachline.catalog.raft.MemberTuning;
 import org.reachline.platform.transport.Peer;
@@ -40,7 +39,7 @@ class HungDiskTest {
     @Test
     void aLeaderThatCannotSyncItsFirstEntryIsReplaced() throws IOException {
         try (FaultyDisks disks = new FaultyDisks(root, new SplittableRandom(1));
-                TestGroup group = new TestGroup(root, 3, IMPATIENT, Survey::floor)) {
+                TestGroup group = new TestGroup(root, 3, IMPATIENT)) {
             group.put("early", "kept");
             group.awaitAllCaughtUp();
             String former = group.leader();
@@ -69,7 +68,7 @@ class HungDiskTest {
     @Test
     void aLeaderThatWritesNothingIsReplacedToo() throws IOException {
         try (FaultyDisks disks = new FaultyDisks(root, new SplittableRandom(1));
-                TestGroup group = new TestGroup(root, 3, IMPATIENT, Survey::floor)) {
+                TestGroup group = new TestGroup(root, 3, IMPATIENT)) {
             group.put("job", "kept");
             group.awaitAllCaughtUp();
             String hung = group.leader();
@@ -124,7 +123,7 @@ class HungDiskTest {
     @Test
     void whatOnlyAMemberThatHangsInAnElectionHoldsIsRecovered() throws Exception {
         try (FaultyDisks disks = new FaultyDisks(root, new SplittableRandom(1));
-                TestGroup group = new TestGroup(root, 3, IMPATIENT, Survey::floor)) {
+                TestGroup group = new TestGroup(root, 3, IMPATIENT)) {
             group.put("job", "kept");
             group.awaitAllCaughtUp();
             String hung = group.leader();
@@ -144,14 +143,14 @@ class HungDiskTest {
 
     /** In memory the next leader's entries replace the deposed one's, which its files keep. */
     @Test
-    void aMemberThatHangsBeforeItCutsItsLogTellsOfNoEntryThatItsFilesLack() throws Exception {
+    void aMemberThatHangsBeforeItCutsItsLogLendsWhatItsFilesHold() throws Exception {
         try (FaultyDisks disks = new FaultyDisks(root, new SplittableRandom(1));
                 TestGroup group = new TestGroup(root, 3)) {
             group.put("job", "kept");
             group.awaitAllCaughtUp();
             String hung = group.leader();
             Catalog.Lead lead = await(() -> group.member(hung).lead());
-            Position shared = await(() -> group.standing(hung)).last();
+            Position shared = group.awaitRun(hung).last();
             CompletableFuture<Void> stuck = new CompletableFuture<>();
             try {
                 for (String other : group.except(hung)) {
@@ -159,7 +158,7 @@ class HungDiskTest {
                     group.network.cut(other, hung);
                 }
                 var _ = lead.write(Map.of("unacknowledged", new byte[1]), Set.of());
-                await(() -> group.standing(hung).filter(own -> !own.last().equals(shared)));
+                await(() -> group.run(hung).filter(own -> !own.last().equals(shared)));
                 awaitTrue(() -> group.except(hung).stream().anyMatch(group.leads()::containsKey));
                 disks.hang((operation, file) -> {
                     boolean writes = operation != Operation.READ && file.startsWith(group.folder(hung));
@@ -184,7 +183,7 @@ class HungDiskTest {
 
         Recovery recovery = group.admin().recover(List.of(peer("new")), false);
 
-        assertThat(recovery.source()).contains(peer(hung));
+        assertThat(recovery.sources()).contains(peer(hung));
         assertThat(recovery.members()).containsExactly(peer("new"));
         assertThat(group.get("job")).isEqualTo("kept");
     }

@@ -6,10 +6,9 @@ import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.reachline.catalog.guard.Survey;
 import org.reachline.catalog.raft.MemberTuning;
 
-/** A catalog whose values fill several files moves whole to another member, and into another generation. */
+/** A catalog whose values fill several files moves whole to another member, and into another group. */
 class LargeCatalogTest {
     private static final int VALUES = 12;
 
@@ -18,7 +17,7 @@ class LargeCatalogTest {
 
     @Test
     void aWipedMemberGetsAllValuesAndARecoveryKeepsThem() throws Exception {
-        try (TestGroup group = new TestGroup(root, 3, MemberTuning.DEFAULT, Survey::floor)) {
+        try (TestGroup group = new TestGroup(root, 3, MemberTuning.DEFAULT)) {
             for (int key = 0; key < VALUES; key++) {
                 group.put("key" + key, value(key));
             }

@@ -1,21 +1,19 @@
 package org.reachline.catalog;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.reachline.catalog.TestGroup.await;
 import static org.reachline.catalog.TestGroup.awaitTrue;
 import static org.reachline.catalog.TestGroup.listing;
 import static org.reachline.testing.MemoryNetwork.peer;
 
 import com.google.common.reflect.Reflection;
-import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
+import java.util.function.UnaryOperator;
 import org.assertj.core.api.ThrowingConsumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.reachline.catalog.guard.Survey;
+import org.reachline.catalog.protocol.Group;
 import org.reachline.platform.transport.Peer;
 import org.reachline.platform.transport.Transport;
 import org.reachline.testing.MemoryNetwork;
@@ -27,41 +25,54 @@ class MovedMemberTest {
 
     @Test
     void aRecoveryStoresTheNewAddress() throws Exception {
-        try (TestGroup group = new TestGroup(root, 1)) {
+        try (TestGroup group = new TestGroup(root, 1);
+                MemoryNetwork nowhere = new MemoryNetwork()) {
             group.put("job", "kept");
             group.stop("a");
-            Peer old = peer("a");
-            Peer moved = new Peer("a", old.host(), old.port() + 1, old.machine());
-            group.start(group.network.join(moved), listing(List.of(moved)));
-            group.leader();
-            Transport link = group.network.join("operator");
-            Transport byAddress = Reflection.newProxy(
-                    Transport.class,
-                    (_, method, arguments) -> method.getName().equals("call") && arguments[0].equals(old)
-                            ? CompletableFuture.failedFuture(new IOException("Connection refused"))
-                            : method.invoke(link, arguments));
-
-            new CatalogAdmin(byAddress, List.of(moved)).recover(List.of(moved), false);
-
+            Peer moved = moved("a");
+            Transport dead = nowhere.join("bridge");
+            group.start(diverting(group.network.join(moved), peer("a"), dead), listing(List.of(moved)));
+            group.assertStalls();
+            new CatalogAdmin(diverting(group.network.join("operator"), peer("a"), dead), List.of(moved))
+                    .recover(List.of(), false);
             assertThat(group.get("job")).isEqualTo("kept");
             assertThat(group.member("a").members()).containsExactly(moved);
         }
     }
 
     @Test
-    void theCopyAtTheOldAddressServesNothingAfterTheRecovery() throws Exception {
-        besideFencedCopy(_ -> {});
+    void aMovedMajorityElectsNobodyAndCanBeRecovered() throws Exception {
+        try (TestGroup group = new TestGroup(root, 3);
+                MemoryNetwork nowhere = new MemoryNetwork()) {
+            group.put("job", "kept");
+            group.stop(group.names);
+            List<Peer> file = List.of(moved("a"), moved("b"), peer("c"));
+            Transport dead = nowhere.join("bridge");
+            UnaryOperator<Transport> withoutOldAddresses =
+                    link -> diverting(diverting(link, peer("a"), dead), peer("b"), dead);
+            for (Peer node : file) {
+                group.start(withoutOldAddresses.apply(group.network.join(node)), listing(file));
+            }
+            group.assertStalls();
+            CatalogAdmin admin = new CatalogAdmin(withoutOldAddresses.apply(group.network.join("operator")), file);
+            assertThat(admin.recover(List.of(), false).members()).isEqualTo(file);
+            assertThat(group.get("job")).isEqualTo("kept");
+        }
     }
 
     @Test
-    @ExpectedToFail(value = "a fenced copy does not name its founder", withExceptions = AssertionError.class)
+    void theCopyAtTheOldAddressServesNothingAfterTheRecovery() throws Exception {
+        besideTheOldMachine(_ -> {});
+    }
+
+    @Test
     void aRecoveryWithTheOldFileFindsTheRecoveredCatalog() throws Exception {
-        besideFencedCopy(admin ->
-                assertThat(admin.recover(List.of(peer("a")), false).earlier()).isTrue());
+        besideTheOldMachine(
+                admin -> assertThat(admin.recover(List.of(), false).earlier()).isTrue());
     }
 
     /** The last step gets an operator who has the old connection file. */
-    private void besideFencedCopy(ThrowingConsumer<CatalogAdmin> lastStep) throws Exception {
+    private void besideTheOldMachine(ThrowingConsumer<CatalogAdmin> lastStep) throws Exception {
         try (TestGroup group = new TestGroup(root, 1);
                 MemoryNetwork oldSite = new MemoryNetwork()) {
             group.put("job", "kept");
@@ -71,19 +82,15 @@ class MovedMemberTest {
             Peer moved = new Peer("a", old.host(), old.port() + 1, old.machine());
             Transport toOldSite = oldSite.join("bridge");
             group.start(diverting(group.network.join(moved), old, toOldSite), listing(List.of(moved)));
-            group.leader();
+            await(() -> group.standing("a"));
             new CatalogAdmin(diverting(group.network.join("operator"), old, toOldSite), List.of(moved))
                     .recover(List.of(moved), false);
 
             Path oldDisk = group.folder("a-backup");
             Transport link = diverting(oldSite.join(old), moved, group.network.join("bridge"));
-            try (CatalogMember former =
-                    CatalogMember.start(link, oldDisk, listing(List.of(old)), TestGroup.QUICK, Survey::floor)) {
-                awaitTrue(() -> Files.exists(oldDisk.resolve("fence")));
-
-                awaitTrue(() -> former.lead()
-                        .filter(lead -> TestGroup.succeeds(lead.confirm()))
-                        .isEmpty());
+            try (TestNode former = new TestNode(link, oldDisk, listing(List.of(old)), TestGroup.QUICK)) {
+                awaitTrue(() -> !former.member.isMember());
+                assertThat(former.member.lead()).isEmpty();
                 assertThat(group.get("job")).isEqualTo("kept");
                 lastStep.accept(new CatalogAdmin(
                         diverting(oldSite.join("operator"), moved, group.network.join("second-bridge")), List.of(old)));
@@ -95,21 +102,16 @@ class MovedMemberTest {
     @Test
     void aMemberThatItsOldAddressStillReachesKeepsServing() throws Exception {
         try (TestGroup group = new TestGroup(root, 1)) {
-            group.stop("a");
-            Peer old = peer("a");
-            Peer moved = new Peer("a", "alias", old.port(), old.machine());
-            group.start(group.network.join(moved), listing(List.of(moved)));
-            group.leader();
-            try (MemoryNetwork nowhere = new MemoryNetwork()) {
-                new CatalogAdmin(diverting(group.network.join("operator"), old, nowhere.join("bridge")), List.of(moved))
-                        .recover(List.of(moved), false);
-            }
-
-            Thread.sleep(3000); // The leader calls every 2 s.
-
             group.put("job", "kept");
-            assertThat(group.folder("a").resolve("fence")).doesNotExist();
+            group.stop("a");
+            Peer alias = new Peer("a", "alias", peer("a").port(), "a");
+            group.start(group.network.join(alias), listing(List.of(alias)));
+            assertThat(group.get("job")).isEqualTo("kept");
         }
+    }
+
+    private static Peer moved(String name) {
+        return new Peer(name, peer(name).host(), peer(name).port() + 1, name);
     }
 
     /** Passes the calls to one address to another network. */
@@ -117,6 +119,10 @@ class MovedMemberTest {
         return Reflection.newProxy(
                 Transport.class,
                 (_, method, arguments) -> method.invoke(
-                        method.getName().equals("call") && arguments[0].equals(address) ? bridge : link, arguments));
+                        method.getName().equals("call")
+                                        && Group.addressOf((Peer) arguments[0]).equals(Group.addressOf(address))
+                                ? bridge
+                                : link,
+                        arguments));
     }
 }

@@ -23,6 +23,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -30,13 +31,11 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.reachline.catalog.FaultyDisks.Operation;
 import org.reachline.catalog.protocol.CatalogRequest;
-import org.reachline.catalog.protocol.Group;
-import org.reachline.catalog.protocol.MemberStanding;
 import org.reachline.platform.store.Cbor;
 import org.reachline.platform.transport.Peer;
+import org.reachline.platform.transport.Topic;
 import org.reachline.platform.transport.Transport;
 
 /** Recoveries beside a node that answers, and whose disk fails all writes or is slow. */
@@ -116,13 +115,12 @@ class RecoveryDiskTest {
 
             Recovery recovery = group.admin().recover(List.of(), false);
 
-            assertThat(recovery.source()).contains(peer("a"));
+            assertThat(recovery.sources()).contains(peer("a"));
             assertThat(recovery.members()).containsExactly(peer("b"));
             assertThat(group.get("early")).isEqualTo("kept");
             for (int i = 0; i < writes; i++) {
                 assertThat(group.get("late-" + i)).isEqualTo(value);
             }
-            assertThat(group.folder("b").resolve("borrowed")).doesNotExist();
         }
     }
 
@@ -154,12 +152,12 @@ class RecoveryDiskTest {
 
             assertThatThrownBy(() -> group.admin().recover(List.of(peer("new")), false))
                     .hasMessageContaining("new cannot write");
-
-            assertThat(CopyFiles.aside(group, "a")).doesNotExist();
+            assertThat(await(() -> group.standing("a")).roster().group().members())
+                    .isEqualTo(group.peers());
         }
     }
 
-    /** The delay is longer than the wait for a leader. */
+    /** The delay is longer than the command waits while nothing happens. */
     @Test
     void aRecoveryWaitsForACopyThatIsSlowToStart() throws Exception {
         try (TestGroup group = new TestGroup(root, 3)) {
@@ -167,14 +165,14 @@ class RecoveryDiskTest {
             group.awaitAllCaughtUp();
             group.stop(group.names);
             group.start("a");
-            awaitTrue(() -> !group.member("a").members().isEmpty());
+            await(() -> group.standing("a"));
             Supplier<Stopwatch> sinceStart = Suppliers.memoize(Stopwatch::createStarted);
             disks.hang((_, file) -> file.toString().contains("spare-snapshot")
-                    && sinceStart.get().elapsed().toSeconds() < 22);
+                    && sinceStart.get().elapsed().toSeconds() < 33);
 
             group.admin().recover(List.of(), false);
 
-            assertThat(sinceStart.get().elapsed().toSeconds()).isGreaterThanOrEqualTo(22);
+            assertThat(sinceStart.get().elapsed().toSeconds()).isGreaterThanOrEqualTo(33);
             assertThat(group.get("job")).isEqualTo("kept");
         }
     }
@@ -210,7 +208,7 @@ class RecoveryDiskTest {
 
                 Recovery recovery = group.admin().recover(List.of(), false);
 
-                assertThat(recovery.source()).contains(peer(hung));
+                assertThat(recovery.sources()).contains(peer(hung));
                 assertThat(recovery.members()).containsExactly(peer(lagging));
                 assertThat(group.get("late")).isEqualTo("kept");
             } finally {
@@ -219,44 +217,25 @@ class RecoveryDiskTest {
         }
     }
 
+    /** Only a has the last writes. */
     @Test
-    void nothingChangesWhileAMemberRunsAndCannotTellWhatItHolds() throws Exception {
+    void aRecoveryLeavesOutAMemberWithoutRoomForWhatItLacks() throws Exception {
+        String tight = "b";
         try (TestGroup group = new TestGroup(root, 3)) {
-            group.put("job", "kept");
-            group.awaitAllCaughtUp();
-            group.stop(group.names);
-            disks.hang((_, file) -> file.startsWith(group.folder("a")));
-            try {
-                group.start(List.of("a", "b"));
-
-                assertThatThrownBy(() -> group.admin().recover(List.of(), false))
-                        .hasMessageContaining("do not tell what they hold, as when a disk hangs: [a]");
-
-                assertThat(CopyFiles.aside(group, "b")).doesNotExist();
-            } finally {
-                disks.mend();
-            }
-        }
-    }
-
-    /** Only a has the last write. */
-    @ParameterizedTest
-    @ValueSource(strings = {"a", "b"})
-    void aRecoveryLeavesOutAMemberWithoutRoomForTheCatalog(String tight) throws Exception {
-        try (TestGroup group = new TestGroup(root, 3)) {
-            group.put("early", "x".repeat(50_000));
+            group.put("early", "kept");
             group.awaitAllCaughtUp();
             group.stop("b");
+            group.put("large", "x".repeat(50_000));
             group.put("late", "kept");
             group.stop(group.names);
             group.start(List.of("a", "b"));
             Transport link = group.network.join("operator");
             Transport withTightDisk = Reflection.newProxy(
                     Transport.class,
-                    (_, method, arguments) ->
-                            isCall(CatalogRequest.Probe.class, method, arguments) && arguments[0].equals(peer(tight))
-                                    ? CompletableFuture.completedFuture(Cbor.write(10_000L))
-                                    : method.invoke(link, arguments));
+                    (_, method, arguments) -> isCall(CatalogRequest.Probe.class, method, arguments)
+                                    && ((Peer) arguments[0]).name().equals(tight)
+                            ? CompletableFuture.completedFuture(Cbor.write(10_000L))
+                            : method.invoke(link, arguments));
 
             Recovery recovery = new CatalogAdmin(withTightDisk, group.peers()).recover(List.of(), false);
 
@@ -267,39 +246,52 @@ class RecoveryDiskTest {
         }
     }
 
-    /** One new member passes its probe, and then refuses all that the leader sends it. */
     @Test
-    @ExpectedToFail(value = "it waits only for a leader", withExceptions = AssertionError.class)
-    void everyMemberThatARecoveryReportsHasTheCopy() throws Exception {
+    void whatOnlyAMemberWhoseReadsHangHoldsIsMergedOnceItsDiskAnswers() throws Exception {
         try (TestGroup group = new TestGroup(root, 3)) {
-            group.put("job", "kept");
             group.awaitAllCaughtUp();
+            group.stop("b");
+            group.put("job", "kept");
             group.stop(group.names);
-            for (String name : List.of("a", "x", "y")) {
-                Transport link = group.network.join(name);
-                Transport withoutEntriesForY = Reflection.newProxy(
-                        Transport.class,
-                        (_, method, arguments) ->
-                                isCall(CatalogRequest.Raft.class, method, arguments) && arguments[0].equals(peer("y"))
-                                        ? CompletableFuture.failedFuture(new IOException("No space left on device"))
-                                        : method.invoke(link, arguments));
-                group.start(withoutEntriesForY, listing(group.peers()));
+            disks.hang((_, file) -> file.startsWith(group.folder("a")));
+            try {
+                group.start(List.of("a", "b"));
+                assertThat(group.admin().recover(List.of(), false).unheard()).containsExactly(peer("a"), peer("c"));
+            } finally {
+                disks.mend();
             }
-            await(() -> group.standing("a"));
-
-            Recovery recovery = group.admin().recover(List.of(peer("x"), peer("y")), false);
-
-            assertThat(recovery.members())
-                    .allMatch(member -> group.standing(member.name())
-                            .filter(MemberStanding::holdsLog)
-                            .isPresent());
+            awaitTrue(() -> group.get("job").equals("kept"));
         }
     }
 
-    /** The other recovery runs while this one probes, while its request is on its way, or while the copy is fetched. */
+    /** One new member passes its probe, and its disk fills just afterwards. */
+    @Test
+    void aRecoveryEndsOnlyOnceEveryMemberHasTheCopy() throws Exception {
+        try (TestGroup group = new TestGroup(root, 3);
+                ExecutorService threads = Executors.newCachedThreadPool()) {
+            group.put("job", "kept");
+            group.awaitAllCaughtUp();
+            group.stop(group.names);
+            group.start(List.of("a", "x", "y"));
+            disks.hang((_, file) -> file.startsWith(group.folder("y").resolve("draft")));
+            Future<Recovery> recovery =
+                    threads.submit(() -> group.admin().recover(List.of(peer("x"), peer("y")), false));
+            try {
+                assertThat(group.get("job")).isEqualTo("kept");
+                assertThatThrownBy(() -> recovery.get(2, TimeUnit.SECONDS)).isInstanceOf(TimeoutException.class);
+            } finally {
+                disks.mend();
+            }
+            assertThat(recovery.get().members())
+                    .hasSize(3)
+                    .allMatch(member -> group.member(member.name()).caughtUp());
+        }
+    }
+
+    /** The other recovery runs while this one probes the disks, or while its member fetches the copy. */
     @ParameterizedTest
-    @ValueSource(classes = {CatalogRequest.Probe.class, CatalogRequest.Restart.class, CatalogRequest.ListFiles.class})
-    void aRecoveryThatAnotherHasOvertakenChangesNothing(Class<?> heldCall) throws Exception {
+    @ValueSource(classes = {CatalogRequest.Probe.class, CatalogRequest.ListKeys.class})
+    void aRecoveryThatAnotherHasOvertakenLosesNothing(Class<?> heldCall) throws Exception {
         try (TestGroup group = new TestGroup(root, 1);
                 ExecutorService threads = Executors.newCachedThreadPool()) {
             group.put("early", "kept");
@@ -309,20 +301,20 @@ class RecoveryDiskTest {
             CompletableFuture<Void> released = new CompletableFuture<>();
             group.start("x");
             group.start(holding(group.network.join("y"), heldCall, reached, released), listing(group.peers()));
-            Peer winner = peer(heldCall == CatalogRequest.Restart.class ? "y" : "x");
             Transport link = holding(group.network.join("slow"), heldCall, reached, released);
             CatalogAdmin slow = new CatalogAdmin(link, List.of(peer("a"), peer("x")));
             Future<?> overtaken = threads.submit(() -> slow.recover(List.of(peer("y")), false));
             try {
                 reached.get(1, TimeUnit.MINUTES);
-                group.admin().recover(List.of(winner), false);
+                group.network.isolate("y");
+                group.admin().recover(List.of(peer("x")), false);
                 group.put("late", "kept");
             } finally {
+                group.network.heal();
                 released.complete(null);
             }
-
-            assertThatThrownBy(overtaken::get).hasMessageFindingMatch("recovered since|needs no recovery");
-            assertThat(group.leader()).isEqualTo(winner.name());
+            awaitTrue(overtaken::isDone);
+            awaitTrue(() -> group.leads().keySet().equals(Set.of("x")));
             assertThat(group.get("early")).isEqualTo("kept");
             assertThat(group.get("late")).isEqualTo("kept");
         }
@@ -335,14 +327,6 @@ class RecoveryDiskTest {
             if (isCall(type, method, arguments)) {
                 reached.complete(null);
                 released.join();
-                if (Cbor.read((byte[]) arguments[2], CatalogRequest.class) instanceof CatalogRequest.Restart early) {
-                    // A lower generation than the other recovery's would be refused for that alone.
-                    Group later = new Group(
-                            early.successors().generation() + 5000,
-                            early.successors().members());
-                    arguments[2] = Cbor.write(new CatalogRequest.Restart(
-                            later, early.absent(), early.certificates(), early.copies(), early.seen(), early.lender()));
-                }
             }
             return method.invoke(link, arguments);
         });
@@ -350,6 +334,7 @@ class RecoveryDiskTest {
 
     private static boolean isCall(Class<?> type, Method method, Object[] arguments) {
         return method.getName().equals("call")
+                && arguments[1] == Topic.CATALOG
                 && type.isInstance(Cbor.read((byte[]) arguments[2], CatalogRequest.class));
     }
 

@@ -6,6 +6,7 @@ import static org.reachline.catalog.TestGroup.awaitTrue;
 
 import com.google.common.collect.Maps;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -18,10 +19,8 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.reachline.catalog.disk.CatalogFolder;
 import org.reachline.catalog.disk.Copy;
-import org.reachline.catalog.guard.Survey;
 import org.reachline.catalog.protocol.Group;
 import org.reachline.catalog.raft.MemberTuning;
-import org.reachline.catalog.raft.StoredRoster;
 import org.reachline.testing.MemoryNetwork;
 import org.reachline.testing.ReleasedFiles;
 
@@ -80,14 +79,22 @@ class ReleasedCatalogsTest {
     }
 
     private static CatalogMember start(Path folder) throws IOException {
-        Copy copy = new CatalogFolder(folder).current().orElseThrow();
-        Group group = StoredRoster.read(copy, TestGroup.listing(List.of())).group();
+        Copy copy = new CatalogFolder(folder).current().stream().findAny().orElseGet(() -> shelved(folder));
+        Group group = copy.readLabel(TestGroup.listing(List.of())).roster().group();
         return CatalogMember.start(
                 new MemoryNetwork().join(group.members().getFirst()),
                 folder,
                 TestGroup.listing(group.members()),
-                HASTY,
-                Survey::floor);
+                HASTY);
+    }
+
+    /** A cut may fall between the old copy's move and the new one's. */
+    private static Copy shelved(Path folder) {
+        try {
+            return new CatalogFolder(folder).shelved().getFirst();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
     }
 
     private static void stop(CatalogMember member) {

@@ -15,6 +15,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -26,7 +27,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.reachline.catalog.protocol.CatalogRequest;
 import org.reachline.catalog.protocol.Group;
-import org.reachline.catalog.protocol.MemberStanding;
 import org.reachline.platform.store.Cbor;
 import org.reachline.platform.transport.Peer;
 import org.reachline.platform.transport.Topic;
@@ -122,7 +122,7 @@ class RepeatedChangeTest {
             group.put("job", "kept");
             group.start("spare");
             Catalog.Lead lead = group.leads().get(group.leader());
-            assertThat(Successions.note(lead, new Group(1, group.peers()), "b", "spare")
+            assertThat(Successions.note(lead, new Group(group.peers()), "b", "spare")
                             .join())
                     .isTrue();
 
@@ -144,9 +144,9 @@ class RepeatedChangeTest {
                     slowlyServing(group.network.join("spare"), eachPart),
                     group.folder("spare"),
                     TestGroup.listing(group.peers()))) {
-                var _ = new CatalogRequest.Regroup(new Group(1, List.of(peer("a"), peer("spare"))))
+                var _ = new CatalogRequest.Regroup(new Group(List.of(peer("a"), peer("spare"))))
                         .send(group.network.join("interrupted"), peer("a"), Duration.ofMinutes(5));
-                await(() -> group.standing("a").filter(leader -> leader.joining() != null));
+                await(() -> group.run("a").filter(leader -> leader.joining() != null));
 
                 assertThat(group.admin().add(peer("spare"))).hasSize(2);
             }
@@ -161,7 +161,7 @@ class RepeatedChangeTest {
             AtomicInteger parts = new AtomicInteger();
             startRefusing(group, "small", call -> isPartOfSnapshot(call) && parts.incrementAndGet() % 2 == 0);
 
-            assertThatThrownBy(new CatalogRequest.Regroup(new Group(1, List.of(peer("a"), peer("small"))))
+            assertThatThrownBy(new CatalogRequest.Regroup(new Group(List.of(peer("a"), peer("small"))))
                             .send(group.network.join("first"), peer(group.leader()), Duration.ofMinutes(2))::join)
                     .hasMessageContaining("keeps breaking off: small: java.io.IOException: refused");
 
@@ -179,17 +179,14 @@ class RepeatedChangeTest {
                         group,
                         name,
                         call -> call instanceof CatalogRequest.Raft raft
-                                && raft.caller().standsOutside());
+                                && standsOutside(group, raft.caller().name()));
             }
             awaitTrue(() -> {
                 group.leads().keySet().forEach(leader -> {
-                    var _ = new CatalogRequest.Regroup(new Group(1, group.peers()).without(leader))
+                    var _ = new CatalogRequest.Regroup(new Group(group.peers()).without(leader))
                             .send(group.network.join("operator"), peer(leader), Duration.ofSeconds(1));
                 });
-                return group.names.stream()
-                        .anyMatch(name -> group.standing(name)
-                                .filter(MemberStanding::standsOutside)
-                                .isPresent());
+                return group.names.stream().anyMatch(name -> standsOutside(group, name));
             });
             // The entry is written just after it takes effect.
             Thread.sleep(200);
@@ -212,9 +209,12 @@ class RepeatedChangeTest {
             group.stop(group.names);
             group.start("a");
             AtomicBoolean busy = new AtomicBoolean();
-            startRefusing(group, "b", call -> call instanceof CatalogRequest.Look && busy.getAndSet(false));
+            startRefusing(
+                    group,
+                    "b",
+                    call -> call instanceof CatalogRequest.Look(var news) && news == null && busy.getAndSet(false));
             for (String name : List.of("a", "b")) {
-                awaitTrue(() -> !group.member(name).members().isEmpty());
+                await(() -> group.standing(name));
             }
             busy.set(true);
 
@@ -222,6 +222,13 @@ class RepeatedChangeTest {
 
             assertThat(group.get("job")).isEqualTo("kept");
         }
+    }
+
+    private static boolean standsOutside(TestGroup group, String name) {
+        List<Peer> members = Optional.ofNullable(group.member(name))
+                .map(CatalogMember::members)
+                .orElse(List.of());
+        return !members.isEmpty() && !members.contains(peer(name));
     }
 
     private static boolean isPartOfSnapshot(CatalogRequest<?> call) {
@@ -250,7 +257,7 @@ class RepeatedChangeTest {
     /** Returns a transport that serves each call only once a future has completed. */
     private static Transport holdingUp(Transport transport, Function<CatalogRequest<?>, CompletableFuture<Void>> gate) {
         return Reflection.newProxy(Transport.class, (_, method, arguments) -> {
-            if (!method.getName().equals("serve")) {
+            if (!method.getName().equals("serve") || arguments[0] != Topic.CATALOG) {
                 return method.invoke(transport, arguments);
             }
             @SuppressWarnings("unchecked")

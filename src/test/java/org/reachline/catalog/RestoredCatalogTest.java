@@ -2,7 +2,6 @@ package org.reachline.catalog;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.reachline.catalog.TestGroup.await;
 import static org.reachline.catalog.TestGroup.awaitTrue;
 
 import java.io.IOException;
@@ -13,17 +12,16 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.reachline.catalog.protocol.MemberStanding;
 import org.reachline.platform.transport.Peer;
 
-/** A restore cuts a history off, and no disk of that history may be merged with the one that follows. */
+/** A restore cuts a history off. A disk of that history gives its contents to the one that follows, and never its log. */
 class RestoredCatalogTest {
     @TempDir
     Path root;
 
     @ParameterizedTest
     @ValueSource(strings = {"in its log", "in its snapshot", "with other members"})
-    void aDiskOfTheLostHistoryGetsThePresentOne(String lostWrites) throws Exception {
+    void aDiskOfTheLostHistoryIsMergedWithThePresentOne(String lostWrites) throws Exception {
         try (TestGroup group = new TestGroup(root, 3)) {
             backUp(group);
             if (lostWrites.equals("with other members")) {
@@ -33,7 +31,7 @@ class RestoredCatalogTest {
                 group.put("lost", lostWrites.equals("in its snapshot") ? "x".repeat(20_000) : "x");
             }
             group.awaitCaughtUp("b");
-            long lostTerm = await(() -> group.standing("b")).last().term();
+            long lostTerm = group.awaitRun("b").last().term();
             group.stop(group.runningNames());
             group.backUp("b");
             for (String name : List.of("b", "c", "d")) {
@@ -45,18 +43,18 @@ class RestoredCatalogTest {
             for (int i = 0; i < 30; i++) {
                 group.put("job-" + i, "new");
             }
-            assertThat(await(() -> group.standing(group.leader())).term()).isGreaterThan(lostTerm);
+            assertThat(group.awaitRun(group.leader()).term()).isGreaterThan(lostTerm);
             group.awaitAllCaughtUp();
 
             group.stop("b");
             group.restore("b");
             group.start(List.of("b", "d"));
+            awaitTrue(() ->
+                    !group.get("lost").equals("absent") && group.get("job-29").equals("new"));
             group.put("last", "new");
-            awaitTrue(() -> group.member("b").members().equals(group.peers()));
             group.awaitCaughtUp("b");
-
             goOnFromTheCopyOf(group, "b");
-            assertThat(group.get("lost")).isEqualTo("absent");
+            assertThat(group.get("lost")).startsWith("x");
             assertThat(group.get("job-0")).isEqualTo("new");
         }
     }
@@ -80,7 +78,7 @@ class RestoredCatalogTest {
     }
 
     @Test
-    void aBackupOnANodeThatJoinedAfterItWasTakenCanBeRecovered() throws Exception {
+    void aBackupOnANodeThatJoinedAfterItWasTakenIsLentToItsMembers() throws Exception {
         try (TestGroup group = new TestGroup(root, 3)) {
             backUp(group);
             List<Peer> members = group.replace("c", "d");
@@ -93,9 +91,6 @@ class RestoredCatalogTest {
             for (String name : nodes) {
                 group.start(name, members);
             }
-            group.names.forEach(name -> await(() -> group.standing(name).filter(MemberStanding::admitted)));
-
-            group.admin(members).recover(List.of(), false);
 
             assertThat(group.get("job")).isEqualTo("backed up");
         }
@@ -115,7 +110,7 @@ class RestoredCatalogTest {
 
             for (boolean startEmpty : List.of(false, true)) {
                 assertThatThrownBy(() -> group.admin(members).recover(List.of(), startEmpty))
-                        .hasMessageContainingAll("a has generation 1 ", "the backup's");
+                        .hasMessageContaining("needs no recovery");
             }
             assertThat(group.get("job")).isEqualTo("backed up");
         }
@@ -133,9 +128,12 @@ class RestoredCatalogTest {
 
     private static void goOnFromTheCopyOf(TestGroup group, String name) throws IOException {
         group.stop(group.runningNames());
-        for (String other : group.except(name)) {
-            group.wipe(other);
+        List<String> nodes = List.of("a", "b", "c", "d");
+        for (String other : nodes) {
+            if (!other.equals(name)) {
+                group.wipe(other);
+            }
         }
-        group.start(group.names);
+        group.start(nodes);
     }
 }

@@ -7,15 +7,11 @@ import static org.reachline.testing.MemoryNetwork.peer;
 
 import java.io.IOException;
 import java.nio.file.Path;
-import java.time.Instant;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.reachline.catalog.disk.CatalogFolder;
-import org.reachline.catalog.protocol.Departure;
-import org.reachline.catalog.protocol.Group;
 import org.reachline.platform.transport.Peer;
 
 /** Copies that have missed a change of members must not carry on as a catalog of their own. */
@@ -37,7 +33,7 @@ class SecondCatalogTest {
             awaitTrue(() ->
                     group.names.stream().noneMatch(name -> group.member(name).isMember()));
             assertThat(group.get("job")).isEqualTo("new");
-            assertThat(new CatalogFolder(group.folder("a")).asideFolder()).isNotEmptyDirectory();
+            awaitTrue(() -> group.get("first").equals("merged"));
         }
     }
 
@@ -85,16 +81,6 @@ class SecondCatalogTest {
         }
     }
 
-    @Test
-    void aNodeThatLeftForARecoveryThatWasUndoneCanBeAdded() throws Exception {
-        try (TestGroup group = new TestGroup(root, 1)) {
-            new CatalogFolder(group.folder("b")).noteDeparture(Departure.supersededBy(new Group(2, group.peers())));
-            group.start("b");
-
-            assertThat(group.admin().add(peer("b"))).containsExactly(peer("a"), peer("b"));
-        }
-    }
-
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void aBackupOfTheOnlyMemberGivesWayOnceThereAreThree(boolean allRestart) throws Exception {
@@ -111,8 +97,7 @@ class SecondCatalogTest {
             group.start(restarted);
 
             awaitTrue(() -> group.member("a").members().size() == 3);
-            assertThat(group.get("job")).isEqualTo("new");
-            assertThat(new CatalogFolder(group.folder("b")).asideFolder()).doesNotExist();
+            assertThat(group.get("only-new")).isEqualTo("kept");
         }
     }
 
@@ -123,7 +108,7 @@ class SecondCatalogTest {
             long lostTerm = await(() -> group.member("a").lead()).term();
             group.stop("a");
             group.restore("a");
-            awaitTrue(() -> Instant.now().getEpochSecond() >= lostTerm);
+            TestGroup.awaitClock(lostTerm);
 
             group.start("a");
 
@@ -137,10 +122,12 @@ class SecondCatalogTest {
         group.backUp("a");
         group.start("a");
         group.put("job", "new");
+        group.put("only-new", "kept");
     }
 
     private static List<Peer> recoverOnNewNode(TestGroup group) throws IOException, InterruptedException {
         group.put("job", "old");
+        group.put("first", "merged");
         group.stop(group.names);
         group.start("new");
         List<Peer> successors =

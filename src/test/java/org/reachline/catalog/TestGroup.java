@@ -24,18 +24,15 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
-import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.reachline.catalog.guard.Floor;
-import org.reachline.catalog.guard.Survey;
+import org.reachline.catalog.disk.CatalogFolder;
+import org.reachline.catalog.disk.Copy;
 import org.reachline.catalog.protocol.CatalogRequest;
-import org.reachline.catalog.protocol.Group;
 import org.reachline.catalog.protocol.Listing;
 import org.reachline.catalog.protocol.MemberStanding;
-import org.reachline.catalog.protocol.Position;
-import org.reachline.catalog.protocol.Roster;
+import org.reachline.catalog.protocol.RunStanding;
 import org.reachline.catalog.raft.MemberTuning;
 import org.reachline.platform.store.Folders;
 import org.reachline.platform.transport.Peer;
@@ -51,21 +48,20 @@ final class TestGroup implements AutoCloseable {
     final MemoryNetwork network = new MemoryNetwork();
     final List<String> names;
 
+    private final Transport observer = network.join("observer");
     private final Path root;
     private final MemberTuning tuning;
-    private final Function<Survey, Optional<Floor>> admission;
-    private final Map<String, CatalogMember> running = new ConcurrentHashMap<>();
+    private final Map<String, TestNode> running = new ConcurrentHashMap<>();
 
     /** Forms a group of members named a, b, c and so on, and starts them. */
     TestGroup(Path root, int size) throws IOException {
-        this(root, size, QUICK, Survey::floor);
+        this(root, size, QUICK);
     }
 
-    TestGroup(Path root, int size, MemberTuning tuning, Function<Survey, Optional<Floor>> admission)
-            throws IOException {
+    TestGroup(Path root, int size, MemberTuning tuning) throws IOException {
         this.root = root;
         this.tuning = tuning;
-        this.admission = admission;
+
         names = IntStream.range(0, size)
                 .mapToObj(i -> Character.toString('a' + i))
                 .toList();
@@ -100,10 +96,6 @@ final class TestGroup implements AutoCloseable {
         return new Listing("certificate", members);
     }
 
-    static Roster roster(Group group) {
-        return Roster.first(group, listing(group.members()));
-    }
-
     List<Peer> peers() {
         return names.stream().map(MemoryNetwork::peer).toList();
     }
@@ -117,7 +109,8 @@ final class TestGroup implements AutoCloseable {
     }
 
     CatalogMember member(String name) {
-        return running.get(name);
+        TestNode node = running.get(name);
+        return node == null ? null : node.member;
     }
 
     Set<String> runningNames() {
@@ -163,7 +156,7 @@ final class TestGroup implements AutoCloseable {
 
     void start(Transport transport, Listing listing) throws IOException {
         String name = transport.self().name();
-        running.put(name, CatalogMember.start(transport, folder(name), listing, tuning, admission));
+        running.put(name, new TestNode(transport, folder(name), listing, tuning));
     }
 
     void start(List<String> members) throws IOException {
@@ -180,7 +173,7 @@ final class TestGroup implements AutoCloseable {
     void stop(Collection<String> members) {
         members.forEach(network::leave);
         members.forEach(TestGroup::killLogWriter);
-        List<CatalogMember> leaving =
+        List<TestNode> leaving =
                 members.stream().map(running::remove).filter(Objects::nonNull).toList();
         try (ExecutorService threads = Executors.newCachedThreadPool()) {
             leaving.forEach(member -> threads.execute(member::close));
@@ -204,8 +197,8 @@ final class TestGroup implements AutoCloseable {
 
     List<Path> files(String name) throws IOException {
         try (Stream<Path> tree = Files.walk(folder(name))) {
-            return tree.filter(file ->
-                            Files.isRegularFile(file) && !file.toString().contains("set-aside"))
+            return tree.filter(file -> Files.isRegularFile(file)
+                            && !folder(name).relativize(file).toString().matches("(set-aside|deleted|draft)/.*"))
                     .sorted()
                     .toList();
         } catch (UncheckedIOException failure) {
@@ -247,24 +240,54 @@ final class TestGroup implements AutoCloseable {
                 .findFirst());
     }
 
-    /** Waits until a member is admitted and holds all that has been acknowledged. */
+    /** Waits until a member runs in the leader's group, and holds all that has been acknowledged. */
     void awaitCaughtUp(String name) {
-        Position goal = await(() -> standing(leader())).last();
-        await(() -> standing(name)
-                .filter(standing -> standing.admitted()
-                        && standing.last().index() >= goal.index()
-                        && standing.last().term() >= goal.term()));
+        awaitTrue(() -> {
+            RunStanding goal = awaitRun(leader());
+            for (int look = 0; look < 50; look++) {
+                if (run(name)
+                        .filter(run -> run.group().equals(goal.group())
+                                && run.caughtUp()
+                                && run.last().compareTo(goal.last()) >= 0)
+                        .isPresent()) {
+                    return true;
+                }
+                LockSupport.parkNanos(10_000_000);
+            }
+            return false;
+        });
     }
 
     void awaitAllCaughtUp() {
         runningNames().forEach(this::awaitCaughtUp);
     }
 
+    /** Waits until these nodes have no copy left but the one that they run on. */
+    void awaitNoLeftovers(Collection<String> nodes) {
+        awaitTrue(() -> nodes.stream().allMatch(name -> leftovers(name).isEmpty()));
+    }
+
+    List<Copy> leftovers(String name) {
+        try {
+            return new CatalogFolder(folder(name)).shelved();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
     Optional<MemberStanding> standing(String name) {
-        return new CatalogRequest.Look()
-                .send(network.join("observer"), MemoryNetwork.peer(name), PATIENCE)
-                .handle((reply, _) -> Optional.ofNullable(reply).map(CatalogRequest.Look.Reply::standing))
+        return new CatalogRequest.Look(null)
+                .send(observer, MemoryNetwork.peer(name), PATIENCE)
+                .handle((reply, _) -> Optional.ofNullable(reply))
                 .join();
+    }
+
+    Optional<RunStanding> run(String name) {
+        return standing(name).map(MemberStanding::run);
+    }
+
+    RunStanding awaitRun(String name) {
+        return await(() -> run(name));
     }
 
     /** Watches for several election timeouts that nobody is elected. */
@@ -276,7 +299,7 @@ final class TestGroup implements AutoCloseable {
     void assertNoLeadOn(Collection<String> members) {
         members.forEach(name -> await(() -> standing(name)));
         for (int i = 0; i < 100; i++) {
-            assertThat(leads().keySet()).doesNotContainAnyElementsOf(members);
+            assertThat(members).noneMatch(name -> member(name).lead().isPresent());
             LockSupport.parkNanos(QUICK.electionTimeout().toNanos() / 16);
         }
     }

@@ -13,8 +13,6 @@ import java.util.concurrent.locks.LockSupport;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.reachline.catalog.disk.CatalogFolder;
-import org.reachline.platform.store.Folders;
 import org.slf4j.LoggerFactory;
 
 /**
@@ -48,13 +46,7 @@ class TortureTest {
                 group.network.heal();
                 startAll(group);
                 group.awaitAllCaughtUp();
-                for (String name : group.names) {
-                    Path aside = new CatalogFolder(group.folder(name)).asideFolder();
-                    assertThat(badDisks.contains(name) || !Files.exists(aside))
-                            .as("%s kept its sound copy", name)
-                            .isTrue();
-                    Folders.deleteIfExists(aside);
-                }
+                group.awaitNoLeftovers(group.except(badDisks.toArray(String[]::new)));
                 history.check(TestGroup.await(() -> group.member(group.leader()).lead()));
             }
         }

@@ -5,32 +5,27 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
-import org.reachline.catalog.protocol.Group;
-import org.reachline.catalog.protocol.Roster;
+import java.util.Optional;
+import java.util.UUID;
+import org.reachline.catalog.protocol.GroupId;
+import org.reachline.catalog.protocol.Listing;
 import org.reachline.platform.store.Cbor;
 import org.reachline.platform.store.DurableFiles;
 import org.reachline.platform.store.Folders;
 
-/** The folder of a member's copy of one generation. The copy exists once its group file does, and stays if that is lost. */
+/** The folder of a member's copy of one group's catalog. The copy exists once its label does, and stays if that is lost. */
 public record Copy(Path folder) {
-    /** Version 1 holds only the members. */
-    private static final int GROUP_VERSION = 2;
+    /** {@link EarlierLabels} reads the versions before. */
+    private static final int LABEL_VERSION = 3;
 
-    /** Works out the roster of a copy that has stored only its members. */
-    public interface Conversion {
-        Roster of(Group members) throws IOException;
-    }
-
-    public long generation() {
-        return Long.parseLong(folder.getFileName().toString());
-    }
+    static final String SPARE = "spare-snapshot";
 
     public Snapshots snapshots() {
         return new Snapshots(folder.resolve("snapshots"));
     }
 
     public SpareSnapshot spareSnapshot() {
-        return new SpareSnapshot(folder.resolve("spare-snapshot"), snapshots());
+        return new SpareSnapshot(folder.resolve(SPARE), snapshots());
     }
 
     /** Returns the folder for a snapshot that is still arriving. */
@@ -75,42 +70,59 @@ public record Copy(Path folder) {
         return new Watermark(this);
     }
 
-    public Roster readRoster(Conversion conversion) throws IOException {
-        return ChecksummedFile.read(
-                groupFile(),
-                GROUP_VERSION,
-                (version, body) -> version == 1
-                        ? conversion.of(Cbor.read(body.readAllBytes(), Group.class))
-                        : Cbor.read(body.readAllBytes(), Roster.class));
+    /** Returns the folder of Ratis's files for a group. */
+    public Path log(GroupId group) {
+        return log().resolve(group.asUuid().toString());
     }
 
-    public void writeRoster(Roster roster) throws IOException {
-        ChecksummedFile.write(groupFile(), GROUP_VERSION, body -> body.write(Cbor.write(roster)));
+    /** Returns the folder with the files of the log, which a copy that has never run does not have. */
+    public Path logFiles() throws IOException {
+        return logOfGroup().orElse(log()).resolve("current");
     }
 
-    /** Throws {@link DamageException} if the group file is missing or has changed. */
-    public void verifyGroup() throws IOException {
-        ChecksummedFile.verify(groupFile());
+    /** Tells the group by the name of the log's folder, in case the label is lost. */
+    public GroupId groupOfLog() throws IOException {
+        return logOfGroup()
+                .map(path -> UUID.fromString(path.getFileName().toString()))
+                .map(name -> name.getMostSignificantBits() == 0
+                        ? EarlierLabels.groupOf(name.getLeastSignificantBits())
+                        : new GroupId(name.getLeastSignificantBits(), name.getMostSignificantBits()))
+                .orElse(GroupId.NONE);
     }
 
-    /** Notes that this copy holds writes that the catalog lacks, so that it is never deleted. */
-    public void markUnique() throws IOException {
-        DurableFiles.write(uniqueFile(), new byte[0]);
+    /** The listing fills in what an earlier release has not stored. */
+    public CopyLabel readLabel(Listing listing) throws IOException {
+        return ChecksummedFile.read(labelFile(), LABEL_VERSION, (version, body) -> switch (version) {
+            case 1 ->
+                EarlierLabels.ofVersion1(body.readAllBytes(), readWatermark().position(), listing);
+            case 2 -> EarlierLabels.ofVersion2(body.readAllBytes());
+            default -> Cbor.read(body.readAllBytes(), CopyLabel.class);
+        });
     }
 
-    boolean isUnique() throws IOException {
-        return Folders.exists(uniqueFile());
+    public void writeLabel(CopyLabel label) throws IOException {
+        ChecksummedFile.write(labelFile(), LABEL_VERSION, body -> body.write(Cbor.write(label)));
+    }
+
+    /** Throws {@link DamageException} if the label is missing or has changed. */
+    public void verifyLabel() throws IOException {
+        ChecksummedFile.verify(labelFile());
     }
 
     boolean exists() throws IOException {
-        return Folders.exists(groupFile()) || Folders.exists(log());
+        return Folders.exists(labelFile())
+                || Folders.exists(log())
+                || Folders.exists(snapshots().folder());
     }
 
-    private Path uniqueFile() {
-        return folder.resolve("holds-lost-writes");
+    private Optional<Path> logOfGroup() throws IOException {
+        return Folders.list(log()).stream()
+                .filter(path ->
+                        path.getFileName().toString().matches("\\p{XDigit}{8}(-\\p{XDigit}{4}){4}\\p{XDigit}{8}"))
+                .findFirst();
     }
 
-    private Path groupFile() {
+    private Path labelFile() {
         return folder.resolve("group");
     }
 }

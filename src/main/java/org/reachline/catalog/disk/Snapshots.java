@@ -1,6 +1,5 @@
 package org.reachline.catalog.disk;
 
-import java.io.DataInputStream;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -30,8 +29,8 @@ public record Snapshots(Path folder) {
     public record Opened(Table table, Optional<Snapshot> snapshot) {}
 
     /** Returns an empty table that keeps its values in this folder. */
-    public Table newTable() {
-        return new Table(valueFiles());
+    public Table newTable(Position position, long changedAtMillis) {
+        return new Table(valueFiles(), new TableIndex(position, changedAtMillis, new TreeMap<>()));
     }
 
     /** Stores a table of this folder, which must not change meanwhile, and then deletes everything else. */
@@ -44,41 +43,39 @@ public record Snapshots(Path folder) {
         return snapshot;
     }
 
-    /** Stores the contents of another folder's table, as of a position. */
-    public void writeCopy(Table source, Position position) throws IOException {
-        Table table = new Table(valueFiles(), new TableIndex(position, source.changedAtMillis(), new TreeMap<>()));
-        for (String key : source.sizes("").keySet()) {
-            table.put(key, source.get(key).orElseThrow());
-            table.spill();
+    /** Reads the latest snapshot's index, and changes nothing. Throws {@link DamageException} if that is damaged. */
+    public Table read() throws IOException {
+        Optional<Path> latest = latestIndex();
+        if (latest.isEmpty()) {
+            return newTable(Position.NONE, 0);
         }
-        write(table);
+        return ChecksummedFile.read(latest.get(), VERSION, (version, body) -> {
+            Table table =
+                    new Table(valueFiles(), version == 1 ? TableIndex.readHeader(body) : TableIndex.readFrom(body));
+            if (version == 1) {
+                Changes.read(body, table::put);
+            }
+            return table;
+        });
     }
 
     /**
-     * Reads the latest snapshot, checks all its files, and deletes everything else. One of version 1 is rewritten, and
-     * stays whole until that is done. Throws {@link DamageException} if a file is damaged or missing.
+     * Reads the latest snapshot for a run, checks all its files, and deletes everything else. Throws {@link
+     * DamageException} if a file is damaged or missing.
      */
     public Opened open() throws IOException {
-        Optional<Path> latest = latestIndex();
-        if (latest.isEmpty()) {
+        Table table = read();
+        if (table.position().equals(Position.NONE)) {
             keepOnly(List.of());
-            return new Opened(newTable(), Optional.empty());
+            return new Opened(table, Optional.empty());
         }
-        return ChecksummedFile.read(
-                latest.get(),
-                VERSION,
-                (version, body) -> version == 1 ? upgrade(latest.get(), body) : open(TableIndex.readFrom(body)));
-    }
-
-    /** Returns the position of the latest snapshot, and changes nothing. */
-    public Position position() throws IOException {
-        Optional<Path> latest = latestIndex();
-        return latest.isEmpty()
-                ? Position.NONE
-                : ChecksummedFile.read(
-                        latest.get(),
-                        VERSION,
-                        (_, body) -> TableIndex.readHeader(body).position());
+        table.verifyFiles();
+        // Its writer may have died before its name was durable, and what it replaces is about to be deleted.
+        DurableFiles.sync(folder);
+        DurableFiles.sync(folder.resolve(".."));
+        Snapshot snapshot = describe(table.index());
+        keepOnly(snapshot.files());
+        return new Opened(table, Optional.of(snapshot));
     }
 
     Optional<Path> latestIndex() throws IOException {
@@ -86,28 +83,6 @@ public record Snapshots(Path folder) {
                 .filter(file ->
                         INDEX_NAME.matcher(file.getFileName().toString()).matches())
                 .max(Comparator.naturalOrder());
-    }
-
-    private Opened open(TableIndex index) throws IOException {
-        Snapshot snapshot = describe(index);
-        for (Path file : snapshot.valueFiles()) {
-            Snapshot.verify(file);
-        }
-        // Its writer may have died before its name was durable, and what it replaces is about to be deleted.
-        DurableFiles.sync(folder);
-        DurableFiles.sync(folder.resolve(".."));
-        keepOnly(snapshot.files());
-        return new Opened(new Table(valueFiles(), index), Optional.of(snapshot));
-    }
-
-    private Opened upgrade(Path file, DataInputStream body) throws IOException {
-        keepOnly(List.of(file));
-        Table table = new Table(valueFiles(), TableIndex.readHeader(body));
-        Changes.read(body, (key, value) -> {
-            table.put(key, value);
-            table.spill();
-        });
-        return new Opened(table, Optional.of(write(table)));
     }
 
     private Snapshot describe(TableIndex index) {

@@ -99,6 +99,16 @@ public record SpareSnapshot(Path folder, Snapshots original) {
         }
     }
 
+    /** Takes over the spares of some files from an earlier copy's folder. They are compared before they count. */
+    void linkFrom(Path earlier, List<Path> files) throws IOException {
+        for (Path file : files) {
+            Path spare = earlier.resolve(file.getFileName());
+            if (Folders.exists(spare)) {
+                ValueFiles.link(spare, spareOf(file));
+            }
+        }
+    }
+
     private boolean differs(Path file) {
         try {
             return Files.mismatch(file, spareOf(file)) >= 0;

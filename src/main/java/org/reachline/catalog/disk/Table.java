@@ -1,5 +1,7 @@
 package org.reachline.catalog.disk;
 
+import com.google.common.hash.Hasher;
+import com.google.common.hash.Hashing;
 import java.io.ByteArrayInputStream;
 import java.io.DataInputStream;
 import java.io.IOException;
@@ -26,17 +28,13 @@ import org.reachline.platform.store.Checksum;
 public final class Table {
     private final ValueFiles files;
     private final NavigableMap<String, Value> entries = new TreeMap<>();
-    private Position position = Position.NONE;
+    private Position position;
     private long changedAtMillis;
     private long heapBytes;
     private long freedBytes;
 
-    Table(ValueFiles files) {
-        this.files = files;
-    }
-
     Table(ValueFiles files, TableIndex index) {
-        this(files);
+        this.files = files;
         index.entries().forEach(this::set);
         position = index.position();
         changedAtMillis = index.changedAtMillis();
@@ -110,9 +108,29 @@ public final class Table {
         }
     }
 
-    /** Returns a copy that shares the files, so it lasts only until the next snapshot. */
-    public Table copy() {
-        return new Table(files, index());
+    /** Returns a digest of all keys and values. Reads no file. */
+    public long digest() {
+        Hasher hasher = Hashing.sha256().newHasher();
+        fingerprints("")
+                .forEach((key, print) ->
+                        hasher.putInt(key.length()).putUnencodedChars(key).putLong(print));
+        return hasher.hash().asLong();
+    }
+
+    /** Returns the size of all values. */
+    public synchronized long bytes() {
+        return entries.values().stream().mapToLong(Value::length).sum();
+    }
+
+    /** Throws {@link DamageException} if a file of values is missing or has changed. */
+    public void verifyFiles() throws IOException {
+        for (long file : index().usedBytesByFile().keySet()) {
+            Snapshot.verify(files.path(file));
+        }
+    }
+
+    ValueFiles files() {
+        return files;
     }
 
     /** Sets a value, or with null deletes it. */
@@ -157,7 +175,7 @@ public final class Table {
         }
     }
 
-    private synchronized void set(String key, @Nullable Value value) {
+    synchronized void set(String key, @Nullable Value value) {
         switch (value == null ? entries.remove(key) : entries.put(key, value)) {
             case null -> {}
             case Value.OnHeap old -> heapBytes -= old.length();
@@ -170,7 +188,7 @@ public final class Table {
         return heapBytes;
     }
 
-    private synchronized TableIndex index() {
+    synchronized TableIndex index() {
         return new TableIndex(position, changedAtMillis, new TreeMap<>(entries));
     }
 }

@@ -1,8 +1,11 @@
 package org.reachline.catalog.disk;
 
+import static java.util.Objects.requireNonNull;
+
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.RandomAccessFile;
+import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
@@ -10,6 +13,7 @@ import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
 import org.reachline.platform.store.Checksum;
+import org.reachline.platform.store.DurableFiles;
 
 /**
  * The files that hold a table's values, many in each. A file is synced when it is written and never changes, so one
@@ -52,6 +56,21 @@ record ValueFiles(Path folder) {
             throw new DamageException("a value in " + path + " does not match its checksum");
         }
         return bytes;
+    }
+
+    /** Gives a file of another folder a name in this one too. The name is durable once the folder is synced. */
+    void link(ValueFiles other, long number) throws IOException {
+        link(other.path(number), path(number));
+    }
+
+    /** Copies where the file system has no links. */
+    static void link(Path existing, Path name) throws IOException {
+        Files.createDirectories(requireNonNull(name.getParent()));
+        try {
+            Files.createLink(name, existing);
+        } catch (FileSystemException | UnsupportedOperationException noLinks) {
+            DurableFiles.write(name, output -> Files.copy(existing, output));
+        }
     }
 
     Path path(long number) {

@@ -1,8 +1,5 @@
 package org.reachline.catalog.leftover;
 
-import com.google.common.hash.HashCode;
-import com.google.common.hash.Hasher;
-import com.google.common.hash.Hashing;
 import java.io.IOException;
 import java.util.HashMap;
 import java.util.Map;
@@ -18,7 +15,7 @@ final class LeftoverReader {
     private final LeftoverCopies copies;
 
     /** A digest of what each handle stood for when it was first opened. */
-    private final Map<String, HashCode> contents = new HashMap<>();
+    private final Map<String, Long> contents = new HashMap<>();
 
     private @Nullable Opened opened;
 
@@ -33,7 +30,7 @@ final class LeftoverReader {
         if (opened == null || !opened.handle().equals(handle)) {
             closeTable();
             Table table = copies.open(copy);
-            HashCode digest = digestOf(table);
+            Long digest = table.digest();
             if (!contents.computeIfAbsent(handle, _ -> digest).equals(digest)) {
                 held.forget(copy);
                 throw new IOException(copy.folder() + " has changed");
@@ -55,12 +52,5 @@ final class LeftoverReader {
     /** Frees the heap that the open leftover takes. */
     void closeTable() {
         opened = null;
-    }
-
-    private static HashCode digestOf(Table table) {
-        Hasher hasher = Hashing.sha256().newHasher();
-        table.fingerprints("")
-                .forEach((key, fingerprint) -> hasher.putUnencodedChars(key).putLong(fingerprint));
-        return hasher.hash();
     }
 }

@@ -1,15 +1,15 @@
 package org.reachline.catalog.protocol;
 
-import static java.util.Objects.requireNonNull;
-
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import com.google.common.base.Throwables;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
+import java.util.SortedMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
@@ -50,47 +50,84 @@ public sealed interface CatalogRequest<R> {
         return replies;
     }
 
-    /** The operator's question for a node's standing. It changes nothing. */
-    record Look() implements CatalogRequest<Look.Reply> {
-        /**
-         * A node that holds no copy of the catalog has no standing.
-         *
-         * @param damaged whether its copy serves only for a recovery, which would get as far as the standing tells
-         * @param callers nodes that have called it and may hold a copy, if it has none or a superseded one
-         */
-        public record Reply(@Nullable MemberStanding standing, boolean damaged, Set<Peer> callers) {
-            public static Reply of(@Nullable MemberStanding standing, boolean damaged) {
-                return new Reply(standing, damaged, Set.of());
-            }
-        }
-
-        @Override
-        public Class<Look.Reply> replyType() {
-            return Look.Reply.class;
+    /** Sends this and waits for the reply. */
+    default R call(Transport transport, Peer to, Duration timeout) throws IOException {
+        try {
+            return send(transport, to, timeout).join();
+        } catch (CompletionException e) {
+            throw new IOException(Throwables.getRootCause(e).getMessage(), e);
         }
     }
 
-    /** A member's question for another's standing. The {@code run} is drawn anew each time the asker starts. */
-    record Ask(MemberStanding asker, long run) implements CatalogRequest<Ask.Reply> {
-        /** A node without a copy has no standing. One with another catalog's answers only if it {@link MemberStanding#mayBePastOf}. */
-        public record Reply(@Nullable MemberStanding standing) {}
-
+    /** Passes on a list of members, and asks for the node's standing. */
+    record Look(@Nullable Roster roster) implements CatalogRequest<MemberStanding> {
         @Override
-        public Class<Ask.Reply> replyType() {
-            return Ask.Reply.class;
+        public Class<MemberStanding> replyType() {
+            return MemberStanding.class;
         }
     }
 
-    /** A member's question for the entries that follow its log, to one that cannot be elected. */
-    record Tail(MemberStanding asker) implements CatalogRequest<byte[]> {
+    /** A rejoining member's question to one that runs. The {@code run} is drawn anew for each attempt. */
+    record Ask(String asker, long run) implements CatalogRequest<RunStanding> {
         @Override
-        public Class<byte[]> replyType() {
-            return byte[].class;
+        public Class<RunStanding> replyType() {
+            return RunStanding.class;
+        }
+    }
+
+    /** The first round of a founding: stop any run, and wait for this group. */
+    record Close(long group, Roster roster) implements CatalogRequest<Boolean> {
+        @Override
+        public Class<Boolean> replyType() {
+            return Boolean.class;
+        }
+    }
+
+    /** Asks which copies a node has. This is the second round of a founding, once all members are closed. */
+    record Read(@Nullable Roster roster) implements CatalogRequest<Read.Reply> {
+        /** Tells the node's {@linkplain MemberStanding#pledge pledge} as it was after the reading. */
+        public record Reply(long pledge, List<CopySummary> copies) {}
+
+        @Override
+        public Class<Read.Reply> replyType() {
+            return Read.Reply.class;
+        }
+    }
+
+    /** The last round of a founding: if still pledged, seed the group from a copy, and run from this term on. */
+    record Start(GroupId group, Roster roster, long term, Peer holder, CopySummary source)
+            implements CatalogRequest<Boolean> {
+        public Position position() {
+            return new Position(term, Position.SEED_INDEX);
+        }
+
+        @Override
+        public Class<Boolean> replyType() {
+            return Boolean.class;
+        }
+    }
+
+    /** Asks for a page of the keys of the copy with a digest, and their values' fingerprints. */
+    record ListKeys(long digest, String from) implements CatalogRequest<ListKeys.Reply> {
+        public record Reply(SortedMap<String, Long> fingerprints) {}
+
+        @Override
+        public Class<ListKeys.Reply> replyType() {
+            return ListKeys.Reply.class;
+        }
+    }
+
+    /** Asks for values of the copy with a digest. */
+    record ReadValues(long digest, List<String> keys) implements CatalogRequest<byte[][]> {
+        @Override
+        public Class<byte[][]> replyType() {
+            return byte[][].class;
         }
     }
 
     /** One of Ratis's own calls. A vote is asked for with the ticket that came with an earlier reply. */
-    record Raft(MemberStanding caller, Kind kind, long ticket, byte[] message) implements CatalogRequest<Raft.Reply> {
+    record Raft(Peer caller, GroupId group, Kind kind, long ticket, byte[] message)
+            implements CatalogRequest<Raft.Reply> {
         public enum Kind {
             VOTE,
             APPEND,
@@ -130,8 +167,8 @@ public sealed interface CatalogRequest<R> {
         }
     }
 
-    /** The operator's question whether a node runs. The reply waits for no disk. */
-    record Ping() implements CatalogRequest<Boolean> {
+    /** Asks the leader to show, by a write, that a majority follows it. */
+    record Confirm() implements CatalogRequest<Boolean> {
         @Override
         public Class<Boolean> replyType() {
             return Boolean.class;
@@ -146,96 +183,11 @@ public sealed interface CatalogRequest<R> {
         }
     }
 
-    /** Asks for the bytes of the snapshot and the log of a node's copy. */
-    record Measure(long generation) implements CatalogRequest<Long> {
-        @Override
-        public Class<Long> replyType() {
-            return Long.class;
-        }
-    }
-
-    /** Asks for the names of the files that hold the snapshot and the log of a node's copy. */
-    record ListFiles(long generation) implements CatalogRequest<String[]> {
-        @Override
-        public Class<String[]> replyType() {
-            return String[].class;
-        }
-    }
-
-    /** Asks for the next bytes of such a file. None are its end. */
-    record ReadFile(long generation, String name, long offset) implements CatalogRequest<byte[]> {
-        @Override
-        public Class<byte[]> replyType() {
-            return byte[].class;
-        }
-    }
-
-    /**
-     * Tells a node to acknowledge nothing more in a generation that a new one is about to supersede. The reply waits for
-     * no disk.
-     *
-     * @param founder the node that makes the new generation
-     * @param first the roster with which that starts
-     */
-    record Fence(Peer founder, Roster first) implements CatalogRequest<Boolean> {
-        public Fence {
-            requireNonNull(founder);
-            requireNonNull(first);
-        }
-
-        public long generation() {
-            return first.group().generation();
-        }
-
-        public boolean covers(Roster copy) {
-            return first.group().isLaterThan(copy.group()) && copy.sharesCatalogWith(first);
-        }
-
+    /** Has a node write an empty copy, so that a group can be founded though all others are lost. */
+    record StartEmpty(Roster roster) implements CatalogRequest<Boolean> {
         @Override
         public Class<Boolean> replyType() {
             return Boolean.class;
-        }
-    }
-
-    /** A fenced member's question whether the founder has made a generation, or may yet. A no is final. */
-    record Outcome(long generation) implements CatalogRequest<Boolean> {
-        @Override
-        public Class<Boolean> replyType() {
-            return Boolean.class;
-        }
-    }
-
-    /**
-     * Asks a node to start a new generation. The reply is the time of that copy's last change, or 0.
-     *
-     * @param absent the former members that are not among the successors, or are at another address
-     * @param certificates those by which the successors' copies know the catalog
-     * @param copies where all stood that had a log when the recovery was planned
-     * @param seen where the asked node stood when the recovery was planned, if it had a copy
-     * @param lender the node whose copy to start from, if not from its own
-     */
-    record Restart(
-            Group successors,
-            List<Peer> absent,
-            Set<String> certificates,
-            List<MemberStanding> copies,
-            @Nullable MemberStanding seen,
-            @Nullable MemberStanding lender)
-            implements CatalogRequest<Long> {
-        /** Tells whether the asked node's copy has since gained what this recovery would give up. */
-        public boolean isOvertakenBy(MemberStanding own) {
-            if (seen == null || !seen.holdsLog()) {
-                return own.holdsLog() && (lender == null || own.isAheadOf(lender));
-            }
-            return own.holdsLog()
-                    && (lender == null
-                            ? own.group().isLaterThan(seen.group())
-                            : own.isAheadOf(seen) && own.isAheadOf(lender));
-        }
-
-        @Override
-        public Class<Long> replyType() {
-            return Long.class;
         }
     }
 }

@@ -6,18 +6,12 @@ import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.reachline.platform.transport.Peer;
 
-/**
- * The members of the catalog, as one of them knows them.
- *
- * @param generation grows with each recovery, and a later generation supersedes all earlier ones. See {@link
- *     Generations}.
- */
-public record Group(long generation, List<Peer> members) {
-    public static final long FIRST_GENERATION = 1;
-
+/** The members of the catalog. No two have one name, and a node is a member only at that member's address. */
+public record Group(List<Peer> members) {
     public Group {
         members = members.stream().sorted(Comparator.comparing(Peer::name)).toList();
         checkArgument(!members.isEmpty(), "a catalog needs a member");
@@ -26,8 +20,9 @@ public record Group(long generation, List<Peer> members) {
                 "two catalog members have one name");
     }
 
-    public boolean isLaterThan(Group other) {
-        return Generations.isLater(generation, other.generation);
+    /** Leaves out the machine's label, which may differ between a connection file and the node itself. */
+    public static Peer addressOf(Peer node) {
+        return new Peer(node.name(), node.host(), node.port(), "");
     }
 
     public Optional<Peer> member(String name) {
@@ -35,37 +30,39 @@ public record Group(long generation, List<Peer> members) {
     }
 
     public boolean contains(Peer node) {
-        return member(node.name()).isPresent();
+        return addresses().contains(addressOf(node));
     }
 
-    /** Tells whether one of some nodes is a member, at the same address. */
+    /** Tells whether one of some nodes is a member. */
     public boolean meets(Collection<Peer> nodes) {
-        return nodes.stream()
-                .anyMatch(node -> member(node.name())
-                        .filter(member -> member.host().equals(node.host()) && member.port() == node.port())
-                        .isPresent());
+        return nodes.stream().anyMatch(this::contains);
     }
 
-    /** Returns the position of the snapshot with which its generation starts. */
-    public Position start() {
-        return new Position(Generations.firstTerm(generation), 1);
+    public boolean isSameAs(Group other) {
+        return addresses().equals(other.addresses());
     }
 
+    public boolean hasMajority(Predicate<Peer> wanted) {
+        return members.stream().filter(wanted).count() > members.size() / 2;
+    }
+
+    /** Changes nothing if the name is taken. */
     public Group with(Peer node) {
-        return contains(node)
+        return member(node.name()).isPresent()
                 ? this
-                : new Group(
-                        generation,
-                        Stream.concat(members.stream(), Stream.of(node)).toList());
+                : new Group(Stream.concat(members.stream(), Stream.of(node)).toList());
     }
 
     public Group without(String name) {
         return new Group(
-                generation,
                 members.stream().filter(member -> !member.name().equals(name)).toList());
     }
 
     public List<String> names() {
         return members.stream().map(Peer::name).toList();
+    }
+
+    List<Peer> addresses() {
+        return members.stream().map(Group::addressOf).toList();
     }
 }

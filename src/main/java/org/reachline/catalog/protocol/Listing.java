@@ -4,20 +4,38 @@ import java.util.List;
 import org.reachline.platform.transport.Peer;
 
 /**
- * What a node's connection file says of the catalog.
+ * What a node's connection file says of the catalog. It also tells this cluster's lists from another's.
  *
  * @param certificate the digest of the cluster's certificate
- * @param members may be older or newer than the node's copy
+ * @param members may be older or newer than the node's list
  */
 public record Listing(String certificate, List<Peer> members) {
+    /** What speaks for a list being this cluster's, from the least. */
+    public enum Trust {
+        FOREIGN,
+        /** It names one of the file's members, as after {@code cluster form}, an upgrade or a change of secret. */
+        PRESUMED,
+        /** Its catalog has run under this certificate. */
+        PROVEN
+    }
+
     public Listing {
         members = List.copyOf(members);
     }
 
-    /** Tells whether a node without a copy may take one from a caller, which may hold another cluster's. */
-    public boolean welcomes(MemberStanding caller, Peer self) {
-        return caller.roster().certificates().contains(certificate)
-                || caller.invited().meets(members)
-                || caller.invited().meets(List.of(self));
+    public Trust trustIn(Roster list) {
+        if (list.certificates().contains(certificate)) {
+            return Trust.PROVEN;
+        }
+        return list.group().meets(members) ? Trust.PRESUMED : Trust.FOREIGN;
+    }
+
+    /** Returns the list to go on with. Of one catalog's two, that is the newer, with all that both remember. */
+    public Roster choose(Roster held, Roster heard) {
+        int order = trustIn(heard).compareTo(trustIn(held));
+        if (held.sharesCertificateWith(heard) || (order == 0 && trustIn(held) != Trust.FOREIGN)) {
+            return held.mergedWith(heard);
+        }
+        return order > 0 ? heard : held;
     }
 }

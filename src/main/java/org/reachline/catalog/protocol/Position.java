@@ -7,6 +7,9 @@ public record Position(long term, long index) implements Comparable<Position> {
     /** The end of an empty log. */
     public static final Position NONE = new Position(0, -1);
 
+    /** The index of the snapshot with which every group starts. */
+    public static final long SEED_INDEX = 1;
+
     private static final Comparator<Position> ORDER =
             Comparator.comparingLong(Position::term).thenComparingLong(Position::index);
 

@@ -1,139 +1,81 @@
 package org.reachline.catalog.protocol;
 
 import com.google.common.collect.ImmutableSet;
-import java.time.Instant;
+import com.google.common.collect.Sets;
+import com.google.common.primitives.Longs;
 import java.util.Collection;
 import java.util.Collections;
-import java.util.List;
+import java.util.Comparator;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.reachline.platform.transport.Peer;
 
 /**
- * Whose a copy is, and the newest members that it knows to be committed. A copy's roster never goes back, even while
- * its log is older.
+ * A list of the catalog's members. Every node stores the newest that it has heard of, and passes it on.
  *
- * @param certificates the digests of the certificates under which this catalog has run. They tell it from another
- *     cluster's, also after the credentials have changed. A copy from before they were stored may have none.
- * @param presumed whether the certificates are only that of a connection file, since the copy had stored none. The
- *     other members may then have only earlier ones.
- * @param since the entry that last changed the members, or a later one
- * @param seen the nodes that are known to be or to have been members
+ * @param madeIn the {@linkplain GroupId#random group} whose leader issued it after a change of members, or else 0
+ * @param recoveredUpTo the last recovery has accepted what the copies of groups up to this {@linkplain GroupId#serial
+ *     serial} have lost. It is 0 if there was none.
+ * @param seen the addresses at which there are or may have been members. The leader keeps calling them.
+ * @param certificates the digests of those under which this catalog has run. They tell it from another cluster's.
  */
 public record Roster(
-        Set<String> certificates, boolean presumed, Group group, Position since, Set<Peer> seen, Origin origin) {
+        Edition edition, Group group, long madeIn, long recoveredUpTo, Set<Peer> seen, Set<String> certificates) {
+    /** Lists that nobody has issued may share an edition. A catalog seldom shrinks, so the longer is then the newer. */
+    private static final Comparator<Roster> ORDER = Comparator.comparing(Roster::edition)
+            .thenComparingInt(roster -> roster.group.members().size())
+            .thenComparing(roster -> roster.group.addresses().toString());
+
     public Roster {
+        seen = Stream.concat(seen.stream(), group.members().stream())
+                .map(Group::addressOf)
+                .collect(ImmutableSet.toImmutableSet());
         certificates = ImmutableSet.copyOf(certificates);
-        seen = union(seen, group.members());
     }
 
-    /** Returns the roster with which a generation starts. */
-    public static Roster first(Group group, Listing listing) {
-        return new Roster(
-                Set.of(listing.certificate()), false, group, group.start(), Set.copyOf(listing.members()), Origin.NONE);
+    /** Returns the list of a catalog that has never run. */
+    public static Roster first(Group members) {
+        return new Roster(Edition.FIRST, members, 0, 0, Set.of(), Set.of());
     }
 
-    /** Returns the roster of a copy that has not stored whose it is. */
-    public static Roster presume(Group group, Position since, Listing listing) {
-        Set<String> certificates = group.meets(listing.members()) ? Set.of(listing.certificate()) : Set.of();
-        return new Roster(certificates, true, group, since, Set.of(), Origin.NONE);
+    /** Returns the list that follows a change of members in a running group. */
+    public Roster changedTo(Group members, GroupId group, long nowMillis) {
+        return new Roster(edition.next(nowMillis), members, group.random(), recoveredUpTo, seen, certificates);
     }
 
-    /** Tells whether both are of one catalog, in any generation. */
-    public boolean sharesCatalogWith(Roster other) {
-        return !Collections.disjoint(certificates, other.certificates)
-                || mayBeFellowOf(other)
-                || isUnmarkedPastOf(other)
-                || other.isUnmarkedPastOf(this);
+    public Roster recoveredOn(Group members, long highestSerial, long nowMillis) {
+        long upTo = Longs.max(1, recoveredUpTo, highestSerial);
+        return new Roster(edition.next(nowMillis), members, 0, upTo, seen, certificates);
     }
 
-    /** Tells whether this has other members than an earlier roster of its generation. */
-    public boolean outdates(Roster other) {
-        return group.generation() == other.group.generation()
-                && since.compareTo(other.since) > 0
-                && !group.equals(other.group);
+    public Roster having(Collection<Peer> nodes) {
+        return new Roster(edition, group, madeIn, recoveredUpTo, Sets.union(seen, Set.copyOf(nodes)), certificates);
     }
 
-    /** Tells whether this history has no place for a write that a copy with an earlier roster has committed. */
-    public boolean leavesOut(Position write, Roster earlier) {
-        return group.isLaterThan(earlier.group)
-                ? write.compareTo(origin.inherited()) > 0
-                : outdates(earlier) && write.compareTo(since) >= 0;
+    public Roster knownBy(Set<String> more) {
+        return new Roster(edition, group, madeIn, recoveredUpTo, seen, Sets.union(certificates, more));
+    }
+
+    public boolean isNewerThan(Roster other) {
+        return ORDER.compare(this, other) > 0;
     }
 
     public boolean hasSeen(Peer node) {
-        return new Group(group.generation(), List.of(node)).meets(seen);
+        return seen.contains(Group.addressOf(node));
     }
 
-    /**
-     * Returns the nodes of a connection file that may know better: those that this roster has not seen, or all if the
-     * file has new credentials, since it may then be another cluster's on the same machines.
-     */
-    public List<Peer> strangers(Listing listing) {
-        boolean familiar = certificates.isEmpty() || certificates.contains(listing.certificate());
-        return listing.members().stream()
-                .filter(node -> !(familiar && hasSeen(node)))
-                .toList();
+    /** Tells whether a copy that was made under another list is of this catalog. Early releases stored no certificate. */
+    public boolean owns(Roster ofCopy) {
+        return ofCopy.certificates.isEmpty() ? ofCopy.group.meets(seen) : sharesCertificateWith(ofCopy);
     }
 
-    public List<Peer> formerMembers() {
-        return seen.stream().filter(node -> !group.contains(node)).toList();
+    boolean sharesCertificateWith(Roster other) {
+        return !Collections.disjoint(certificates, other.certificates);
     }
 
-    /** Returns the other addresses at which the members' names have been seen. Such a one may still reach the member. */
-    public List<Peer> namesakes() {
-        return seen.stream()
-                .filter(node -> group.contains(node) && !group.meets(List.of(node)))
-                .toList();
-    }
-
-    public Roster changedTo(Group members, Position entry) {
-        return new Roster(certificates, presumed, members, entry, seen, origin);
-    }
-
-    /** Returns a later roster, with all that this one remembers. */
-    public Roster followedBy(Roster later) {
-        return new Roster(
-                union(certificates, later.certificates),
-                presumed && later.presumed,
-                later.group,
-                later.since,
-                union(seen, later.seen),
-                later.origin);
-    }
-
-    public Roster having(Collection<Peer> formerMembers) {
-        return new Roster(certificates, presumed, group, since, union(seen, formerMembers), origin);
-    }
-
-    public Roster recoveredFrom(Position inherited) {
-        long headStart = Math.max(0, group.start().term() - Instant.now().getEpochSecond());
-        return new Roster(certificates, presumed, group, since, seen, new Origin(inherited, headStart));
-    }
-
-    public Roster knownBy(Collection<String> moreCertificates) {
-        return new Roster(union(certificates, moreCertificates), presumed, group, since, seen, origin);
-    }
-
-    /** Takes on the certificate of a connection file that names one of the members. For a copy that has caught up. */
-    public Roster claimedBy(Listing listing) {
-        return group.meets(listing.members())
-                ? new Roster(union(certificates, Set.of(listing.certificate())), false, group, since, seen, origin)
-                : this;
-    }
-
-    /** A presumed certificate tells nothing against a copy of the same generation with a member in common. */
-    private boolean mayBeFellowOf(Roster other) {
-        return (presumed || other.presumed)
-                && group.generation() == other.group.generation()
-                && group.meets(other.group.members());
-    }
-
-    /** A copy without a certificate is known by its members, and supersedes no copy of an earlier generation. */
-    private boolean isUnmarkedPastOf(Roster other) {
-        return certificates.isEmpty() && !group.isLaterThan(other.group) && group.meets(other.seen);
-    }
-
-    private static <T> Set<T> union(Collection<T> some, Collection<T> more) {
-        return ImmutableSet.<T>builder().addAll(some).addAll(more).build();
+    Roster mergedWith(Roster other) {
+        return other.isNewerThan(this)
+                ? other.mergedWith(this)
+                : having(other.seen).knownBy(other.certificates);
     }
 }

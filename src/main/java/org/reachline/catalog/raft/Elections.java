@@ -29,18 +29,6 @@ final class Elections {
         }
     }
 
-    /** Pauses, unless the member leads or an election is under way, and tells whether its log now stands still. */
-    boolean pauseIfIdle() throws IOException {
-        synchronized (division) { // Ratis starts an election under this lock.
-            boolean idle = division.getInfo().isFollower()
-                    || (paused && division.getInfo().isCandidate());
-            if (idle) {
-                pause();
-            }
-            return idle;
-        }
-    }
-
     /** Lets the member stand for terms after this one, once it has heard no leader for an election timeout. */
     void resume(long term) throws IOException {
         if (paused) {

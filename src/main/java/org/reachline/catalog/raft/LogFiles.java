@@ -6,7 +6,6 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
-import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.reachline.catalog.protocol.Position;
 import org.reachline.platform.store.Folders;
 
@@ -87,20 +86,6 @@ record LogFiles(List<SegmentFile> covered, List<Kept> kept, List<SegmentFile> dr
             }
         }
         return false;
-    }
-
-    /** Reads the kept files again, and returns their entries that name the members. */
-    List<MemberEntry> memberEntries(long generation, Reader reader) throws IOException {
-        List<MemberEntry> found = new ArrayList<>();
-        for (Kept part : kept) {
-            for (LogEntryProto entry : reader.read(part.file()).entries()) {
-                if (entry.hasConfigurationEntry()) {
-                    Position position = new Position(entry.getTerm(), entry.getIndex());
-                    found.add(MemberEntry.of(generation, position, entry.getConfigurationEntry()));
-                }
-            }
-        }
-        return found;
     }
 
     /** Lists the log's files in order and, unlike Ratis's own listing, deletes no empty one. */

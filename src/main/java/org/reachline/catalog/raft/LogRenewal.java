@@ -28,25 +28,25 @@ final class LogRenewal {
     private static final Logger LOG = LoggerFactory.getLogger(LogRenewal.class);
 
     private final Copy copy;
-    private final Watermark watermark;
+    private final boolean lostWrites;
     private final LogFiles log;
 
-    private LogRenewal(Copy copy, Watermark watermark, LogFiles log) {
+    private LogRenewal(Copy copy, boolean lostWrites, LogFiles log) {
         this.copy = copy;
-        this.watermark = watermark;
+        this.lostWrites = lostWrites;
         this.log = log;
     }
 
     /** Returns where the log ends. */
     static Position renew(Copy copy, Path folder, Position snapshot, Watermark watermark) throws IOException {
         LogFiles log = LogFiles.read(folder, snapshot, SegmentFile::read);
-        watermark.compare(log.end(), log.formerIndex());
+
         for (Path file : Folders.list(folder)) {
             if (file.toString().endsWith(DurableFiles.PARTIAL_SUFFIX)) {
                 Files.delete(file);
             }
         }
-        new LogRenewal(copy, watermark, log).carryOut();
+        new LogRenewal(copy, watermark.position().compareTo(log.end()) > 0, log).carryOut();
         return log.end();
     }
 
@@ -91,7 +91,7 @@ final class LogRenewal {
 
     /** Saves a file that is about to be cut, unless all that it loses is a write that a crash has torn. */
     private void noteCut(SegmentFile file, SegmentFile.Contents contents) throws IOException {
-        if (watermark.showsLoss() || log.formerIndex() > log.end().index()) {
+        if (lostWrites || log.formerIndex() > log.end().index()) {
             byte[] bytes = contents.bytes().array();
             Path saved = copy.damagedLog()
                     .resolve(file.path().getFileName() + "." + HexFormat.of().toHexDigits(Checksum.of(bytes)));

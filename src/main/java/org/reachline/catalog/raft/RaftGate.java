@@ -9,22 +9,19 @@ import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotReplyProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotResult;
-import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
 import org.apache.ratis.protocol.exceptions.TimeoutIOException;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.protocol.TermIndex;
-import org.apache.ratis.server.raftlog.RaftLog;
 import org.apache.ratis.thirdparty.com.google.protobuf.MessageLite;
 import org.apache.ratis.util.IOUtils;
 import org.apache.ratis.util.TimeDuration;
-import org.jspecify.annotations.Nullable;
 import org.reachline.catalog.guard.Floor;
 import org.reachline.catalog.guard.Guard;
 import org.reachline.catalog.protocol.CatalogRequest;
-import org.reachline.catalog.protocol.MemberStanding;
 import org.reachline.catalog.protocol.Position;
+import org.reachline.catalog.protocol.RunStanding;
 
 /** Lets other members' calls reach this member's Ratis, as far as the guard allows. For one thread at a time. */
 final class RaftGate {
@@ -36,9 +33,6 @@ final class RaftGate {
     private final Membership membership;
     private final Replica replica;
 
-    /** The first of this log's entries that the append under way contradicts. */
-    private volatile @Nullable TermIndex contradicted;
-
     RaftGate(Guard guard, RaftServer.Division division, TableMachine machine, Membership membership, Replica replica) {
         this.membership = membership;
         this.guard = guard;
@@ -48,25 +42,13 @@ final class RaftGate {
     }
 
     byte[] answer(CatalogRequest.Raft call) throws IOException {
-        Floor floor = Votes.floor(guard);
+        Floor floor = guard.floor();
         MessageLite reply = switch (call.kind()) {
             case VOTE -> vote(floor, call.ticket(), RequestVoteRequestProto.parseFrom(call.message()));
             case APPEND -> append(floor, AppendEntriesRequestProto.parseFrom(call.message()));
             case SNAPSHOT -> install(floor, InstallSnapshotRequestProto.parseFrom(call.message()));
         };
         return reply.toByteArray();
-    }
-
-    /**
-     * Tells any thread how far the log's files agree with the log in memory. Ratis replaces entries in memory first, and
-     * until it has cut the files, it takes the new ones for synced.
-     */
-    long lastSyncedIndex() {
-        TermIndex old = contradicted;
-        RaftLog log = division.getRaftLog();
-        return old == null || old.equals(log.getTermIndex(old.getIndex()))
-                ? log.getFlushIndex()
-                : Math.min(log.getFlushIndex(), old.getIndex() - 1);
     }
 
     private RequestVoteReplyProto vote(Floor floor, long ticket, RequestVoteRequestProto request) throws IOException {
@@ -80,7 +62,7 @@ final class RaftGate {
 
     /** Ratis refuses a candidate that its log does not name yet, and only a leader can send it the rest of that log. */
     private RequestVoteReplyProto voteInPlaceOfRatis(Floor floor, RequestVoteRequestProto request) {
-        MemberStanding own = replica.glance();
+        RunStanding own = replica.glance();
         boolean granted = Votes.allowed(new Floor(own.term(), own.last()), request)
                 && (request.getPreVote() || guard.promise(request.getCandidateTerm()));
         return granted ? Votes.grant(request) : Votes.refusal(new Floor(own.term(), floor.log()), request);
@@ -94,34 +76,19 @@ final class RaftGate {
                     .setResult(AppendEntriesReplyProto.AppendResult.NOT_LEADER)
                     .build();
         }
-        requireSameHistory(RaftTypes.position(request.getPreviousLog()));
-        for (LogEntryProto entry : request.getEntriesList()) {
-            requireSameHistory(new Position(entry.getTerm(), entry.getIndex()));
-        }
+
         try {
-            contradicted = firstContradictedBy(request);
+
             CompletableFuture<AppendEntriesReplyProto> written =
                     division.getRaftServer().appendEntriesAsync(request);
             // The entries may name earlier members, and take effect before they are written.
             membership.review();
-            AppendEntriesReplyProto reply = await(written);
-            contradicted = null;
-            return reply;
+            return await(written);
         } catch (IOException | RuntimeException e) {
             // Ratis keeps an entry in memory that it could not write, and would acknowledge it when it is sent again.
             replica.fail("it cannot write its log: " + Throwables.getRootCause(e));
             throw e;
         }
-    }
-
-    private @Nullable TermIndex firstContradictedBy(AppendEntriesRequestProto request) {
-        for (LogEntryProto entry : request.getEntriesList()) {
-            TermIndex held = division.getRaftLog().getTermIndex(entry.getIndex());
-            if (held != null && held.getTerm() != entry.getTerm()) {
-                return held;
-            }
-        }
-        return null;
     }
 
     private InstallSnapshotReplyProto install(Floor floor, InstallSnapshotRequestProto request) throws IOException {
@@ -136,7 +103,7 @@ final class RaftGate {
         }
         InstallSnapshotRequestProto.SnapshotChunkProto chunk = request.getSnapshotChunk();
         Position position = RaftTypes.position(chunk.getTermIndex());
-        requireSameHistory(position);
+
         if (chunk.getRequestIndex() == 0) {
             machine.snapshots().clearArrivals();
             dropConflictingEntries(position);
@@ -153,18 +120,6 @@ final class RaftGate {
                 replica.fail("it cannot take a snapshot in: " + Throwables.getRootCause(e));
             }
             throw e;
-        }
-    }
-
-    /**
-     * Ratis never looks at what it has applied again. A leader whose log has a later term at or before that point went
-     * on from a backup, and this copy is of the history that was cut off.
-     */
-    private void requireSameHistory(Position leaders) throws IOException {
-        Position applied = machine.table().position();
-        if (leaders.term() > applied.term() && leaders.index() <= applied.index()) {
-            replica.noteDivergence();
-            throw new IOException("this member's copy is of another history");
         }
     }
 

@@ -33,7 +33,7 @@ import org.reachline.catalog.guard.Floor;
 import org.reachline.catalog.guard.Guard;
 import org.reachline.catalog.guard.Tickets;
 import org.reachline.catalog.protocol.CatalogRequest;
-import org.reachline.catalog.protocol.MemberStanding;
+import org.reachline.catalog.protocol.RunStanding;
 import org.reachline.platform.transport.Peer;
 import org.reachline.platform.transport.Transport;
 
@@ -63,7 +63,7 @@ final class RaftLinks implements RaftServerRpc {
         followers.put(follower.getId(), follower);
         // Ratis starts over with a member only if it could not read its own log for it, and then no longer counts it.
         if (leader.isFollowerBootstrapping(follower)
-                && replica.group().member(follower.getId().toString()).isPresent()) {
+                && replica.members().member(follower.getId().toString()).isPresent()) {
             replica.fail("its log cannot be sent to " + follower.getId());
         }
     }
@@ -85,7 +85,7 @@ final class RaftLinks implements RaftServerRpc {
     @Override
     public RequestVoteReplyProto requestVote(RequestVoteRequestProto request) throws IOException {
         idleLooks.set(0);
-        Floor floor = Votes.floor(guard);
+        Floor floor = guard.floor();
         if (!Votes.allowed(floor, request)) {
             return Votes.refusal(floor, request);
         }
@@ -145,15 +145,16 @@ final class RaftLinks implements RaftServerRpc {
             throw new IOException("this member has stopped");
         }
         String name = header.getReplyId().toStringUtf8();
-        Votes.floor(guard);
+
         replica.requireLiveDisk();
-        MemberStanding own = replica.glance();
+        RunStanding own = replica.glance();
         Peer peer = own.invited().member(name).orElseThrow(() -> new IOException(name + " is no member"));
-        boolean isNewcomer = !own.group().contains(peer);
+        boolean isNewcomer = own.members().member(name).isEmpty();
         if (isNewcomer) {
             setbacks.requireFew();
         }
-        CompletableFuture<byte[]> reply = new CatalogRequest.Raft(own, kind, ticket, message.toByteArray())
+        CompletableFuture<byte[]> reply = new CatalogRequest.Raft(
+                        transport.self(), own.group(), kind, ticket, message.toByteArray())
                 .send(transport, peer, TIMEOUT)
                 .whenComplete((_, failure) -> {
                     if (isNewcomer) {

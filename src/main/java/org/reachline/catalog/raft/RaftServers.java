@@ -5,7 +5,6 @@ import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.List;
 import java.util.function.Consumer;
 import org.apache.ratis.protocol.RaftGroup;
 import org.apache.ratis.protocol.RaftGroupId;
@@ -13,8 +12,7 @@ import org.apache.ratis.protocol.RaftPeerId;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.storage.RaftStorage;
 import org.reachline.catalog.disk.Copy;
-import org.reachline.catalog.disk.DamageException;
-import org.reachline.catalog.protocol.Group;
+import org.reachline.catalog.protocol.GroupId;
 import org.reachline.catalog.protocol.Position;
 import org.reachline.platform.transport.Peer;
 import org.slf4j.Logger;
@@ -27,29 +25,29 @@ final class RaftServers {
 
     private RaftServers() {}
 
-    /** Builds a server that does nothing until it is started. Throws {@link DamageException} if the copy is damaged. */
+    /** Builds a server that does nothing until it is started.  */
     static RaftServer build(
             Peer self,
             Copy copy,
-            Group group,
+            Admission admission,
             MemberTuning tuning,
             TableMachine machine,
             RaftLinks links,
             Consumer<String> onFailure)
             throws IOException {
-        if (group.names().equals(List.of(self.name()))
-                && machine.snapshotPosition().equals(Position.NONE)) {
-            throw new DamageException("the snapshot in " + copy.folder() + " is missing");
-        }
-        RaftGroupId groupId = RaftTypes.groupId(group.generation());
-        Path files = files(copy, group);
+
+        RaftGroupId groupId = RaftTypes.groupId(admission.group());
+        Path files = files(copy, admission.group());
         Position end = LogRenewal.renew(copy, files, machine.snapshotPosition(), machine.watermark());
-        MetaFiles.renew(files, self.name(), end.term());
+        MetaFiles.renew(
+                files,
+                self.name(),
+                Math.max(end.term(), admission.guard().floor().term()));
         return RaftServer.newBuilder()
                 .setServerId(RaftPeerId.valueOf(self.name()))
-                .setGroup(RaftGroup.valueOf(groupId, RaftTypes.peers(group.with(self))))
+                .setGroup(RaftGroup.valueOf(groupId, RaftTypes.peers(admission.members())))
                 .setOption(RaftStorage.StartupOption.RECOVER)
-                .setProperties(RaftSettings.of(copy, tuning))
+                .setProperties(RaftSettings.of(copy, admission.group(), tuning))
                 .setParameters(TransportRpcType.parameters(links))
                 .setStateMachine(machine)
                 .setThreadGroup(new ThreadGroup("catalog") {
@@ -62,10 +60,8 @@ final class RaftServers {
     }
 
     /** Returns the folder in which Ratis keeps its files. */
-    static Path files(Copy copy, Group group) {
-        return copy.log()
-                .resolve(RaftTypes.groupId(group.generation()).getUuid().toString())
-                .resolve("current");
+    static Path files(Copy copy, GroupId group) {
+        return copy.log(group).resolve("current");
     }
 
     /** Starts a server whose elections wait for its membership, or closes it and throws. */

@@ -9,6 +9,7 @@ import org.apache.ratis.server.RaftServerConfigKeys;
 import org.apache.ratis.util.SizeInBytes;
 import org.apache.ratis.util.TimeDuration;
 import org.reachline.catalog.disk.Copy;
+import org.reachline.catalog.protocol.GroupId;
 
 /** Where Ratis's defaults do not suit the catalog. Its default of a sync before each acknowledgement stays. */
 final class RaftSettings {
@@ -20,12 +21,12 @@ final class RaftSettings {
 
     private RaftSettings() {}
 
-    static RaftProperties of(Copy copy, MemberTuning tuning) {
+    static RaftProperties of(Copy copy, GroupId group, MemberTuning tuning) {
         RaftProperties settings = new RaftProperties() {
             // Its only list of files is the log's folder. Ratis would split that path at commas, and expand it.
             @Override
             public List<File> getFiles(String name, List<File> absent) {
-                return List.of(logFolder(copy));
+                return List.of(logFolder(copy, group));
             }
         };
         settings.set(RaftConfigKeys.Rpc.TYPE_KEY, TransportRpcType.class.getName());
@@ -35,14 +36,11 @@ final class RaftSettings {
     }
 
     /** Ratis takes a listing that fails for an empty folder, and then formats the log. This listing cannot fail. */
-    private static File logFolder(Copy copy) {
+    private static File logFolder(Copy copy, GroupId group) {
         return new File(copy.log().toString()) {
             @Override
             public File[] listFiles() {
-                return new File[] {
-                    new File(
-                            this, RaftTypes.groupId(copy.generation()).getUuid().toString())
-                };
+                return new File[] {copy.log(group).toFile()};
             }
         };
     }

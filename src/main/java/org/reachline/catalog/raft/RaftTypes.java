@@ -3,12 +3,12 @@ package org.reachline.catalog.raft;
 import com.google.common.net.HostAndPort;
 import java.util.Collection;
 import java.util.List;
-import java.util.UUID;
 import org.apache.ratis.proto.RaftProtos.TermIndexProto;
 import org.apache.ratis.protocol.RaftGroupId;
 import org.apache.ratis.protocol.RaftPeer;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.reachline.catalog.protocol.Group;
+import org.reachline.catalog.protocol.GroupId;
 import org.reachline.catalog.protocol.Position;
 import org.reachline.platform.transport.Peer;
 
@@ -28,13 +28,12 @@ final class RaftTypes {
                 .toList();
     }
 
-    static Group group(long generation, Collection<RaftPeer> peers) {
-        return new Group(
-                generation, peers.stream().map(RaftTypes::peer).distinct().toList());
+    static Group group(Collection<RaftPeer> peers) {
+        return new Group(peers.stream().map(RaftTypes::peer).distinct().toList());
     }
 
-    static RaftGroupId groupId(long generation) {
-        return RaftGroupId.valueOf(new UUID(0, generation));
+    static RaftGroupId groupId(GroupId group) {
+        return RaftGroupId.valueOf(group.asUuid());
     }
 
     static Position position(TermIndexProto entry) {

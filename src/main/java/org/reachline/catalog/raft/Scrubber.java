@@ -12,7 +12,7 @@ import org.reachline.catalog.disk.ReadFailure;
 
 /**
  * Checks a running member's files, so that rot is found while other members have a sound copy. Each turn takes the log,
- * the group file and one file of the snapshot. For one thread.
+ * the label and one file of the snapshot. For one thread.
  */
 final class Scrubber {
     /** Further looks rule out a read that failed once, and files that Ratis renamed or purged meanwhile. */
@@ -45,9 +45,9 @@ final class Scrubber {
             return;
         }
         try {
-            copy.verifyGroup();
+            copy.verifyLabel();
         } catch (DamageException | ReadFailure e) {
-            machine.rewriteGroup(e);
+            machine.rewriteLabel(e);
         }
         List<Path> files = machine.snapshots().files();
         if (!files.isEmpty()) {

@@ -70,10 +70,6 @@ record SegmentFile(Path path, long first, long last, boolean skipsStart) {
                         : new SegmentFile(path, Long.parseLong(name.group(2)), Long.parseLong(name.group(3)), false));
     }
 
-    static Path openFrom(Path folder, long first) {
-        return folder.resolve("log_inprogress_" + first);
-    }
-
     static byte[] bytesOf(List<LogEntryProto> entries) throws IOException {
         ByteArrayOutputStream file = new ByteArrayOutputStream();
         file.write(HEADER);

@@ -1,71 +1,79 @@
 package org.reachline.catalog.raft;
 
 import java.io.IOException;
-import java.nio.file.Path;
-import java.util.List;
-import java.util.stream.Stream;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.reachline.catalog.disk.Copy;
+import org.reachline.catalog.disk.DamageException;
+import org.reachline.catalog.disk.ReadFailure;
 import org.reachline.catalog.disk.Table;
-import org.reachline.catalog.protocol.Group;
-import org.reachline.catalog.protocol.Listing;
-import org.reachline.catalog.protocol.MemberStanding;
+import org.reachline.catalog.protocol.CopySummary;
+import org.reachline.catalog.protocol.GroupId;
 import org.reachline.catalog.protocol.Position;
-import org.reachline.catalog.protocol.Roster;
-import org.reachline.platform.store.Folders;
-import org.reachline.platform.transport.Peer;
 
-/** Reads a copy without Ratis. */
-public record StoredCopy(Peer self, Copy copy, Roster roster, Listing listing) {
-    /** Returns what a run that started from this copy would answer before it is admitted. Writes nothing. */
-    public MemberStanding standing() throws IOException {
-        return standing(copy.snapshots().position(), SegmentFile::read);
+/**
+ * A copy as it was read without Ratis. Reading writes nothing, so it works on a full disk.
+ *
+ * @param table after all entries that lie before the first that is damaged or cannot be read, committed or not
+ */
+public record StoredCopy(Table table, CopySummary summary) {
+    /** Does not check the files of values. Throws {@link DamageException} if the snapshot's index is damaged. */
+    public static StoredCopy read(Copy copy, GroupId group) throws IOException {
+        try {
+            return read(copy, group, SegmentFile::read, CopySummary.Condition.READ);
+        } catch (ReadFailure _) {
+            return read(copy, group, SegmentFile::salvage, CopySummary.Condition.PARTLY_READ);
+        }
     }
 
-    /** Returns how far {@link #salvage} would get. Throws unless the snapshot is whole, or its spare mends it. */
-    public MemberStanding salvageable() throws IOException {
-        SpareKeeper spare = new SpareKeeper(copy, () -> roster.group().names().equals(List.of(self.name())));
-        return standing(spare.open(copy.snapshots()::open).table().position(), SegmentFile::salvage);
+    /** Checks all files of the snapshot too. Throws only for an error that says nothing of the copy. */
+    public static CopySummary inspect(Copy copy, GroupId group) throws IOException {
+        try {
+            StoredCopy stored = read(copy, group);
+            stored.table.verifyFiles();
+            return stored.summary;
+        } catch (DamageException | ReadFailure _) {
+            Position acknowledged = copy.readWatermark().position();
+            return new CopySummary(group, CopySummary.Condition.UNUSABLE, false, Position.NONE, acknowledged, 0, 0, 0);
+        }
     }
 
-    /** Returns the table after all entries that lie before the first that is damaged or cannot be read. */
-    public Table salvage() throws IOException {
-        LogReplay replay = new LogReplay(copy.snapshots().open().table());
-        Position snapshot = replay.table().position();
-        for (LogFiles.Kept kept :
-                LogFiles.read(files(), snapshot, SegmentFile::salvage).kept()) {
-            for (LogEntryProto entry : kept.requireSame(kept.file().salvage()).entries()) {
+    /** Does for a damaged snapshot what the start of a run would do. */
+    public static void mend(Copy copy) throws IOException {
+        copy.clearArrivals();
+        var _ = new SpareKeeper(copy, () -> true).open(() -> {
+            copy.snapshots().read().verifyFiles();
+            return copy;
+        });
+    }
+
+    private static StoredCopy read(Copy copy, GroupId group, LogFiles.Reader reader, CopySummary.Condition condition)
+            throws IOException {
+        Table table = copy.snapshots().read();
+        Position snapshot = table.position();
+        LogReplay replay = new LogReplay(table);
+        LogFiles log = LogFiles.read(copy.logFiles(), snapshot, reader);
+        for (LogFiles.Kept kept : log.kept()) {
+            for (LogEntryProto entry :
+                    kept.requireSame(reader.read(kept.file())).entries()) {
                 if (entry.getIndex() > snapshot.index()) {
                     replay.apply(entry);
                 }
             }
         }
-        return replay.table();
-    }
+        Position acknowledged = copy.readWatermark().expected(log.end(), log.formerIndex());
 
-    /** Lists the files of the snapshot and of the log, which are all that {@link #salvage} needs. */
-    public List<Path> contentFiles() throws IOException {
-        return Stream.concat(
-                        Folders.list(copy.snapshots().folder()).stream(),
-                        LogFiles.listPresent(files()).stream().map(SegmentFile::path))
-                .toList();
-    }
-
-    private MemberStanding standing(Position snapshot, LogFiles.Reader reader) throws IOException {
-        LogFiles log = LogFiles.read(files(), snapshot, reader);
-        Group group = roster.group();
-        for (MemberEntry entry : log.memberEntries(group.generation(), reader)) {
-            if (entry.position().compareTo(roster.since()) > 0) {
-                group = entry.members();
-            }
-        }
-        long term = MetaFiles.term(files(), log.end().term());
-        Position acknowledged = copy.readWatermark().position();
-        return new MemberStanding(
-                self, roster, group, null, roster.strangers(listing), term, log.end(), acknowledged, false, false);
-    }
-
-    Path files() {
-        return RaftServers.files(copy, roster.group());
+        return new StoredCopy(
+                table,
+                new CopySummary(
+                        group,
+                        snapshot.equals(Position.NONE) ? CopySummary.Condition.UNUSABLE : condition,
+                        condition == CopySummary.Condition.READ
+                                && acknowledged.compareTo(log.end()) <= 0
+                                && log.formerIndex() <= log.end().index(),
+                        log.end(),
+                        acknowledged,
+                        table.digest(),
+                        table.changedAtMillis(),
+                        table.bytes()));
     }
 }

@@ -1,7 +1,5 @@
 package org.reachline.catalog.raft;
 
-import static java.util.Objects.requireNonNull;
-
 import com.google.common.base.Throwables;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -32,7 +30,7 @@ import org.reachline.platform.store.Folders;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Ratis's view of a member's table, snapshots and group file. Thread-safe. */
+/** Ratis's view of a member's table, snapshots and label. Thread-safe. */
 final class TableMachine extends BaseStateMachine {
     /** The reply to a part that took effect. */
     static final Message APPLIED = Message.valueOf("applied");
@@ -48,25 +46,27 @@ final class TableMachine extends BaseStateMachine {
     private final Copy copy;
     private final Consumer<String> onFailure;
     private final Watermark watermark;
-    private final StoredRoster roster;
+    private final Admission admission;
     private final Path logFolder;
     private final SnapshotStorage snapshots;
     private final SpareKeeper spare;
     private final AtomicLong bytesSinceSnapshot = new AtomicLong();
     private volatile LogReplay replay;
     private volatile boolean installing;
+    private volatile int memberCount;
     private boolean frozen;
     private List<SegmentFile> syncedLogFiles = List.of();
 
-    TableMachine(String self, Copy copy, StoredRoster roster, Consumer<String> onFailure) throws IOException {
+    TableMachine(Copy copy, Admission admission, Consumer<String> onFailure) throws IOException {
         this.copy = copy;
         this.onFailure = onFailure;
-        logFolder = RaftServers.files(copy, roster.get().group());
-        this.roster = roster;
+        logFolder = RaftServers.files(copy, admission.group());
+        this.admission = admission;
+        memberCount = admission.members().members().size();
         watermark = copy.readWatermark();
         snapshots = new SnapshotStorage(copy);
         snapshots.clearArrivals();
-        spare = new SpareKeeper(copy, () -> roster.get().group().names().equals(List.of(self)));
+        spare = new SpareKeeper(copy, () -> memberCount == 1);
         replay = spare.open(this::load);
         spare.update(snapshots.files(), snapshots.files());
     }
@@ -86,17 +86,6 @@ final class TableMachine extends BaseStateMachine {
     /** Leaves the snapshots' folder alone from now on, since Ratis may outlive its run. */
     synchronized void freeze() {
         frozen = true;
-        roster.freeze();
-    }
-
-    /** Freezes, and returns a copy of the table after all entries of the log, committed or not. */
-    Table freezeWithWholeLog(RaftLog log) throws IOException {
-        freeze();
-        LogReplay rest = new LogReplay(copyTable());
-        for (long index = rest.table().position().index() + 1; index < log.getNextIndex(); index++) {
-            rest.apply(requireNonNull(log.get(index), "an entry of the log is missing"));
-        }
-        return rest.table();
     }
 
     Position snapshotPosition() {
@@ -147,15 +136,13 @@ final class TableMachine extends BaseStateMachine {
         updateLastAppliedTermIndex(term, index);
     }
 
-    /** Is also called, without a term, for the members that come with a snapshot. Those need not be committed. */
+    /** Passes over entries from before this run, and the members that come with a snapshot, which have no term. */
     @Override
     public synchronized void notifyConfigurationChanged(long term, long index, RaftConfigurationProto configuration) {
-        try {
-            roster.apply(MemberEntry.of(copy.generation(), new Position(term, index), configuration));
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
+        if (new Position(term, index).compareTo(admission.guard().floor().log()) > 0) {
+            memberCount = Math.max(configuration.getPeersCount(), configuration.getOldPeersCount());
+            tryToUpdateSpare(List.of());
         }
-        tryToUpdateSpare(List.of());
     }
 
     /**
@@ -230,10 +217,10 @@ final class TableMachine extends BaseStateMachine {
         freeze();
     }
 
-    synchronized void rewriteGroup(IOException damage) throws IOException {
+    synchronized void rewriteLabel(IOException damage) throws IOException {
         if (!frozen) {
             LOG.warn("Writing a file of the catalog anew, since {}", damage.getMessage());
-            roster.rewrite();
+            copy.writeLabel(admission.label());
         }
     }
 
@@ -274,11 +261,6 @@ final class TableMachine extends BaseStateMachine {
         } catch (IOException e) {
             LOG.warn("Could not update the spare snapshot: {}", e.getMessage());
         }
-    }
-
-    /** Returns a copy of the table, between two entries. */
-    private synchronized Table copyTable() {
-        return table().copy();
     }
 
     private boolean mayWrite() {

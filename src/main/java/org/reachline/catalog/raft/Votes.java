@@ -1,22 +1,14 @@
 package org.reachline.catalog.raft;
 
-import java.io.IOException;
 import org.apache.ratis.proto.RaftProtos.RaftRpcReplyProto;
 import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
 import org.reachline.catalog.guard.Floor;
-import org.reachline.catalog.guard.Guard;
 
 /** Applies the guard's floor to requests for votes, the same way for the candidate and the voter. */
 final class Votes {
     private Votes() {}
-
-    /** Returns the floor of an admitted member. */
-    static Floor floor(Guard guard) throws IOException {
-        return guard.floor()
-                .orElseThrow(() -> new IOException("this member has not compared with the others since it started"));
-    }
 
     static boolean allowed(Floor floor, RequestVoteRequestProto request) {
         // A trial vote names the candidate's present term, and is for the next.

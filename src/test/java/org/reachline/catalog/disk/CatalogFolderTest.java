@@ -1,8 +1,7 @@
 package org.reachline.catalog.disk;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatIOException;
-import static org.reachline.testing.MemoryNetwork.peer;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.nio.file.Files;
@@ -11,50 +10,49 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.reachline.catalog.protocol.Group;
-import org.reachline.catalog.protocol.Listing;
+import org.reachline.catalog.protocol.GroupId;
 import org.reachline.catalog.protocol.Roster;
 import org.reachline.platform.store.Folders;
+import org.reachline.testing.MemoryNetwork;
 
 class CatalogFolderTest {
+    private static final CopyLabel LABEL =
+            new CopyLabel(GroupId.NONE, Roster.first(new Group(List.of(MemoryNetwork.peer("a")))));
+
     @TempDir
     Path root;
 
     @Test
-    void aGenerationThatFailsHalfWayLeavesNothingBehind() throws IOException {
-        CatalogFolder folder = new CatalogFolder(root.resolve("catalog"));
-        folder.seed(roster(1), folder.emptyTable());
-        Path values = root.resolve("values");
-        Table contents = new Snapshots(values).newTable();
-        contents.put("first", new byte[ValueFiles.FILE_BYTES]);
-        contents.spill();
-        List<Path> sound = Folders.list(values);
-        contents.put("second", new byte[ValueFiles.FILE_BYTES]);
-        contents.spill();
-        for (Path file : Folders.list(values)) {
-            if (!sound.contains(file)) {
-                Files.delete(file);
-            }
-        }
-
-        assertThatIOException().isThrownBy(() -> folder.seed(roster(2), contents));
-
-        assertThat(Folders.list(folder.folder()))
-                .containsExactly(folder.folder().resolve("1"));
+    void aCopyThatFailsHalfWayLeavesNothingBehind() throws IOException {
+        CatalogFolder folder = new CatalogFolder(root);
+        Copy first = folder.create(LABEL, Seed::writeEmpty);
+        assertThatThrownBy(() -> folder.create(LABEL, draft -> {
+                    Seed.writeEmpty(draft);
+                    throw new IOException("No space left on device");
+                }))
+                .hasMessageContaining("No space");
+        assertThat(Folders.list(root)).containsExactly(first.folder());
     }
 
     @Test
-    void whatAKilledProcessLeftOfAGenerationIsNoPartOfTheNext() throws IOException {
-        CatalogFolder folder = new CatalogFolder(root);
+    void whatAKilledProcessLeftOfACopyIsNoPartOfTheNext() throws IOException {
         Files.writeString(Files.createDirectory(root.resolve("draft")).resolve("left"), "over");
-
-        folder.seed(roster(2), folder.emptyTable());
-
-        assertThat(Folders.list(root)).containsExactly(root.resolve("2"));
-        assertThat(root.resolve("2/left")).doesNotExist();
+        Copy copy = new CatalogFolder(root).create(LABEL, Seed::writeEmpty);
+        assertThat(Folders.list(root)).containsExactly(copy.folder());
+        assertThat(copy.folder().resolve("left")).doesNotExist();
     }
 
-    private static Roster roster(long generation) {
-        Group group = new Group(generation, List.of(peer("a")));
-        return Roster.first(group, new Listing("certificate", group.members()));
+    @Test
+    void aNewCopySetsTheEarlierOneAsideAndOnlyADeletionTakesThatAway() throws IOException {
+        CatalogFolder folder = new CatalogFolder(root);
+        for (int i = 0; i < 30; i++) {
+            folder.create(LABEL, _ -> {});
+        }
+        assertThat(folder.shelved()).hasSize(29);
+        for (Copy copy : folder.shelved()) {
+            folder.delete(copy);
+        }
+        assertThat(folder.asideFolder()).isEmptyDirectory();
+        assertThat(folder.current()).hasSize(1);
     }
 }

@@ -7,9 +7,12 @@ import com.google.common.io.MoreFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.Set;
+import java.util.SortedMap;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -26,7 +29,7 @@ class SnapshotsTest {
     @BeforeEach
     void makeTable(@TempDir Path folder) {
         snapshots = new Snapshots(folder);
-        table = snapshots.newTable();
+        table = snapshots.newTable(Position.NONE, 0);
     }
 
     @Test
@@ -87,7 +90,7 @@ class SnapshotsTest {
     }
 
     @Test
-    void aLargeSnapshotOfVersionOneIsRewrittenWhole() throws IOException {
+    void aLargeSnapshotOfVersionOneIsReadWholeAndSeedsAGroup() throws IOException {
         ChecksummedFile.write(snapshots.folder().resolve("0000000000000000009"), 1, body -> {
             for (long field : new long[] {2, 9, 1234}) {
                 body.writeLong(field);
@@ -96,11 +99,38 @@ class SnapshotsTest {
                 body.write(Changes.encode(Map.of("key" + key, value(key)), Set.of()));
             }
         });
-        assertThat(snapshots.open().snapshot().orElseThrow().valueFiles()).hasSize(3);
-        Table upgraded = snapshots.open().table();
-        assertThat(upgraded.position()).isEqualTo(new Position(2, 9));
+        Table old = snapshots.read();
+        assertThat(old.position()).isEqualTo(new Position(2, 9));
+        Copy draft = new Copy(snapshots.folder().resolve("draft"));
+        new Seed(new Position(3, 1), old.changedAtMillis(), old.fingerprints(""))
+                .writeTo(draft, old, _ -> new byte[0][]);
+        assertThat(draft.snapshots().open().snapshot().orElseThrow().valueFiles())
+                .hasSize(3);
+        Table upgraded = draft.snapshots().open().table();
         assertThat(upgraded.changedAtMillis()).isEqualTo(1234);
         assertHolds(upgraded, IntStream.range(0, VALUES));
+    }
+
+    @Test
+    void aSeedLinksTheFilesThatItsMemberHasAndBorrowsOnlyTheRest(@TempDir Path other) throws IOException {
+        fill();
+        Snapshot own = snapshots.write(table);
+        SortedMap<String, Long> wanted = table.fingerprints("");
+        wanted.remove("key0");
+        wanted.put("key" + VALUES, Table.fingerprint(value(VALUES)));
+        List<String> borrowed = new ArrayList<>();
+        Copy draft = new Copy(other);
+        new Seed(new Position(5, 1), 0, wanted).writeTo(draft, snapshots.read(), keys -> {
+            borrowed.addAll(keys);
+            return new byte[][] {value(VALUES)};
+        });
+        assertThat(borrowed).containsExactly("key" + VALUES);
+        for (Path file : own.valueFiles()) {
+            assertThat(Files.isSameFile(file, draft.snapshots().folder().resolve(file.getFileName())))
+                    .isTrue();
+            Files.delete(file);
+        }
+        assertHolds(draft.snapshots().open().table(), IntStream.rangeClosed(1, VALUES));
     }
 
     private void fill() throws IOException {

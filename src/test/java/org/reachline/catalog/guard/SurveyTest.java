@@ -2,67 +2,51 @@ package org.reachline.catalog.guard;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.List;
-import java.util.Set;
+import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.reachline.catalog.protocol.Group;
-import org.reachline.catalog.protocol.MemberStanding;
-import org.reachline.catalog.protocol.Origin;
+import org.reachline.catalog.protocol.GroupId;
 import org.reachline.catalog.protocol.Position;
-import org.reachline.catalog.protocol.Roster;
+import org.reachline.catalog.protocol.RunStanding;
 import org.reachline.testing.MemoryNetwork;
 
 class SurveyTest {
     private static final Group FIVE = new Group(
-            1, Stream.of("a", "b", "c", "d", "e").map(MemoryNetwork::peer).toList());
-    private static final MemberStanding OWN = standing("a", 1, 10, false, false);
+            Stream.of("a", "b", "c", "d", "e").map(MemoryNetwork::peer).toList());
+    private static final GroupId GROUP = new GroupId(1, 1);
 
     @Test
-    void aLeaderThatAMajorityOfOthersConfirmsSetsTheFloor() {
+    void aLeaderThatAMajorityOfOthersConfirmsWillDo() {
         assertThat(survey(leader("b", 3, 50), follower("c", 3, 40), follower("d", 3, 45))
-                        .floor())
-                .contains(new Floor(3, new Position(3, 50)));
+                        .confirmedLeader())
+                .contains(leader("b", 3, 50).getValue());
     }
 
     @Test
     void theAskerDoesNotCountItself() {
-        assertThat(survey(leader("b", 3, 50), follower("c", 3, 40)).floor()).isEmpty();
-    }
-
-    @Test
-    void aNodeThatAnswersTwiceConfirmsOnce() {
-        assertThat(survey(leader("b", 3, 50), follower("c", 3, 40), follower("c", 3, 41))
-                        .floor())
+        assertThat(survey(leader("b", 3, 50), follower("c", 3, 40)).confirmedLeader())
                 .isEmpty();
     }
 
     @Test
     void aDeposedLeaderWillNotDo() {
         assertThat(survey(leader("b", 3, 50), follower("c", 3, 40), follower("d", 4, 60))
-                        .floor())
+                        .confirmedLeader())
                 .isEmpty();
     }
 
     @Test
-    void anotherRestartedMemberConfirmsNothing() {
-        assertThat(survey(leader("b", 3, 50), follower("c", 3, 40), standing("d", 3, 45, false, false))
-                        .floor())
+    void aMemberOfAnotherGroupConfirmsNothing() {
+        assertThat(survey(leader("b", 3, 50), follower("c", 3, 40), standing("d", new GroupId(1, 2), 3, 45, false))
+                        .confirmedLeader())
                 .isEmpty();
     }
 
     @Test
     void aMajorityWithoutItsLeaderWillNotDo() {
         Survey survey = survey(follower("b", 3, 50), follower("c", 3, 40), follower("d", 3, 45));
-        assertThat(survey.floor()).isEmpty();
-        assertThat(survey.silent()).containsExactly("e");
-    }
-
-    @Test
-    void theAnswersOfAllSetTheFloorAtTheMostCompleteLog() {
-        Survey survey = survey(
-                standing("b", 3, 90, false, false), follower("c", 4, 60), follower("d", 2, 5), follower("e", 3, 7));
-        assertThat(survey.floor()).contains(new Floor(4, new Position(4, 60)));
+        assertThat(survey.confirmedLeader()).isEmpty();
     }
 
     @Test
@@ -78,7 +62,7 @@ class SurveyTest {
 
     @Test
     void answeringARestartedMemberEndsElectionsThatHadBegun() {
-        Guard voter = new Guard();
+        Guard voter = new Guard(1);
         Tickets candidate = new Tickets();
         candidate.note("voter", voter.ticket());
         assertThat(candidate.forElection(7, "voter")).isEqualTo(voter.ticket());
@@ -91,29 +75,22 @@ class SurveyTest {
         assertThat(candidate.forElection(8, "voter")).isEqualTo(voter.ticket());
     }
 
-    private static Survey survey(MemberStanding... others) {
-        return new Survey(OWN, List.of(others), Set.of());
+    @SafeVarargs
+    @SuppressWarnings("varargs")
+    private static Survey survey(Map.Entry<String, RunStanding>... others) {
+        return new Survey(GROUP, Map.ofEntries(others));
     }
 
-    private static MemberStanding leader(String name, long term, long index) {
-        return standing(name, term, index, true, true);
+    private static Map.Entry<String, RunStanding> leader(String name, long term, long index) {
+        return standing(name, GROUP, term, index, true);
     }
 
-    private static MemberStanding follower(String name, long term, long index) {
-        return standing(name, term, index, true, false);
+    private static Map.Entry<String, RunStanding> follower(String name, long term, long index) {
+        return standing(name, GROUP, term, index, false);
     }
 
-    private static MemberStanding standing(String name, long term, long index, boolean admitted, boolean leads) {
-        return new MemberStanding(
-                MemoryNetwork.peer(name),
-                new Roster(Set.of("certificate"), false, FIVE, FIVE.start(), Set.of(), Origin.NONE),
-                FIVE,
-                null,
-                List.of(),
-                term,
-                new Position(term, index),
-                Position.NONE,
-                admitted,
-                leads);
+    private static Map.Entry<String, RunStanding> standing(
+            String name, GroupId group, long term, long index, boolean leads) {
+        return Map.entry(name, new RunStanding(group, FIVE, null, term, new Position(term, index), leads, true));
     }
 }

@@ -20,10 +20,11 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
-import org.reachline.catalog.disk.CatalogFolder;
 import org.reachline.catalog.disk.Changes;
 import org.reachline.catalog.disk.Copy;
+import org.reachline.catalog.disk.Snapshots;
 import org.reachline.catalog.disk.Table;
+import org.reachline.catalog.protocol.Position;
 import org.reachline.platform.transport.Peer;
 import org.reachline.testing.MemoryNetwork;
 
@@ -120,7 +121,7 @@ class LeftoverExchangeTest {
     }
 
     private static Table tableOf(Map<String, byte[]> contents) throws IOException {
-        Table table = new CatalogFolder(Path.of("unused")).emptyTable();
+        Table table = new Snapshots(Path.of("unused")).newTable(Position.NONE, 0);
         table.apply(Changes.encode(contents, Set.of()), 0);
         return table;
     }

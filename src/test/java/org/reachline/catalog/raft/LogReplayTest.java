@@ -18,7 +18,7 @@ import org.reachline.catalog.protocol.Position;
 class LogReplayTest {
     private static final ByteString WRITE = ByteString.copyFrom(Changes.encode(Map.of("job", new byte[100]), Set.of()));
 
-    private final Table table = new Snapshots(Path.of("never-written")).newTable();
+    private final Table table = new Snapshots(Path.of("never-written")).newTable(Position.NONE, 0);
     private final LogReplay replay = new LogReplay(table);
 
     @Test

@@ -14,14 +14,17 @@ import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.locks.LockSupport;
 import org.reachline.catalog.Catalog;
 import org.reachline.catalog.CatalogMember;
-import org.reachline.catalog.disk.CatalogFolder;
 import org.reachline.catalog.disk.Changes;
 import org.reachline.catalog.disk.Copy;
+import org.reachline.catalog.disk.Snapshots;
 import org.reachline.catalog.disk.Table;
 import org.reachline.catalog.leftover.LocalPagedTable;
 import org.reachline.catalog.leftover.Merger;
 import org.reachline.catalog.leftover.PagedTable;
+import org.reachline.catalog.protocol.GroupId;
 import org.reachline.catalog.protocol.Listing;
+import org.reachline.catalog.protocol.Position;
+import org.reachline.catalog.raft.StoredCopy;
 import org.reachline.check.Status;
 import org.reachline.cluster.Submission;
 import org.reachline.cluster.protocol.ClusterEnvironment;
@@ -79,13 +82,13 @@ final class TestLedger implements ClusterEnvironment, AutoCloseable {
     /** Returns this catalog as it stands, for another to merge. */
     PagedTable asLeftover() throws IOException {
         lead.confirm().join();
-        Table table = new CatalogFolder(folder).emptyTable();
+        Table table = new Snapshots(folder).newTable(Position.NONE, 0);
         table.apply(Changes.encode(lead.scan(""), Set.of()), 0);
         return new LocalPagedTable(table);
     }
 
     PagedTable contentsOf(Copy copy) throws IOException {
-        return new LocalPagedTable(member.leftovers().open(copy));
+        return new LocalPagedTable(StoredCopy.read(copy, GroupId.NONE).table());
     }
 
     /** Returns why the leftover must be kept, if it must. */

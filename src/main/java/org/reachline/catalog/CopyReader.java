@@ -1,0 +1,70 @@
+package org.reachline.catalog;
+
+import com.google.common.base.Stopwatch;
+import com.google.common.util.concurrent.Uninterruptibles;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicReference;
+import org.jspecify.annotations.Nullable;
+import org.reachline.catalog.disk.Table;
+import org.reachline.catalog.protocol.CatalogRequest;
+import org.reachline.catalog.protocol.CopySummary;
+import org.reachline.catalog.raft.Replica;
+
+/** Tells a founder or an operator what this node holds, and lends a copy. For one thread. */
+final class CopyReader {
+    private static final Duration WAIT_FOR_STOP = Duration.ofSeconds(2);
+    private static final Duration PAUSE = Duration.ofMillis(20);
+    private static final Duration LENT_FOR = Duration.ofSeconds(10);
+
+    private record Lent(long digest, List<HeldCopy> copies, Table table) {}
+
+    private final Seat seat;
+    private final LocalCopyManager copies;
+    private final ReplicaRunner runner;
+    private final Duration diskPatience;
+    private final AtomicReference<@Nullable Lent> lent = new AtomicReference<>();
+
+    CopyReader(Seat seat, LocalCopyManager copies, ReplicaRunner runner, Duration diskPatience) {
+
+        this.seat = seat;
+        this.copies = copies;
+        this.runner = runner;
+        this.diskPatience = diskPatience;
+    }
+
+    CatalogRequest.Read.Reply answer(CatalogRequest.Read read) throws IOException {
+        seat.learn(read.roster());
+        Stopwatch time = Stopwatch.createStarted();
+        while (runner.isChanging() && time.elapsed().compareTo(WAIT_FOR_STOP) < 0) {
+            Uninterruptibles.sleepUninterruptibly(PAUSE);
+        }
+        Optional<Replica> running = runner.replica();
+        // Files that a run still changes may be read short, and a founder relies on a member's. Those on a disk that
+        // has hung for long stand still.
+
+        if (runner.isChanging() && seat.isPledged() && !runner.hasBeenChangingFor(diskPatience)) {
+            throw new IOException("this member is still closing its copy");
+        }
+        List<CopySummary> found = running.isPresent() ? List.of(running.get().summary()) : copies.inspect();
+        return new CatalogRequest.Read.Reply(seat.pledge(), found);
+    }
+
+    /** Keeps the table for the next calls, unless its files move. */
+    Table lend(long digest) throws IOException {
+        Lent last = lent.get();
+        List<HeldCopy> present = copies.own();
+        if (last != null && last.digest() == digest && last.copies().equals(present)) {
+            return last.table();
+        }
+        Lent opened = new Lent(digest, present, copies.open(digest));
+        lent.set(opened);
+        CompletableFuture.delayedExecutor(LENT_FOR.toMillis(), TimeUnit.MILLISECONDS)
+                .execute(() -> lent.compareAndSet(opened, null));
+        return opened.table();
+    }
+}

@@ -1,0 +1,140 @@
+package org.reachline.catalog;
+
+import com.google.common.base.Stopwatch;
+import com.google.common.collect.Iterables;
+import com.google.common.primitives.Longs;
+import java.security.SecureRandom;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.reachline.catalog.protocol.CatalogRequest;
+import org.reachline.catalog.protocol.CopySummary;
+import org.reachline.catalog.protocol.Group;
+import org.reachline.catalog.protocol.GroupId;
+import org.reachline.catalog.protocol.Listing;
+import org.reachline.catalog.protocol.MemberStanding;
+import org.reachline.catalog.protocol.Roster;
+import org.reachline.catalog.raft.MemberTuning;
+import org.reachline.platform.transport.Peer;
+import org.reachline.platform.transport.Transport;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Founds a new group when the members have no leader. A power cut, a sole member's start, a restore, an upgrade and a
+ * recovery all take this path, so no group is ever resumed from disks that may be old. For one thread.
+ *
+ * <ol>
+ *   <li><em>Close.</em> Every member stops its run, and pledges itself to the new group.
+ *   <li><em>Read.</em> Once all are closed, each tells what it holds. No copy can grow any more.
+ *   <li><em>Start.</em> Those that are still pledged seed the group from the best copy.
+ * </ol>
+ *
+ * <p>A wrong choice of that copy loses nothing, since all others are merged afterwards. A broken founding is repeated.
+ */
+final class Founder {
+    private static final Logger LOG = LoggerFactory.getLogger(Founder.class);
+    private static final Duration READ_TIMEOUT = Duration.ofSeconds(5);
+    private static final Duration REPORT_EVERY = Duration.ofSeconds(10);
+    private static final SecureRandom RANDOM = new SecureRandom();
+
+    private record Candidate(Peer holder, CopySummary copy) {}
+
+    private final Transport transport;
+    private final FoundingTimer timer;
+    private final Runnable stopClosedRun;
+    private final Stopwatch sinceReport = Stopwatch.createStarted();
+
+    Founder(Transport transport, MemberTuning tuning, Runnable stopClosedRun) {
+        this.transport = transport;
+        this.stopClosedRun = stopClosedRun;
+        timer = new FoundingTimer(tuning);
+    }
+
+    /** Is to be called in place of {@link #review} while there is a leader. */
+    void rest() {
+        timer.reset();
+        sinceReport.reset().start();
+    }
+
+    /** Founds a group if that is due, which blocks for a few seconds at most. */
+    void review(Census census, MemberStanding own, Roster roster) {
+
+        List<Peer> members = roster.group().members();
+        int rank = Iterables.indexOf(members, member -> census.has(member, own::isOfSameNodeAs));
+        List<Peer> silent = census.silent(Stream.concat(members.stream(), census.strangers(roster).stream())
+                .toList());
+        if (rank < 0 || own.listing().trustIn(roster) == Listing.Trust.FOREIGN) {
+            report(
+                    "This node holds a copy of the catalog, but is not one of its members "
+                            + roster.group().names()
+                            + " under this connection file, and has found no leader. If it is a backup that was restored, run 'catalog recover' and name this node");
+        } else if (!silent.isEmpty()) {
+            timer.hold();
+            report("This catalog member waits for a leader or for all members. No answer from: "
+                    + silent.stream().map(Peer::name).distinct().toList()
+                    + ". If they are gone for good, run 'catalog recover'");
+        } else if (timer.isDue(census, roster.group(), rank)) {
+            found(roster, own.listing().certificate(), census.answers().keySet());
+        }
+    }
+
+    /** The catalog takes on the connection file's certificate only with the last round. */
+    private void found(Roster roster, String certificate, Set<Peer> answering) {
+        long group = RANDOM.nextLong() | 1;
+        List<Peer> members =
+                roster.group().members().stream().map(Group::addressOf).toList();
+        if (new CatalogRequest.Close(group, roster)
+                        .sendToAll(transport, members, Census.TIMEOUT)
+                        .size()
+                < members.size()) {
+            return;
+        }
+        stopClosedRun.run();
+        Map<Peer, CatalogRequest.Read.Reply> replies =
+                new CatalogRequest.Read(roster).sendToAll(transport, answering, READ_TIMEOUT);
+        if (!members.stream().map(replies::get).allMatch(reply -> reply != null && reply.pledge() == group)) {
+            return;
+        }
+        List<Candidate> candidates = replies.entrySet().stream()
+                .flatMap(reply -> reply.getValue().copies().stream().map(copy -> new Candidate(reply.getKey(), copy)))
+                .toList();
+        List<CopySummary> copies = candidates.stream().map(Candidate::copy).toList();
+        Optional<CopySummary> best = CopySummary.bestOf(copies, roster.recoveredUpTo());
+        if (best.isEmpty()) {
+            report(
+                    "No copy of the catalog is left that can be read, or all have lost acknowledged writes. Mend the disks, or run 'catalog recover'");
+            return;
+        }
+        Peer holder = candidates.stream()
+                .filter(each -> each.copy().equals(best.get()))
+                .findFirst()
+                .orElseThrow()
+                .holder();
+        Instant now = Instant.now();
+        long serial = Math.max(now.toEpochMilli(), roster.recoveredUpTo() + 1);
+        long term = now.getEpochSecond();
+        for (CopySummary copy : copies) {
+            serial = Math.max(serial, copy.group().serial() + 1);
+            term = Longs.max(term, copy.last().term() + 1, copy.acknowledged().term() + 1);
+        }
+        LOG.info(
+                "Starting the catalog from {}'s copy, with the members {}",
+                holder.name(),
+                roster.group().names());
+        var _ = new CatalogRequest.Start(
+                        new GroupId(serial, group), roster.knownBy(Set.of(certificate)), term, holder, best.get())
+                .sendToAll(transport, members, Census.TIMEOUT);
+    }
+
+    private void report(String obstacle) {
+        if (sinceReport.elapsed().compareTo(REPORT_EVERY) >= 0) {
+            sinceReport.reset().start();
+            LOG.warn(obstacle);
+        }
+    }
+}

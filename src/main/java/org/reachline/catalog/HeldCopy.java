@@ -1,0 +1,81 @@
+package org.reachline.catalog;
+
+import java.io.IOException;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.atomic.AtomicReference;
+import org.jspecify.annotations.Nullable;
+import org.reachline.catalog.disk.Copy;
+import org.reachline.catalog.disk.CopyLabel;
+import org.reachline.catalog.disk.DamageException;
+import org.reachline.catalog.disk.ReadFailure;
+import org.reachline.catalog.protocol.CopySummary;
+import org.reachline.catalog.protocol.Group;
+import org.reachline.catalog.protocol.Listing;
+import org.reachline.catalog.protocol.Roster;
+import org.reachline.catalog.raft.StoredCopy;
+import org.reachline.platform.transport.Peer;
+
+/** A copy on this node's disk, and what is known of it for as long as nothing runs on it. Thread-safe. */
+final class HeldCopy {
+    private final Copy copy;
+    private final CopyLabel label;
+
+    /** Is replaced in case of doubt, so that an inspection which is under way leaves nothing behind. */
+    private volatile AtomicReference<@Nullable CopySummary> summary = new AtomicReference<>();
+
+    private HeldCopy(Copy copy, CopyLabel label) {
+        this.copy = copy;
+        this.label = label;
+    }
+
+    /** A copy whose label is damaged is taken to be of the connection file's members, or else of this node. */
+    static HeldCopy of(Copy copy, Listing listing, Peer self) throws IOException {
+        try {
+            return new HeldCopy(copy, copy.readLabel(listing));
+        } catch (DamageException | ReadFailure _) {
+            Group guess = new Group(listing.members().isEmpty() ? List.of(self) : listing.members());
+            return new HeldCopy(copy, new CopyLabel(copy.groupOfLog(), Roster.first(guess)));
+        }
+    }
+
+    Copy copy() {
+        return copy;
+    }
+
+    CopyLabel label() {
+        return label;
+    }
+
+    /** Returns what the last inspection found. */
+    Optional<CopySummary> summary() {
+        return Optional.ofNullable(summary.get());
+    }
+
+    /** Reads all files, unless they were sound at an earlier call. */
+    CopySummary inspect() throws IOException {
+        AtomicReference<@Nullable CopySummary> slot = summary;
+        CopySummary found = slot.get();
+        if (found == null || found.condition() != CopySummary.Condition.READ) {
+            found = StoredCopy.inspect(copy, label.group());
+            slot.set(found);
+        }
+        return found;
+    }
+
+    StoredCopy read() throws IOException {
+        return StoredCopy.read(copy, label.group());
+    }
+
+    /** Takes over what is known of a copy that has moved here. */
+    void succeed(HeldCopy moved) {
+        if (label.equals(moved.label)) {
+            summary = moved.summary;
+        }
+    }
+
+    /** Has the next inspection read all files again. */
+    void doubt() {
+        summary = new AtomicReference<>();
+    }
+}

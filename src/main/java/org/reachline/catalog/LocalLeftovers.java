@@ -1,0 +1,89 @@
+package org.reachline.catalog;
+
+import com.google.common.base.Stopwatch;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.WeakHashMap;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.reachline.catalog.disk.Copy;
+import org.reachline.catalog.disk.Table;
+import org.reachline.catalog.leftover.LeftoverCopies;
+import org.reachline.catalog.protocol.CopySummary;
+import org.reachline.catalog.protocol.Group;
+import org.reachline.catalog.protocol.Listing;
+import org.reachline.catalog.raft.StoredCopy;
+import org.reachline.platform.transport.Peer;
+
+/** This node's copies that no group uses, as the leader gets to see them. */
+final class LocalLeftovers implements LeftoverCopies {
+    private final LocalCopyManager copies;
+    private final Seat seat;
+    private final Duration patience;
+
+    /** The copies of which the last {@link #open} gave all that they ever held. */
+    private final Set<HeldCopy> readWhole = Collections.synchronizedSet(Collections.newSetFromMap(new WeakHashMap<>()));
+
+    private final Map<HeldCopy, Stopwatch> sinceReadsFail = Collections.synchronizedMap(new WeakHashMap<>());
+
+    /** Reads may fail for as long as the patience, before what lies in front of them is merged alone. */
+    LocalLeftovers(LocalCopyManager copies, Seat seat, Duration patience) {
+        this.copies = copies;
+        this.seat = seat;
+        this.patience = patience;
+    }
+
+    /** Has none until this node has a list that is surely this cluster's, since only that tells whose a copy is. */
+    @Override
+    public List<Copy> list() {
+        return seat.roster().map(seat.listing()::trustIn).equals(Optional.of(Listing.Trust.PROVEN))
+                ? copies.leftovers().stream().map(HeldCopy::copy).toList()
+                : List.of();
+    }
+
+    @Override
+    public Table open(Copy copy) throws IOException {
+        HeldCopy held = find(copy).orElseThrow(() -> new IOException(copy.folder() + " is no leftover"));
+        readWhole.remove(held);
+        StoredCopy stored = held.read();
+        if (stored.summary().condition() == CopySummary.Condition.PARTLY_READ
+                && sinceReadsFail
+                                .computeIfAbsent(held, _ -> Stopwatch.createStarted())
+                                .elapsed()
+                                .compareTo(patience)
+                        < 0) {
+            throw new IOException("its log cannot be read");
+        }
+        if (stored.summary().intact()) {
+            readWhole.add(held);
+        }
+        return stored.table();
+    }
+
+    @Override
+    public void release(Copy copy) throws IOException {
+        Optional<HeldCopy> held = find(copy).filter(readWhole::contains);
+        if (held.isPresent()) {
+            copies.discard(held.get());
+        }
+    }
+
+    @Override
+    public Set<Peer> nodes() {
+        return Stream.concat(
+                        seat.listing().members().stream().map(Group::addressOf),
+                        seat.roster().stream().flatMap(roster -> roster.seen().stream()))
+                .collect(Collectors.toSet());
+    }
+
+    private Optional<HeldCopy> find(Copy copy) {
+        return copies.leftovers().stream()
+                .filter(held -> held.copy().equals(copy))
+                .findAny();
+    }
+}

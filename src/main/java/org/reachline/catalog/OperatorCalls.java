@@ -1,0 +1,93 @@
+package org.reachline.catalog;
+
+import com.google.common.base.Stopwatch;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentSkipListSet;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.reachline.catalog.protocol.CatalogRequest;
+import org.reachline.catalog.protocol.Group;
+import org.reachline.catalog.protocol.Roster;
+import org.reachline.platform.transport.OtherProtocolException;
+import org.reachline.platform.transport.Peer;
+import org.reachline.platform.transport.Transport;
+
+/** How the operator's commands find the catalog's nodes. Calls block. For one thread. */
+final class OperatorCalls {
+    static final Duration PAUSE = Duration.ofMillis(200);
+    private static final Duration LEADER_TIMEOUT = Duration.ofSeconds(20);
+
+    private final Transport transport;
+    private final Set<String> ofOtherRelease = new ConcurrentSkipListSet<>();
+
+    OperatorCalls(Transport transport) {
+        this.transport = transport;
+    }
+
+    /** Asks some nodes, and then the members that their answers name. */
+    Census census(Collection<Peer> nodes) {
+        return census(nodes, null, roster -> roster.group().members());
+    }
+
+    /** Hands a list to some nodes, and to those that the lists in their answers lead to. */
+    Census census(Collection<Peer> nodes, @Nullable Roster news, Function<Roster, Collection<Peer>> further) {
+        Census census = new Census(new HashMap<>());
+        Set<Peer> asked = new HashSet<>();
+        Stream<Peer> named = nodes.stream();
+        while (true) {
+            List<Peer> next = named.map(Group::addressOf).filter(asked::add).toList();
+            if (next.isEmpty()) {
+                return census;
+            }
+            census.answers()
+                    .putAll(new CatalogRequest.Look(news)
+                            .sendToAll(transport, next, Census.TIMEOUT, this::noteFailure));
+            named = Stream.concat(
+                    census.invited(),
+                    census.standings()
+                            .flatMap(standing -> Stream.ofNullable(standing.roster()))
+                            .flatMap(roster -> further.apply(roster).stream()));
+        }
+    }
+
+    /** Waits until there is a leader, and returns a census that shows it. */
+    Census awaitLeader(Collection<Peer> nodes) throws IOException, InterruptedException {
+        Stopwatch time = Stopwatch.createStarted();
+        do {
+            Census census = census(nodes);
+            if (census.leader().isPresent()) {
+                return census;
+            }
+            Thread.sleep(PAUSE);
+        } while (time.elapsed().compareTo(LEADER_TIMEOUT) < 0);
+        throw failure("the catalog has no leader", "; start its members, or recover it if too many are gone for good");
+    }
+
+    void requireAnswers(Census census, List<Peer> nodes) throws IOException {
+        for (Peer node : census.silent(nodes)) {
+            throw failure("%s does not answer at %s:%d".formatted(node.name(), node.host(), node.port()), "");
+        }
+    }
+
+    /** Words a problem that silent nodes may have caused. The usual advice is wrong if they only run another release. */
+    IOException failure(String problem, String advice) {
+        return new IOException(
+                ofOtherRelease.isEmpty()
+                        ? problem + advice
+                        : "%s. %s refused this command's protocol, as nodes of another release do; use the command of the release that they run"
+                                .formatted(problem, ofOtherRelease));
+    }
+
+    private void noteFailure(Peer node, Throwable failure) {
+        if (failure instanceof OtherProtocolException) {
+            ofOtherRelease.add(node.name());
+        }
+    }
+}

@@ -1,0 +1,295 @@
+package org.reachline.catalog;
+
+import com.google.common.base.Stopwatch;
+import com.google.common.collect.Maps;
+import com.google.common.collect.Sets;
+import java.io.IOException;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+import java.util.function.ToLongFunction;
+import java.util.stream.Stream;
+import org.reachline.catalog.leftover.Leftover;
+import org.reachline.catalog.leftover.LeftoverExchange;
+import org.reachline.catalog.protocol.CatalogRequest;
+import org.reachline.catalog.protocol.CopySummary;
+import org.reachline.catalog.protocol.Group;
+import org.reachline.catalog.protocol.Listing;
+import org.reachline.catalog.protocol.MemberStanding;
+import org.reachline.catalog.protocol.Roster;
+import org.reachline.catalog.protocol.RunStanding;
+import org.reachline.platform.transport.Peer;
+import org.reachline.platform.transport.Transport;
+
+/**
+ * One run of {@code catalog recover}. It only hands out a new list of members, and waits: they found a group as after any
+ * restart, and merge every copy that turns up, then or later. So it drops nothing, and can be repeated with any words.
+ */
+final class RecoveryCommand {
+    /** A busy member may miss a look, and members that have only just started need a moment to found a group. */
+    private static final int LEAST_LOOKS = 4;
+
+    private static final Duration TIME_TO_RESUME = Duration.ofSeconds(8);
+    private static final Duration DISK_TIMEOUT = Duration.ofSeconds(10);
+    private static final Duration READ_TIMEOUT = Duration.ofMinutes(1);
+    private static final Duration STANDSTILL = Duration.ofSeconds(30);
+
+    private final Transport transport;
+    private final OperatorCalls calls;
+    private final List<Peer> known;
+    private final List<Peer> additions;
+    private final List<Peer> nodes;
+
+    RecoveryCommand(Transport transport, List<Peer> known, List<Peer> additions) {
+        this.transport = transport;
+        this.known = known;
+        this.additions = additions;
+        calls = new OperatorCalls(transport);
+        nodes = Stream.concat(known.stream(), additions.stream()).toList();
+    }
+
+    Recovery run(boolean mayStartEmpty) throws IOException, InterruptedException {
+        Census census = new Census(new HashMap<>());
+        Optional<Roster> newest = Optional.empty();
+        Stopwatch time = Stopwatch.createStarted();
+        for (int look = 0;
+                look < LEAST_LOOKS
+                        || (mayResume(census, newest) && time.elapsed().compareTo(TIME_TO_RESUME) < 0);
+                look++) {
+            Census latest = calls.census(nodes, newest.orElse(null), Roster::seen);
+            census.answers().putAll(latest.answers());
+            newest = newestIn(census);
+            // The first look only gathers the lists. The next makes two catalogs that the nodes name meet.
+            if (look > 0 && hasConfirmedLeader(latest, newest)) {
+                return reportEarlier(newest.orElseThrow());
+            }
+            Thread.sleep(OperatorCalls.PAUSE);
+        }
+        calls.requireAnswers(census, additions);
+        return recover(census, newest, mayStartEmpty);
+    }
+
+    private Recovery recover(Census census, Optional<Roster> newest, boolean mayStartEmpty)
+            throws IOException, InterruptedException {
+        Set<Peer> answering = census.answers().keySet();
+        Map<Peer, List<CopySummary>> copies = Maps.transformValues(
+                new CatalogRequest.Read(newest.orElse(null)).sendToAll(transport, answering, READ_TIMEOUT),
+                CatalogRequest.Read.Reply::copies);
+        // A copy that was only formed may stand where a whole one was lost.
+        Map<Peer, List<CopySummary>> sources = Maps.filterValues(
+                copies,
+                held -> held.stream()
+                        .anyMatch(copy -> copy.condition() != CopySummary.Condition.UNUSABLE && !copy.wasNeverUsed()));
+        if (sources.isEmpty() && !mayStartEmpty) {
+            throw calls.failure(
+                    "no node that answers has a copy of the catalog that can be read",
+                    ". Start its members; or, if their disks are gone for good, give --start-empty, which goes on without their jobs and results");
+        }
+        Predicate<Peer> canWrite = writers(copies);
+        for (Peer node : additions) {
+            if (!canWrite.test(node)) {
+                throw new IOException(
+                        node.name() + " cannot write to its disk, or has no room for the catalog; name another node");
+            }
+        }
+        List<Peer> former = newest.map(roster -> roster.group().members()).orElse(known);
+        List<Peer> present = former.stream()
+                .flatMap(member -> whereItAnswers(member, census).stream())
+                .toList();
+        Map<String, Peer> members = new TreeMap<>();
+        Stream.concat(present.stream().filter(canWrite), additions.stream())
+                .forEach(node -> members.put(node.name(), node));
+        if (members.isEmpty()) {
+            throw calls.failure(
+                    "none of the catalog's members answers" + (present.isEmpty() ? "" : " and can write to its disk"),
+                    "; name running nodes to take their place");
+        }
+        Group group = new Group(List.copyOf(members.values()));
+        Roster list = newest.orElse(Roster.first(group))
+                .having(nodes)
+                .having(census.standings()
+                        .flatMap(each -> each.listing().members().stream())
+                        .toList())
+                .knownBy(Set.of(certificateIn(census)))
+                .recoveredOn(group, highest(copies, copy -> copy.group().serial()), System.currentTimeMillis());
+        // The checks may have taken long enough for the members to resume, or for another recovery to end.
+        if (hasConfirmedLeader(calls.census(answering), newest)) {
+            throw needless();
+        }
+        if (sources.isEmpty()) {
+            var _ = new CatalogRequest.StartEmpty(list)
+                    .call(transport, group.members().getFirst(), DISK_TIMEOUT);
+        }
+        var _ = new CatalogRequest.Look(list).sendToAll(transport, answering, Census.TIMEOUT);
+        List<String> holders = sources.keySet().stream().map(Peer::name).toList();
+        return new Recovery(
+                census.standings()
+                        .map(MemberStanding::node)
+                        .filter(node -> holders.contains(node.name()))
+                        .distinct()
+                        .sorted(Comparator.comparing(Peer::name))
+                        .toList(),
+                Optional.of(highest(copies, CopySummary::changedAtMillis))
+                        .filter(millis -> millis > 0)
+                        .map(Instant::ofEpochMilli),
+                former.stream()
+                        .filter(member -> !holders.contains(member.name()))
+                        .toList(),
+                present.stream().filter(canWrite.negate()).toList(),
+                awaitOutcome(list, answering.stream().filter(canWrite).toList(), true),
+                false);
+    }
+
+    /** Returns the list that the answers agree on. A lone list that shows nothing of this cluster may be a backup's. */
+    private Optional<Roster> newestIn(Census census) throws IOException {
+        List<Roster> lists = census.standings()
+                .flatMap(each -> Stream.ofNullable(each.roster()))
+                .toList();
+        if (lists.isEmpty()) {
+            return Optional.empty();
+        }
+        Listing file = new Listing(certificateIn(census), nodes);
+        Roster newest = lists.stream().reduce(file::choose).orElseThrow();
+        if (file.trustIn(newest) == Listing.Trust.FOREIGN && !lists.stream().allMatch(newest::owns)) {
+            throw new IOException(
+                    "nothing was changed, since the nodes hold copies of different clusters, and none shows that it is this one's. "
+                            + "Stop the nodes whose disks are another cluster's, and run this again");
+        }
+        return Optional.of(newest);
+    }
+
+    private boolean hasConfirmedLeader(Census census, Optional<Roster> newest) {
+        List<Peer> claimants = census.answers().keySet().stream()
+                .filter(node -> census.has(node, MemberStanding::leads))
+                .toList();
+        return newest.isPresent()
+                && !new CatalogRequest.Confirm()
+                        .sendToAll(transport, claimants, Census.TIMEOUT)
+                        .isEmpty();
+    }
+
+    /** Ends a recovery whose command was interrupted before the connection file showed it. */
+    private Recovery reportEarlier(Roster list) throws IOException, InterruptedException {
+        Group group = list.group();
+        if (list.recoveredUpTo() == 0
+                || !additions.stream().allMatch(group::contains)
+                || (known.size() == group.members().size() && known.stream().allMatch(group::contains))) {
+            throw needless();
+        }
+        List<Peer> absent = known.stream().filter(node -> !group.contains(node)).toList();
+        return new Recovery(List.of(), Optional.empty(), absent, List.of(), awaitOutcome(list, List.of(), false), true);
+    }
+
+    /**
+     * Tells which nodes can read and write, and have room for what they lack. A founding may need less, so if no node has
+     * that much, all that can write may try.
+     */
+    private Predicate<Peer> writers(Map<Peer, List<CopySummary>> copies) {
+        Map<Peer, Long> free = Maps.filterValues(
+                new CatalogRequest.Probe().sendToAll(transport, copies.keySet(), DISK_TIMEOUT), bytes -> bytes > 0);
+        long largest = highest(copies, CopySummary::bytes);
+        Map<Peer, Long> roomy = Maps.filterEntries(
+                free,
+                node -> node.getValue() + highest(Maps.filterKeys(copies, node.getKey()::equals), CopySummary::bytes)
+                        >= largest);
+        return node -> (roomy.isEmpty() ? free : roomy).containsKey(Group.addressOf(node));
+    }
+
+    /** Waits until every member, or else each that answers, has the catalog, and the copies of some nodes are merged. Returns the members. */
+    private List<Peer> awaitOutcome(Roster list, List<Peer> holders, boolean needsAll)
+            throws IOException, InterruptedException {
+        Set<Peer> asked = Sets.union(Set.copyOf(list.group().members()), Set.copyOf(holders));
+        for (Stopwatch time = Stopwatch.createStarted(); ; Thread.sleep(OperatorCalls.PAUSE)) {
+            Census census = calls.census(asked, list, roster -> roster.group().members());
+            RunStanding leader = census.leader()
+                    .filter(each -> each.roster() != null && !list.isNewerThan(each.roster()))
+                    .map(MemberStanding::run)
+                    .orElse(null);
+            List<Peer> members = (leader == null ? list.group() : leader.members()).members();
+            List<Peer> lagging = members.stream()
+                    .filter(member ->
+                            needsAll || leader == null || census.of(member).isPresent())
+                    .filter(member -> leader == null || !census.has(member, each -> each.hasCaughtUpIn(leader.group())))
+                    .toList();
+            boolean overdue = time.elapsed().compareTo(STANDSTILL) >= 0;
+            // A former member offers its copy once it has seen the leader and set that aside.
+            boolean offered = overdue || census.standings().noneMatch(node -> node.holdsCopy() && node.run() == null);
+            if (lagging.isEmpty() && offered && isMerged(census)) {
+                return members;
+            }
+            if (overdue) {
+                requireWork(census, lagging, leader != null);
+                time.reset().start();
+            }
+        }
+    }
+
+    private boolean isMerged(Census census) {
+        return LeftoverExchange.ask(transport, census.answers().keySet()).stream()
+                .noneMatch(leftover -> leftover.state() == Leftover.State.WAITING);
+    }
+
+    /** A large catalog may take any time to be copied, so the wait goes on while the members and their disks work. */
+    private void requireWork(Census census, List<Peer> lagging, boolean hasLeader) throws IOException {
+        Map<Peer, Long> free = new CatalogRequest.Probe().sendToAll(transport, lagging, DISK_TIMEOUT);
+        List<String> failing = lagging.stream()
+                .filter(node -> free.getOrDefault(node, 0L) == 0)
+                .map(Peer::name)
+                .toList();
+        boolean works = hasLeader
+                ? lagging.stream().allMatch(node -> census.has(node, each -> each.pledge() != 0))
+                : census.standings().anyMatch(MemberStanding::busy);
+        if (!failing.isEmpty() || !works) {
+            throw new IOException(
+                    "the recovery is not complete, since %s. No copy was given up: mend that or stop the node, and run this again"
+                            .formatted(
+                                    failing.isEmpty()
+                                            ? lagging.stream().map(Peer::name).toList()
+                                                    + " have not taken the catalog, for a cause that their logs name"
+                                            : failing + " do not answer, or cannot write"));
+        }
+    }
+
+    private static boolean mayResume(Census census, Optional<Roster> newest) {
+        return census.electable().findAny().isPresent()
+                || newest.filter(roster ->
+                                census.silent(roster.group().members()).isEmpty())
+                        .isPresent();
+    }
+
+    /** A member that has moved is taken at its new address. */
+    private static Optional<Peer> whereItAnswers(Peer member, Census census) {
+        return census.of(member)
+                .map(_ -> member)
+                .or(() -> census.standings()
+                        .map(MemberStanding::node)
+                        .filter(node -> node.name().equals(member.name())
+                                && census.of(node).isPresent())
+                        .findFirst());
+    }
+
+    /** All nodes that answer have the operator's certificate, or no link would have opened. */
+    private static String certificateIn(Census census) {
+        return census.standings().findAny().orElseThrow().listing().certificate();
+    }
+
+    private static long highest(Map<Peer, List<CopySummary>> copies, ToLongFunction<CopySummary> measure) {
+        return copies.values().stream()
+                .flatMap(List::stream)
+                .mapToLong(measure)
+                .max()
+                .orElse(0);
+    }
+
+    private static IOException needless() {
+        return new IOException(
+                "a majority of the catalog's members is alive, so it needs no recovery; replace its dead members instead");
+    }
+}

@@ -1,0 +1,140 @@
+package org.reachline.catalog;
+
+import com.google.common.base.Stopwatch;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+import org.reachline.catalog.disk.Copy;
+import org.reachline.catalog.disk.CopyLabel;
+import org.reachline.catalog.disk.DamageException;
+import org.reachline.catalog.disk.ReadFailure;
+import org.reachline.catalog.guard.Floor;
+import org.reachline.catalog.protocol.CatalogRequest;
+import org.reachline.catalog.raft.Admission;
+import org.reachline.catalog.raft.MemberTuning;
+import org.reachline.catalog.raft.Replica;
+import org.reachline.platform.transport.Transport;
+
+/** Starts and stops the runs on this node's current copy. For one thread, but any may ask. */
+final class ReplicaRunner {
+    private interface Preparation {
+        Copy copy() throws IOException;
+    }
+
+    private final Transport transport;
+    private final LocalCopyManager copies;
+    private final MemberTuning tuning;
+    private final Stopwatch sinceReadsFail = Stopwatch.createUnstarted();
+    private volatile @Nullable Replica replica;
+
+    /** Is set for as long as the current copy may change: from before a run's start until it has stopped. */
+    private volatile boolean inUse;
+
+    private volatile long changingSinceNanos;
+
+    ReplicaRunner(Transport transport, LocalCopyManager copies, MemberTuning tuning) {
+        this.transport = transport;
+        this.copies = copies;
+        this.tuning = tuning;
+    }
+
+    /** Returns the run unless it has ended. */
+    Optional<Replica> replica() {
+        return Optional.ofNullable(replica).filter(run -> run.failure().isEmpty());
+    }
+
+    /** Tells whether a run is starting, or has ended and not yet let go of the files. */
+    boolean isChanging() {
+        return inUse && replica().isEmpty();
+    }
+
+    boolean hasBeenChangingFor(Duration time) {
+        return isChanging() && System.nanoTime() - changingSinceNanos >= time.toNanos();
+    }
+
+    /** Seeds the group that a founder has started, and runs in it. */
+    void start(Seat.Order order) throws IOException {
+        CatalogRequest.Start start = order.start();
+        order.guard().admit(new Floor(start.term(), start.position()));
+        start(
+                new Admission(
+                        new CopyLabel(start.group(), start.roster()),
+                        start.roster().group(),
+                        order.guard()),
+                () -> copies.seed(
+                        start,
+                        new Loan(transport, start.holder(), start.source().digest())));
+    }
+
+    /** Runs under a confirmed leader. A copy that is of another group or damaged is set aside, and the leader sends one. */
+    void rejoin(Admission admission) throws IOException {
+        boolean resumes = copies.currentOf(admission.group()).isPresent();
+        try {
+            start(admission, () -> {
+                if (!resumes) {
+                    return copies.create(admission.label(), _ -> {});
+                }
+                Copy copy = copies.currentOf(admission.group()).orElseThrow().copy();
+                copy.writeLabel(admission.label());
+                return copy;
+            });
+        } catch (DamageException | ReadFailure e) {
+            if (!sinceReadsFail.isRunning()) {
+                sinceReadsFail.start();
+            }
+            if (e instanceof ReadFailure && sinceReadsFail.elapsed().compareTo(tuning.checkEvery()) < 0) {
+                throw e;
+            }
+            copies.setAside(String.valueOf(e.getMessage()));
+        }
+    }
+
+    /** Stops a run that has ended, and returns why it has, unless it was only closed. Is to be called in each step. */
+    Optional<String> stopIfEnded() {
+        changingSinceNanos = System.nanoTime();
+        Replica run = replica;
+        if (run == null || run.failure().isEmpty()) {
+            return Optional.empty();
+        }
+        Optional<String> fault = run.failure().filter(cause -> !cause.equals(Replica.CLOSED));
+        stop();
+        return fault;
+    }
+
+    void stop() {
+        Replica run = replica;
+        replica = null;
+        if (run != null) {
+            run.close();
+            copies.doubtCurrent();
+            inUse = false;
+        }
+    }
+
+    private void start(Admission admission, Preparation preparation) throws IOException {
+        stop();
+        inUse = true;
+        try {
+            Copy copy = preparation.copy();
+            if (!admission.guard().isClosed()) {
+                replica = run(copy, admission);
+                sinceReadsFail.reset();
+            }
+        } finally {
+            if (replica == null) {
+                admission.guard().close();
+                inUse = false;
+            }
+        }
+    }
+
+    private Replica run(Copy copy, Admission admission) throws IOException {
+        copies.doubtCurrent();
+        try {
+            return new Replica(transport, copy, admission, tuning);
+        } finally {
+            copies.doubtCurrent();
+        }
+    }
+}

@@ -35,11 +35,23 @@ public final class CheckingEngine implements Engine, AutoCloseable {
     private final NodeExplorer explorer;
     private final DiskWatch disk;
 
-    // The leader limits the jobs of a node, and with them these queues.
-    private final DriverThreads drivers;
-    private final ExecutorService lookups = ThreadPools.queueing("lookup-", LOOKUP_THREADS);
+    // Small models have threads of their own, since reading a night's large ones can take a node a minute.
+    private final JobThreads forSmallModels;
+    private final JobThreads forLargeModels;
 
     private volatile List<Peer> storeNodes = List.of();
+
+    /** The leader limits the jobs of a node, and with them these queues. */
+    private record JobThreads(DriverThreads drivers, ExecutorService lookups) {
+        JobThreads(int threads) {
+            this(new DriverThreads(threads), ThreadPools.queueing("lookup-", LOOKUP_THREADS));
+        }
+
+        void abandon() {
+            drivers.abandon();
+            lookups.shutdownNow();
+        }
+    }
 
     public CheckingEngine(Transport transport, Path folder, int threads, long memoryBytes) {
         memory = MemoryPool.ofProcess(memoryBytes);
@@ -49,7 +61,8 @@ public final class CheckingEngine implements Engine, AutoCloseable {
         explorer = new NodeExplorer(
                 transport, folder.resolve("checkpoints"), memory, new TaskSpaces(), new PartStore(store));
         disk = new DiskWatch(folder, explorer::storedRuns, Ticker.systemTicker());
-        drivers = new DriverThreads(threads);
+        forSmallModels = new JobThreads(threads);
+        forLargeModels = new JobThreads(threads);
     }
 
     public GraphSource graphs() {
@@ -58,8 +71,9 @@ public final class CheckingEngine implements Engine, AutoCloseable {
 
     @Override
     public Driver drive(JobSpec spec, Duration age, Duration spent, TaskRequests requests) {
-        ClusterRunner runner = new ClusterRunner(spec.id(), requests, planner, lookups);
-        return new ClusterJob(spec, spent, runner, drivers).start(age);
+        JobThreads threads = spec.sources().areSmall() ? forSmallModels : forLargeModels;
+        ClusterRunner runner = new ClusterRunner(spec.id(), requests, planner, threads.lookups());
+        return new ClusterJob(spec, spent, runner, threads.drivers()).start(age);
     }
 
     @Override
@@ -100,8 +114,8 @@ public final class CheckingEngine implements Engine, AutoCloseable {
 
     @Override
     public void close() {
-        drivers.abandon();
-        lookups.shutdownNow();
+        forSmallModels.abandon();
+        forLargeModels.abandon();
         disk.close();
         explorer.close();
         planner.close();

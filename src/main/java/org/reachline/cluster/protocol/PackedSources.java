@@ -30,6 +30,8 @@ public record PackedSources(String fingerprint, List<SourcePart> parts) {
     /** The most that the parts may hold when they are unpacked. */
     private static final int MAX_PLAIN_BYTES = 32 << 20;
 
+    private static final int SMALL_PLAIN_BYTES = 64 << 10;
+
     private static final int MAX_PARTS = 2 * (1 + Chunks.MOST_CHUNKS);
     private static final int LONGEST_FINGERPRINT = 64;
 
@@ -148,6 +150,11 @@ public record PackedSources(String fingerprint, List<SourcePart> parts) {
     /** Returns the bytes that it carries. */
     public int size() {
         return parts.stream().mapToInt(SourcePart::size).sum();
+    }
+
+    /** Whether so little text takes only a moment to read, as a rule. Needs every part. */
+    public boolean areSmall() {
+        return plainBytes() <= SMALL_PLAIN_BYTES;
     }
 
     private long plainBytes() {

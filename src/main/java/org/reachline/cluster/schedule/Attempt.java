@@ -27,6 +27,9 @@ final class Attempt {
     /** Whether it {@link #lacksMemoryToOthers} at any time in which it could go to disk. */
     boolean crowded;
 
+    /** Whether it is in the {@link ExpressLane}, and so holds no core. */
+    boolean guest;
+
     private final WorkerHost coordinator;
 
     /** All the nodes that it has had, and that are not lost. Those that it has left may still hold its states. */
@@ -41,7 +44,7 @@ final class Attempt {
      * The nodes of a search.
      *
      * @param holders those that hold memory: the first, and others unless they have said that they are empty
-     * @param shared whether another attempt is on one of them
+     * @param shared whether another attempt, and not just a guest, is on one of them
      */
     record Occupancy(List<WorkerHost> hosts, List<WorkerHost> holders, boolean shared) {}
 
@@ -90,7 +93,7 @@ final class Attempt {
                         hosts.stream()
                                 .filter(host -> host.equals(coordinator) || host.vitals.usedMemoryBytes() > 0)
                                 .toList(),
-                        hosts.stream().anyMatch(host -> host.attempts.size() > 1)));
+                        hosts.stream().anyMatch(host -> host.attempts.size() - host.guests() > (guest ? 0 : 1))));
     }
 
     /** Whether another attempt holds a good part of the memory of one of its nodes. */
@@ -117,7 +120,9 @@ final class Attempt {
         run.memory.regroup(nowMillis);
         seats.forEach(seat -> seat.host().attempts.put(this, seat.threads()));
         holdCores(1);
-        run.history.hold(cores, nowMillis);
+        if (!guest) {
+            run.history.hold(cores, nowMillis);
+        }
     }
 
     /** Tells its coordinator of the loss of a node that is not in its group, if it ever was. */
@@ -135,9 +140,16 @@ final class Attempt {
         coordinator().send(new LeaderOrder.Suspend(number));
     }
 
+    /** Makes a guest an ordinary attempt. */
+    void takeCore(long nowMillis) {
+        guest = false;
+        holdCores(1);
+        run.history.hold(cores, nowMillis);
+    }
+
     private void holdCores(int sign) {
         for (AttemptSeat seat : seats) {
-            seat.host().heldCores += sign * seat.threads();
+            seat.host().heldCores += guest ? 0 : sign * seat.threads();
         }
     }
 }

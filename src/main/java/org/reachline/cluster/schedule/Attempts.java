@@ -70,8 +70,16 @@ final class Attempts {
     }
 
     void start(Run run, List<AttemptSeat> seats, List<WorkerHost> usable) {
+        start(run, seats, usable, false);
+    }
+
+    void startAsGuest(Run run, WorkerHost host, List<WorkerHost> usable) {
+        start(run, List.of(new AttemptSeat(host, 1)), usable, true);
+    }
+
+    private void start(Run run, List<AttemptSeat> seats, List<WorkerHost> usable, boolean guest) {
         lastNumber = Math.max(lastNumber, numbering.first()) + 1;
-        Attempt attempt = seat(run, lastNumber, run.payer(), seats);
+        Attempt attempt = seat(run, lastNumber, run.payer(), seats, guest);
         // A run keeps its spares, so that its next attempt need not copy its checkpoint again.
         List<Peer> spares = fleet.spares(seats, usable, run.name().hashCode() + run.retries.turn());
         attempt.narrowed = run.suspicion.narrowed(environment.nowMillis())
@@ -111,7 +119,7 @@ final class Attempts {
     /** Takes in each attempt's latest progress, and ends those that have missed a deadline. */
     void review() {
         long nowMillis = environment.nowMillis();
-        for (Attempt attempt : List.copyOf(all())) {
+        for (Attempt attempt : all().stream().filter(one -> !one.guest).toList()) {
             Progress weighed = attempt.run.memory.weigh(attempt.progress, attempt.seats(), nowMillis);
             attempt.run.history.observe(weighed, nowMillis);
             attempt.crowded |= attempt.run.retries.maySpill() && attempt.lacksMemoryToOthers();
@@ -136,7 +144,7 @@ final class Attempts {
         if (taken || seats.size() < spec.members().size() || checkpoints.superseded(name, spec.number())) {
             return false;
         }
-        seat(runs.await(payer, spec.task(), environment.nowMillis()), spec.number(), payer, seats);
+        seat(runs.await(payer, spec.task(), environment.nowMillis()), spec.number(), payer, seats, false);
         return true;
     }
 
@@ -299,7 +307,7 @@ final class Attempts {
         LOG.warn("{} failed: {}", ActivityLog.nameOf(attempt), cause);
         meters.counter("reachline.attempts.failed", "cause", kind.label()).increment();
         if (attempt.run.retries.fail(kind, attempt.cores(), fleet.quietMillis(), environment.nowMillis())) {
-            if (!attempt.suspended()) {
+            if (!attempt.suspended() && !attempt.guest) {
                 attempt.run.history.interrupt();
             }
             stop(attempt, "stopped");
@@ -313,8 +321,9 @@ final class Attempts {
         runs.finish(attempt.run, attempt.payer, ending);
     }
 
-    private Attempt seat(Run run, long number, ScheduledJob payer, List<AttemptSeat> seats) {
+    private Attempt seat(Run run, long number, ScheduledJob payer, List<AttemptSeat> seats, boolean guest) {
         Attempt attempt = new Attempt(run, number, payer, seats.getFirst().host(), environment.nowMillis());
+        attempt.guest = guest;
         attempt.moveTo(seats, environment.nowMillis());
         run.attempt = attempt;
         byNumber.put(number, attempt);

@@ -134,6 +134,9 @@ final class CoreSharing {
             if (!seats.isEmpty()) {
                 attempts.start(run, seats, usable);
             }
+        } else if (attempt.guest) {
+            attempt.takeCore(nowMillis);
+            attempts.resize(attempt, Placement.grown(run, attempt.seats(), change.cores(), allowed));
         } else if (change.cores() == 0) {
             attempts.suspend(attempt);
         } else if (change.cores() < attempt.cores()) {

@@ -14,6 +14,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.reachline.check.Status;
 import org.reachline.cluster.jobs.JobLedger;
@@ -26,12 +27,19 @@ import org.reachline.model.task.CheckOptions;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** The unfinished jobs, and which worker drives each. Those that lost their drivers go first, and then the owner with the fewest jobs under way. */
+/** The unfinished jobs, and which worker drives each. Those that are past their time limits go first, then
+ * the only jobs of their owners, then those that lost their drivers, and then the owner with the fewest jobs under way. */
 final class Drivers {
     private static final Logger LOG = LoggerFactory.getLogger(Drivers.class);
 
     /** A driver mostly waits, but holds its parsed model. An owner's only job may go over this limit, up to twice. */
     private static final int JOBS_PER_CORE = 16;
+
+    /** A small model takes little memory, so an express job with one finds a seat until a node has this many times its limit. */
+    private static final int EXPRESS_OVERBOOKING = 4;
+
+    /** A job that a new leader finds after this long is not short, or has waited so long that seconds do not matter. */
+    private static final long OLDEST_EXPRESS_MILLIS = 15_000;
 
     /**
      * Jobs go to this many nodes while those have room: each new driver must compile the code and link to the store.
@@ -85,6 +93,10 @@ final class Drivers {
         return jobs.values();
     }
 
+    Collection<JobOwner> owners() {
+        return owners.values();
+    }
+
     int undriven() {
         return undriven;
     }
@@ -104,6 +116,9 @@ final class Drivers {
         jobs.put(job.id(), job);
         owner.jobs++;
         owner.undriven.addLast(job);
+        if (ledger.ageMillis(entry.job()) < OLDEST_EXPRESS_MILLIS) {
+            owner.untried.add(job);
+        }
         undriven++;
         return job;
     }
@@ -117,6 +132,7 @@ final class Drivers {
         }
         jobs.remove(job.id());
         failures.remove(job);
+        job.owner.untried.remove(job);
         if (--job.owner.jobs == 0) {
             owners.remove(job.entry.job().owner());
         }
@@ -128,15 +144,25 @@ final class Drivers {
                 .ifPresentOrElse(job -> assign(job, host), () -> host.send(new LeaderOrder.DropJob(id)));
     }
 
-    void dispatch(Supplier<List<WorkerHost>> candidates) {
+    /** Gives drivers to the jobs that need one and are {@code free} to have one. */
+    void dispatch(Supplier<List<WorkerHost>> candidates, Predicate<ScheduledJob> free) {
         reservedUntilMillis.values().removeIf(untilMillis -> untilMillis <= environment.nowMillis());
         if (undriven == 0) {
             return;
         }
         List<WorkerHost> usable = new ArrayList<>(candidates.get());
         reservedUntilMillis.keySet().forEach(usable::remove);
+        seatInTurn(usable, free);
+        seatExpressJobs(usable, free);
+    }
+
+    private void seatInTurn(List<WorkerHost> usable, Predicate<ScheduledJob> free) {
         Set<ScheduledJob> passedOver = new HashSet<>();
-        for (ScheduledJob job; !usable.isEmpty() && (job = next(passedOver).orElse(null)) != null; ) {
+        for (ScheduledJob job;
+                !usable.isEmpty()
+                        && (job = next(free.and(one -> !passedOver.contains(one)))
+                                        .orElse(null))
+                                != null; ) {
             List<WorkerHost> allowed = job.suspicion.mayStartOn(usable, 1, 0, fleet, environment.nowMillis());
             WorkerHost host = allowed.isEmpty() ? null : seatFor(job, allowed).orElse(null);
             if (host == null && allowed.size() == usable.size()) {
@@ -153,10 +179,41 @@ final class Drivers {
                 reservedUntilMillis.put(host, environment.nowMillis() + RETRY_ALONE_MILLIS);
                 usable.remove(host);
             }
-            assign(job, host);
-            JobRecord record = job.entry.job();
-            host.send(new LeaderOrder.Drive(ledger.spec(record), ledger.ageMillis(record), spentMillis(job)));
+            drive(job, host);
         }
+    }
+
+    /** Gives extra seats to the express jobs with small models that have found none, newest first. */
+    private void seatExpressJobs(List<WorkerHost> usable, Predicate<ScheduledJob> free) {
+        List<ScheduledJob> express = owners.values().stream()
+                .flatMap(owner -> owner.expressJob().stream())
+                .filter(job -> !underWay(job) && !failures.containsKey(job) && free.test(job) && isSmall(job))
+                .sorted(Comparator.comparingLong(ScheduledJob::sequence).reversed())
+                .toList();
+        for (ScheduledJob job : express) {
+            List<WorkerHost> allowed = job.suspicion.mayStartOn(usable, 1, 0, fleet, environment.nowMillis());
+            Optional.of(allowed)
+                    .filter(hosts -> !hosts.isEmpty())
+                    .map(Drivers::leastBusy)
+                    .filter(host -> host.driven.size() < EXPRESS_OVERBOOKING * mostJobs(host))
+                    .ifPresent(host -> {
+                        host.onExtraSeats.add(job);
+                        drive(job, host);
+                    });
+        }
+    }
+
+    private boolean isSmall(ScheduledJob job) {
+        if (job.small == null) {
+            job.small = ledger.spec(job.entry.job()).sources().areSmall();
+        }
+        return job.small;
+    }
+
+    private void drive(ScheduledJob job, WorkerHost host) {
+        assign(job, host);
+        JobRecord record = job.entry.job();
+        host.send(new LeaderOrder.Drive(ledger.spec(record), ledger.ageMillis(record), spentMillis(job)));
     }
 
     /** Notes that a job's model has been read. Its time limit counts from the first time, whatever becomes of its drivers. */
@@ -270,17 +327,19 @@ final class Drivers {
         return limitMillis == 0 ? Long.MAX_VALUE : limitMillis - spentMillis(job);
     }
 
-    private Optional<ScheduledJob> next(Set<ScheduledJob> passedOver) {
+    private Optional<ScheduledJob> next(Predicate<ScheduledJob> eligible) {
         return owners.values().stream()
-                .flatMap(owner -> owner.undriven.stream().filter(job -> !passedOver.contains(job)).findFirst().stream())
-                .min(IN_TURN);
+                .flatMap(owner -> owner.undriven.stream().filter(eligible).findFirst().stream())
+                .min(Comparator.<ScheduledJob, Boolean>comparing(job -> millisToTimeLimit(job) > 0)
+                        .thenComparing(job -> job.drives > 0 || job.owner.jobs > 1)
+                        .thenComparing(IN_TURN));
     }
 
     /** Returns the one of these nodes that is to drive a job. If all are full, a job that only waits may make room. */
     private Optional<WorkerHost> seatFor(ScheduledJob job, List<WorkerHost> hosts) {
         DriverFailures failed = failures.get(job);
         WorkerHost best = failed == null ? leastBusy(hosts) : Collections.min(hosts, failed.bestFirst());
-        if (best.driven.size() < (job.owner.startedJobs() == 0 ? 2 : 1) * mostJobs(best)) {
+        if (best.driven.size() - best.onExtraSeats.size() < (job.owner.startedJobs() == 0 ? 2 : 1) * mostJobs(best)) {
             return Optional.of(best);
         }
         return parking.yielder(job, hosts, environment.nowMillis()).map(yielder -> {
@@ -310,6 +369,7 @@ final class Drivers {
         job.owner.drivenJobs--;
         job.driver = null;
         host.driven.remove(job);
+        host.onExtraSeats.remove(job);
         requeue(job);
     }
 

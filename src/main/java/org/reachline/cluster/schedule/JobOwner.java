@@ -2,13 +2,29 @@ package org.reachline.cluster.schedule;
 
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.LinkedHashSet;
+import java.util.Optional;
+import java.util.SequencedSet;
 
 /** A user with unfinished jobs. */
 final class JobOwner {
     final Deque<ScheduledJob> undriven = new ArrayDeque<>();
+    /** Its jobs that may yet prove short, oldest first. */
+    final SequencedSet<ScheduledJob> untried = new LinkedHashSet<>();
+
     int jobs;
     int drivenJobs;
     int parkedJobs;
+
+    /** Returns the one of its jobs that may pass all others, for a driver and in the {@link ExpressLane}. */
+    Optional<ScheduledJob> expressJob() {
+        return untried.isEmpty() ? Optional.empty() : Optional.of(untried.getFirst());
+    }
+
+    /** Notes that its express job is long. The jobs that it has now are taken to be alike; later ones get their own chance. */
+    void closeExpressLane() {
+        untried.clear();
+    }
 
     /** Returns how many of its jobs are under way. */
     int startedJobs() {

@@ -55,6 +55,9 @@ final class Run {
     /** Whether it has lacked memory although it could go to disk. Only larger nodes can help it then, steady or not. */
     boolean diskFailedIt;
 
+    /** Whether it has outstayed a trial in the {@link ExpressLane}. */
+    boolean failedTrial;
+
     private @Nullable Sightings sightings;
 
     record Broken(List<WorkerHost> hosts, long ageMillis, long atMillis) {}

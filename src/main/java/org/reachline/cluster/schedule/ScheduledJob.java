@@ -26,6 +26,13 @@ final class ScheduledJob {
     @Nullable
     WorkerHost driver;
 
+    /** Whether its files are small. Null until that matters, since it takes reading them. */
+    @Nullable
+    Boolean small;
+
+    /** Whether it was submitted in this lead, so that no node can have it from an earlier one. */
+    boolean ofThisLead;
+
     /** How many drivers it has been given in this lead. */
     int drives;
 

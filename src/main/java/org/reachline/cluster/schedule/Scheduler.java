@@ -32,6 +32,7 @@ public final class Scheduler {
     private final Runs runs;
     private final Attempts attempts;
     private final CoreSharing sharing;
+    private final ExpressLane express;
     private final Takeover takeover;
     private final Orphans orphans = new Orphans();
 
@@ -45,6 +46,7 @@ public final class Scheduler {
         runs = new Runs(lead.checkpoints(), lead.notes(), replies);
         attempts = new Attempts(lead, fleet, runs, log);
         sharing = new CoreSharing(fleet, runs, attempts);
+        express = new ExpressLane(fleet, attempts);
         takeover = new Takeover(now());
         lead.jobs()
                 .newest()
@@ -75,7 +77,7 @@ public final class Scheduler {
         boolean fresh =
                 !entry.ended().isDone() && drivers.find(entry.job().id()).isEmpty();
         if (fresh) {
-            add(entry);
+            add(entry).ofThisLead = true;
         }
         return fresh;
     }
@@ -113,13 +115,14 @@ public final class Scheduler {
         reports.forEach(report -> handle(host, report));
     }
 
-    /** Starts all that can start, and moves cores between the tasks. */
+    /** Starts all that can start, and moves cores between the tasks. In a takeover, only new jobs start, in the express lane. */
     public void dispatch() {
+        List<WorkerHost> usable = fleet.usable(now());
+        drivers.dispatch(() -> fleet.offCatalog(usable), job -> !takingOver || job.ofThisLead);
         if (!takingOver) {
-            List<WorkerHost> usable = fleet.usable(now());
-            drivers.dispatch(() -> fleet.offCatalog(usable));
             sharing.share(usable, now());
         }
+        express.admit(drivers.owners(), run -> !takingOver || isOfThisLead(run), usable, now());
     }
 
     /** Takes in the progress of the attempts, and the passing of time. */
@@ -141,6 +144,7 @@ public final class Scheduler {
             drivers.all().forEach(job -> job.leftovers(now()).forEach(run -> withdraw(job, run)));
         }
         attempts.review();
+        express.review(now());
         log.review(attempts.all(), waitingRuns(), fleet.usable(now()), now());
     }
 
@@ -176,6 +180,11 @@ public final class Scheduler {
                 attempts.all().size());
     }
 
+    /** Whether nothing suggests that an earlier leader has started an attempt at a run. */
+    private boolean isOfThisLead(Run run) {
+        return run.waiters.stream().allMatch(job -> job.ofThisLead) && !takeover.holds(run.name());
+    }
+
     private NodeLoss lossOf(WorkerHost host) {
         boolean oneJob = Sets.union(host.driven, attempts.payersOn(host)).size() == 1;
         return new NodeLoss(host.peer().name(), fleet.originOf(host), host.causeOfLoss(), oneJob, now());
@@ -191,9 +200,10 @@ public final class Scheduler {
         return runs.all().size() - attempts.all().size();
     }
 
-    private void add(LedgerEntry entry) {
+    private ScheduledJob add(LedgerEntry entry) {
         ScheduledJob job = drivers.add(entry);
         var _ = entry.ended().thenRun(() -> remove(job));
+        return job;
     }
 
     private void remove(ScheduledJob job) {
@@ -215,6 +225,8 @@ public final class Scheduler {
                 drivers.find(ofJob.job())
                         .filter(job -> host.equals(job.driver))
                         .ifPresent(job -> handleJob(job, ofJob));
+            case Report.AttemptEnded ended
+            when attempts.current(ended.run(), ended.attempt()).isPresent() -> handleAttempt(host, ended);
             case Report.OfAttempt ofAttempt when takingOver -> takeover.hold(host, ofAttempt);
             case Report.OfAttempt ofAttempt -> handleAttempt(host, ofAttempt);
             case Report.Holding(List<String> held) -> {

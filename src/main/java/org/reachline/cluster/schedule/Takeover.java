@@ -41,6 +41,13 @@ final class Takeover {
         held.add(new Held(host, report));
     }
 
+    /** Tells whether a worker has said that it has an attempt at a run. */
+    boolean holds(String run) {
+        return held.stream()
+                .anyMatch(one -> one.report() instanceof Report.Running(AttemptSpec attempt)
+                        && attempt.task().run().equals(run));
+    }
+
     void lose(WorkerHost host) {
         held.removeIf(report -> report.host().equals(host));
     }

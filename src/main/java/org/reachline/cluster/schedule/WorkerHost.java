@@ -26,6 +26,9 @@ final class WorkerHost {
     final Map<Attempt, Integer> attempts = new LinkedHashMap<>();
 
     final Set<ScheduledJob> driven = new LinkedHashSet<>();
+    /** Those of them that are here as express jobs beyond the usual limit, and so take no seat from others. */
+    final Set<ScheduledJob> onExtraSeats = new LinkedHashSet<>();
+
     Vitals vitals = new Vitals(0, Long.MAX_VALUE, false, Map.of());
     long heardMillis;
 
@@ -65,6 +68,10 @@ final class WorkerHost {
             largest = Math.max(largest, attempt.cores());
         }
         return largest;
+    }
+
+    int guests() {
+        return (int) attempts.keySet().stream().filter(attempt -> attempt.guest).count();
     }
 
     boolean hasSpreadRuns() {
@@ -136,7 +143,7 @@ final class WorkerHost {
                 peer(),
                 hello.release(),
                 cores(),
-                heldCores,
+                heldCores + guests(),
                 memoryBytes(),
                 vitals.usedMemoryBytes(),
                 Math.max(0, vitals.freeDiskBytes()));

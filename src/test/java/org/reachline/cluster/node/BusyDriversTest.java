@@ -31,7 +31,7 @@ class BusyDriversTest {
         SimulatedClient parked = cluster.submit("bob", limited, List.of(SimulatedTask.search(0, 100, 1)));
         cluster.time.pass(7_000);
         cluster.readingMillis = 30_000;
-        IntStream.range(0, 40).forEach(id -> cluster.submit("owner-" + id, CheckOptions.DEFAULT, List.of()));
+        IntStream.range(0, 80).forEach(id -> cluster.submit("owner-" + id, CheckOptions.DEFAULT, List.of()));
 
         assertThat(cluster.time.runUntil(parked::done, 120_000)).isTrue();
         return parked;

@@ -238,6 +238,25 @@ class SchedulingTest {
     }
 
     @Test
+    void aShortJobPassesCompositionsOfManyOwnersAndEachOwnerLosesOneTrialAtMost() {
+        Simulation cluster = Simulation.settled(5);
+        int owners = 100;
+        for (int job = 0; job < 3 * owners; job++) {
+            cluster.submit("owner-" + job % owners, NO_REUSE, List.of(SimulatedTask.composition(job, 1_000)));
+        }
+        for (int probe = 0; probe < 60; probe++) {
+            cluster.time.pass(5_000);
+            SimulatedClient quick = cluster.submit("guest", NO_REUSE, tasks(1_000, 3, 1e3));
+            assertThat(cluster.time.runUntil(quick::done, 3_000))
+                    .as("probe %d is answered", probe)
+                    .isTrue();
+        }
+        assertThat(cluster.attempts)
+                .filteredOn(attempt -> attempt.task.composeMillis() > 0 && !attempt.running())
+                .hasSizeLessThanOrEqualTo(owners);
+    }
+
+    @Test
     void oneOwnersHundredJobsDoNotHoldUpAnothersOne() {
         Simulation cluster = Simulation.settled(4);
         IntStream.range(0, 100).forEach(_ -> cluster.submit("ann", NO_REUSE, tasks(0, 4, 3e6)));

@@ -18,7 +18,6 @@ import org.reachline.model.task.CheckOptions;
 import org.reachline.model.task.Estimate;
 import org.reachline.platform.failure.NoVerdictException;
 import org.reachline.platform.store.Cbor;
-import org.reachline.testing.KnownIssue;
 
 /** Every task and every owner gets a turn, whatever the others have queued. */
 class StarvationTest {
@@ -41,7 +40,14 @@ class StarvationTest {
                 .getLast()
                 .ending()
                 .complete(new TaskEnding.NoVerdict(NoVerdictException.Reason.OUT_OF_MEMORY, "out of memory"));
-        cluster.time.pass(25_000);
+        for (int step = 0; step < 250; step++) {
+            cluster.time.pass(100);
+            // A task that has failed on a shared node is first tried on one of its own.
+            attemptsAt(cluster, 100).stream()
+                    .filter(attempt ->
+                            attempt.running() && attempt.spec.members().size() == 1)
+                    .forEach(SimulatedAttempt::runOutOfMemory);
+        }
 
         assertThat(large.done()).isFalse();
         assertThat(attemptsAt(cluster, 100).getLast().spec.members()).hasSize(2);
@@ -202,9 +208,6 @@ class StarvationTest {
     }
 
     @Test
-    @KnownIssue(
-            because = "a job whose answers are in no store keeps its seat while the leader could not keep them",
-            failsWith = "the new owner is served")
     void largeAnswersKeepNoNewOwnerOutAmongJobsWithoutReuseEither() {
         assertThat(aNewOwnerIsServedBesideLargeAnswers(options(0)))
                 .as("the new owner is served")

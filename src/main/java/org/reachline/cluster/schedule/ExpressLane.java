@@ -1,0 +1,111 @@
+package org.reachline.cluster.schedule;
+
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.Predicate;
+
+/**
+ * Runs the tasks of short jobs at once, however busy the cores are. Nothing tells beforehand that a job is short, so each is
+ * taken to be until one of its owner's jobs shows otherwise; see {@link JobOwner#expressJob}.
+ *
+ * <p>A task in the lane is a <em>guest</em>: it shares a core and holds none, and to the allocator it still waits. It goes on if
+ * its turn comes during its trial. If it outstays that, it is stopped, and keeps its place in the queue. An owner has one guest at a time, and one failed trial
+ * closes the lane to all jobs that the owner has then. So a backlog loses at most one trial for each owner.
+ */
+final class ExpressLane {
+    /** Longer than a second, since a node's first task of a kind also loads and compiles code. */
+    private static final long TRIAL_WORK_MILLIS = 1_500;
+
+    /** Ends the trial of a task that gets too little of its core to show what it is. */
+    private static final long LONGEST_TRIAL_MILLIS = 8_000;
+
+    /** A job lets the guests of newer jobs have this part of the cores, and then waits. */
+    private static final int CORES_PER_GUEST = 4;
+
+    private final Fleet fleet;
+    private final Attempts attempts;
+
+    ExpressLane(Fleet fleet, Attempts attempts) {
+        this.fleet = fleet;
+        this.attempts = attempts;
+    }
+
+    /**
+     * Starts waiting tasks as guests. The newest job goes first, since an older one that is still here is likelier to be
+     * part of a backlog.
+     */
+    void admit(Collection<JobOwner> owners, Predicate<Run> mayStart, List<WorkerHost> usable, long nowMillis) {
+        List<ScheduledJob> jobs = owners.stream()
+                .flatMap(owner -> owner.expressJob().stream())
+                .sorted(Comparator.comparingLong(ScheduledJob::sequence).reversed())
+                .toList();
+        int cores = WorkerHost.coresOf(usable);
+        int room = cores + 1 - guests().size();
+        int ahead = 0;
+        for (ScheduledJob job : jobs) {
+            if (job.awaited.stream().anyMatch(run -> run.confirmed && isLong(run))) {
+                job.owner.closeExpressLane();
+            } else if (job.awaited.stream().anyMatch(run -> run.attempt != null && run.attempt.guest)) {
+                ahead++;
+            } else if (room > 0
+                    && ahead < Math.ceilDiv(cores, CORES_PER_GUEST)
+                    && startOne(job, mayStart, usable, nowMillis)) {
+                ahead++;
+                room--;
+            }
+        }
+    }
+
+    /** Ends the trials that are over. */
+    void review(long nowMillis) {
+        for (Attempt guest : guests()) {
+            if (guest.progress.cpuMillis() > TRIAL_WORK_MILLIS
+                    || nowMillis - guest.startedMillis > LONGEST_TRIAL_MILLIS) {
+                guest.run.failedTrial = true;
+                attempts.stop(guest, "stopped after its trial");
+            }
+        }
+    }
+
+    private boolean startOne(ScheduledJob job, Predicate<Run> mayStart, List<WorkerHost> usable, long nowMillis) {
+        for (Run run : job.awaited) {
+            if (run.confirmed && run.attempt == null && fitsOneCore(run, nowMillis) && mayStart.test(run)) {
+                List<WorkerHost> allowed = run.allowedAmong(usable, fleet, nowMillis);
+                if (!allowed.isEmpty()) {
+                    attempts.startAsGuest(run, quietest(allowed), usable);
+                    return true;
+                }
+            }
+        }
+        return false;
+    }
+
+    private static WorkerHost quietest(List<WorkerHost> hosts) {
+        return Collections.min(
+                hosts,
+                Comparator.comparing(WorkerHost::mostlyFull)
+                        .thenComparingDouble(host -> (double) (host.heldCores + host.guests()) / host.cores())
+                        .thenComparing(host -> host.catalogMember));
+    }
+
+    private List<Attempt> guests() {
+        List<Attempt> guests = new ArrayList<>(attempts.all());
+        guests.removeIf(attempt -> !attempt.guest || attempt.suspended());
+        return guests;
+    }
+
+    private static boolean fitsOneCore(Run run, long nowMillis) {
+        return run.spread() == 0 && run.retries.coresForMemory() == 0 && !run.retries.pausing(nowMillis);
+    }
+
+    private static boolean isLong(Run run) {
+        return run.failedTrial
+                || Math.max(
+                                run.spec.estimate().cpuMillis(),
+                                run.history.progress().cpuMillis())
+                        > TRIAL_WORK_MILLIS;
+    }
+}

@@ -1,0 +1,103 @@
+package org.reachline.cli;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.reachline.check.Result;
+import org.reachline.cluster.ClusterFile;
+import org.reachline.cluster.Submission;
+import org.reachline.cluster.protocol.JobSpec;
+import org.reachline.cluster.web.ClusterClient;
+import org.reachline.model.language.Sources;
+import org.reachline.model.task.CheckOptions;
+import org.reachline.testing.ReservedPorts;
+
+/** Node processes under the loads and faults of every day. */
+@Timeout(900)
+class ImperfectClusterTest {
+    private static final int NODES = 4;
+    private static final long HOUR_MILLIS = 3_600_000;
+
+    @TempDir
+    Path folder;
+
+    private ClusterClient client;
+
+    @BeforeEach
+    void start() throws Exception {
+        Run.clusterUp(folder, NODES, ReservedPorts.take(2 * NODES)).expect(0);
+        client = new ClusterClient(ClusterFile.read(folder.resolve("cluster/cluster.json")));
+    }
+
+    @AfterEach
+    void stop() throws Exception {
+        client.close();
+        Run.reachline(folder, "cluster", "down", "--data", "cluster").expect(0);
+    }
+
+    /** The backlog has more owners than the nodes have seats, and none of it can end or be suspended. */
+    @Test
+    void aShortJobPassesABacklogAlsoAfterTheLeaderIsKilled() throws Exception {
+        List<String> backlog = IntStream.range(0, 140)
+                .mapToObj(owner -> submit("owner-" + owner, endless(owner), CheckOptions.Method.COMPOSE))
+                .toList();
+        while (client.status().backlog().queuedTasks() < 100) {
+            Thread.sleep(200);
+        }
+        assertThat(await(submit("guest", counter(2), CheckOptions.Method.AUTO)).states())
+                .isEqualTo(3);
+
+        process(client.status().leader()).destroyForcibly();
+        assertThat(await(submit("guest", counter(3), CheckOptions.Method.AUTO)).states())
+                .isEqualTo(4);
+        assertThat(backlog).allMatch(job -> client.result(job, Duration.ZERO) instanceof Result.Pending);
+    }
+
+    private static String counter(int steps) {
+        return "module M { place todo = %d, made  transition make : todo -> made } configuration C { instance m : M }"
+                .formatted(steps);
+    }
+
+    private static String endless(int variant) {
+        return """
+                module M { place a = 1, b  transition t : a[%d, %d] -> b  transition u : b[1, 2] -> a }
+                module N { place a = 1, b  transition t : a[30011, 30011] -> b  transition u : b[7, 7] -> a }
+                module O { place a = 1, b  transition t : a[29989, 29989] -> b  transition u : b[4, 4] -> a }
+                configuration C { instance m : M  instance n : N  instance o : O }
+                """.formatted(20_000 + variant, 20_000 + variant);
+    }
+
+    private String submit(String owner, String model, CheckOptions.Method method) {
+        CheckOptions options = new CheckOptions(true, method, 0, Long.MAX_VALUE, false, HOUR_MILLIS);
+        Sources sources = new Sources("m.tnces", Map.of("m.tnces", model.getBytes(UTF_8)));
+        return client.submit(JobSpec.of(new Submission(UUID.randomUUID().toString(), owner, "m", sources, options)))
+                .join();
+    }
+
+    private Result.Complete await(String job) {
+        Result result;
+        do {
+            result = client.result(job, Duration.ofSeconds(2));
+        } while (result instanceof Result.Pending);
+        assertThat(result).isInstanceOf(Result.Complete.class);
+        return (Result.Complete) result;
+    }
+
+    private ProcessHandle process(String node) throws IOException {
+        return ProcessHandle.of(Long.parseLong(Files.readString(folder.resolve("cluster/pids/" + node))))
+                .orElseThrow();
+    }
+}

@@ -8,7 +8,7 @@ import org.reachline.model.task.Outcome;
 import org.reachline.model.task.Progress;
 import org.reachline.platform.transport.Peer;
 import org.reachline.states.markings.MarkingDiagram;
-import org.reachline.states.part.PartName;
+import org.reachline.states.part.GraphManifest;
 
 /** A running attempt. Thread-safe. */
 public interface Exploration {
@@ -47,11 +47,10 @@ public interface Exploration {
     }
 
     /**
-     * Returns, once the outcome is complete, the parts that its owners have stored, if the options ask to keep the graph. Where that has
-     * failed, they do not hold all states.
+     * Returns, once the outcome is complete, the graph that its owners have stored, if they were to keep it and all could.
      */
-    default List<PartName> parts() {
-        return List.of();
+    default Optional<GraphManifest> keptGraph() {
+        return Optional.empty();
     }
 
     /** Asks for the {@link #markings} however long they take to list. It has no effect once the states are being counted. */

@@ -25,7 +25,7 @@ import org.reachline.model.task.ClaimAtHand;
 import org.reachline.model.task.Progress;
 import org.reachline.platform.concurrent.Interruption;
 import org.reachline.states.markings.MarkingDiagram;
-import org.reachline.states.part.PartName;
+import org.reachline.states.part.GraphManifest;
 
 /**
  * The planner's work on one task, as others see it. It starts at most one search, and keeps that on the run's group.
@@ -287,10 +287,9 @@ final class PlannedRun implements TaskRun {
         return composedGraph != null ? composedGraph::markings : requireNonNull(exploration)::markings;
     }
 
-    /** Returns the parts that its search has stored. */
-    List<PartName> parts() {
-        Exploration started = exploration;
-        return started == null ? List.of() : started.parts();
+    /** Returns the graph that its search has stored. */
+    Optional<GraphManifest> keptGraph() {
+        return Optional.ofNullable(exploration).flatMap(Exploration::keptGraph);
     }
 
     void stopExploring() {

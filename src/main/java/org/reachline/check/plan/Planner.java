@@ -1,5 +1,6 @@
 package org.reachline.check.plan;
 
+import com.google.common.collect.ContiguousSet;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -223,11 +224,7 @@ public final class Planner implements AutoCloseable {
 
     /** Publishes the parts that the owners of an exploration have stored. */
     private Answer withParts(Task task, Answer answer, PlannedRun run) {
-        if (answer.source() == Source.EXPLORED
-                && answer.outcome().complete()
-                && !run.parts().isEmpty()) {
-            var _ = OptionalWork.run(KEPT_GRAPH, () -> wholeGraphs.keep(task, answer.outcome(), run.parts()));
-        }
+        run.keptGraph().ifPresent(graph -> OptionalWork.run(KEPT_GRAPH, () -> wholeGraphs.keep(task, graph)));
         return answer;
     }
 
@@ -313,6 +310,12 @@ public final class Planner implements AutoCloseable {
                 new MethodRace(run, profile.clockRange() > 0, forecast, new WorkClock()::lap, options.maxStates());
         Answer answer = race.decide(budget -> composeFrom(known.get(), task, run, budget));
         run.stopExploring();
+        if (answer.source() == Source.EXPLORED && answer.outcome().work().configurationsReused() > 0) {
+            // Its owners have loaded a kept graph.
+            Set<Integer> all =
+                    ContiguousSet.closedOpen(0, task.model().configurations().size());
+            return new Answer(answer.outcome(), Source.EXPLORED, List.of(), List.of(), Set.copyOf(all));
+        }
         if (answer.outcome().complete() && answer.restored().isEmpty()) {
             history.record(profile, race.forecast());
         }

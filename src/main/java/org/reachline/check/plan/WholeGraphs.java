@@ -3,31 +3,29 @@ package org.reachline.check.plan;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import com.google.common.primitives.Bytes;
-import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.IntUnaryOperator;
 import org.reachline.check.CoveringTask;
+import org.reachline.explore.GraphShelf;
 import org.reachline.model.Model;
 import org.reachline.model.canonical.CanonicalNumbering;
 import org.reachline.model.canonical.CanonicalTask;
 import org.reachline.model.ordering.Orders;
-import org.reachline.model.task.Outcome;
-import org.reachline.model.task.Share;
+import org.reachline.model.task.CheckOptions;
 import org.reachline.model.task.Task;
 import org.reachline.platform.store.Cbor;
 import org.reachline.platform.store.Fingerprints;
 import org.reachline.states.part.GraphManifest;
-import org.reachline.states.part.PartName;
 import org.reachline.states.part.PartStore;
 
 /**
  * Publishes and finds the manifests of whole graphs. That of a task serves every task with the same {@link TaskDynamics}. That of a model
  * joins those of its tasks. Thread-safe, and may block.
  */
-public final class WholeGraphs {
+public final class WholeGraphs implements GraphShelf {
     private static final byte[] OF_TASK = "task ".getBytes(US_ASCII);
     private static final byte[] OF_MODEL = "model ".getBytes(US_ASCII);
 
@@ -37,13 +35,14 @@ public final class WholeGraphs {
         this.store = store;
     }
 
-    /** Publishes the durable parts of a counted task, if they hold all its states. */
-    void keep(Task task, Outcome outcome, List<PartName> parts) {
-        GraphManifest manifest = GraphManifest.of(task.model(), parts);
-        BigInteger states = outcome.shares().stream().map(Share::states).reduce(BigInteger.ZERO, BigInteger::add);
-        if (states.equals(BigInteger.valueOf(manifest.states()))) {
-            put(task, manifest);
-        }
+    @Override
+    public PartStore parts() {
+        return store;
+    }
+
+    @Override
+    public Optional<GraphManifest> graphFor(Task task, CheckOptions options) {
+        return Planner.mayShareResults(options) ? of(task) : Optional.empty();
     }
 
     /** Returns a task's graph, in its own indexes. */
@@ -56,17 +55,24 @@ public final class WholeGraphs {
     /** Publishes a model's graph, if each of the tasks that cover it has one. */
     public void join(Model model, List<CoveringTask> cover) {
         List<GraphManifest.Section> sections = new ArrayList<>();
+        int owners = 0;
         for (CoveringTask task : cover) {
             Optional<GraphManifest> own =
                     of(CanonicalTask.decode(task.canonical().bytes()));
             if (own.isEmpty()) {
                 return;
             }
+            owners += own.orElseThrow().owners();
             sections.addAll(restore(own.orElseThrow(), task.canonical().numbering(), task.configurations()::get)
                     .sections());
         }
         sections.sort(Comparator.comparingInt(GraphManifest.Section::configuration));
-        store.putManifest(subjectOf(model), new GraphManifest(sections));
+        GraphManifest whole = new GraphManifest(sections, owners);
+        if (cover.size() > 1) {
+            // A question about the whole graph is put to one task for the whole model.
+            keep(CanonicalTask.of(Task.of(model)), whole);
+        }
+        store.putManifest(subjectOf(model), whole);
     }
 
     /** Returns a model's graph, in its own indexes. */
@@ -83,14 +89,21 @@ public final class WholeGraphs {
                         .asBytes());
     }
 
-    private void put(Task task, GraphManifest manifest) {
+    /** Publishes the graph of a task, whose parts are durable. */
+    void keep(Task task, GraphManifest manifest) {
         TaskDynamics dynamics = dynamicsOf(task);
-        int[] configurations = Orders.positions(dynamics.numbering().configurations());
-        store.putManifest(
-                Bytes.concat(OF_TASK, dynamics.bytes()),
-                manifest.renumbered(
-                        own -> configurations[own],
-                        own -> Orders.positions(dynamics.numbering().places()[configurations[own]])));
+        store.putManifest(Bytes.concat(OF_TASK, dynamics.bytes()), canonical(manifest, dynamics.numbering()));
+    }
+
+    private void keep(CanonicalTask task, GraphManifest original) {
+        keep(CanonicalTask.decode(task.bytes()), canonical(original, task.numbering()));
+    }
+
+    /** Takes a manifest from original indexes to the canonical ones. */
+    private static GraphManifest canonical(GraphManifest manifest, CanonicalNumbering numbering) {
+        int[] configurations = Orders.positions(numbering.configurations());
+        return manifest.renumbered(
+                own -> configurations[own], own -> Orders.positions(numbering.places()[configurations[own]]));
     }
 
     /** Takes a manifest from canonical indexes to the original ones, and then renumbers its configurations once more. */

@@ -9,6 +9,7 @@ import java.util.concurrent.ExecutorService;
 import org.reachline.check.TaskSpaces;
 import org.reachline.check.job.DriverThreads;
 import org.reachline.check.plan.Planner;
+import org.reachline.check.plan.WholeGraphs;
 import org.reachline.cluster.protocol.AttemptSpec;
 import org.reachline.cluster.protocol.JobSpec;
 import org.reachline.cluster.worker.Engine;
@@ -59,7 +60,11 @@ public final class CheckingEngine implements Engine, AutoCloseable {
         store = ReplicatedStore.start(transport, local, () -> storeNodes);
         planner = new Planner(store, memory);
         explorer = new NodeExplorer(
-                transport, folder.resolve("checkpoints"), memory, new TaskSpaces(), new PartStore(store));
+                transport,
+                folder.resolve("checkpoints"),
+                memory,
+                new TaskSpaces(),
+                new WholeGraphs(new PartStore(store)));
         disk = new DiskWatch(folder, explorer::storedRuns, Ticker.systemTicker());
         forSmallModels = new JobThreads(threads);
         forLargeModels = new JobThreads(threads);

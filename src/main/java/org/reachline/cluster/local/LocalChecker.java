@@ -22,6 +22,7 @@ import org.reachline.check.job.LocalJob;
 import org.reachline.check.plan.Estimates;
 import org.reachline.check.plan.Planner;
 import org.reachline.check.plan.SharedRuns;
+import org.reachline.check.plan.WholeGraphs;
 import org.reachline.explore.Exploration;
 import org.reachline.explore.node.LocalExplorer;
 import org.reachline.explore.shard.Sighting;
@@ -95,7 +96,8 @@ public final class LocalChecker implements AutoCloseable {
     public LocalChecker(Path data, Store store, int threads, long memoryBytes) {
         MemoryPool memory = MemoryPool.ofProcess(memoryBytes);
         planner = new Planner(store, memory);
-        explorer = new LocalExplorer(data.resolve("checkpoints"), memory, new TaskSpaces(), new PartStore(store));
+        explorer = new LocalExplorer(
+                data.resolve("checkpoints"), memory, new TaskSpaces(), new WholeGraphs(new PartStore(store)));
         runner = new LocalRunner(
                 planner::start,
                 new OnExplorer(explorer),

@@ -57,6 +57,7 @@ public final class Coordinator extends Actor {
     private final SearchTotals ledger = new SearchTotals();
     private final SearchControl handle;
     private final Scouting scouting;
+    private final KeptStart kept;
     private final long startNanos;
     private long heardNanos;
     private boolean proofTried;
@@ -116,11 +117,15 @@ public final class Coordinator extends Actor {
         spill = new SpillPolicy(session, assignment.maySpill());
         recovery = new CheckpointChooser(session, this, checkpoints, handle::members);
         scouting = new Scouting(session, ledger, handle);
+        kept = new KeptStart(session, waves, handle);
         startNanos = session.nanoTime();
-        if (!checkpoints.committed().isEmpty()) {
+        Runnable start = () -> recovery.findNewest(this::startFrom);
+        if (checkpoints.committed().isEmpty()) {
+            execute(() -> kept.lookUp(this, options, start));
+        } else {
             handle.show(ledger.progress(Progress.Phase.RESTORING, 1));
+            execute(start);
         }
-        execute(() -> recovery.findNewest(this::startFrom));
     }
 
     public Exploration exploration() {
@@ -141,13 +146,14 @@ public final class Coordinator extends Actor {
         roster.equip(manifest.encoding(), spill.begin(handle.members()));
         ledger.continueFrom(manifest);
         scouting.allow(!spill.spilling(), !manifest.ranges().isEmpty());
-        Optional<Integer> planned =
-                session.space().stretches(manifest.encoding()).map(Stretches::usefulOwners);
+        Optional<Integer> planned = kept.graph()
+                .map(_ -> kept.owners())
+                .or(() -> session.space().stretches(manifest.encoding()).map(Stretches::usefulOwners));
         int useful = planned.orElseGet(() -> session.space().usefulOwners(manifest.pendingWork()));
         handle.show(ledger.progress(Progress.Phase.PREPARING, useful));
         restarting = false;
         SearchController.Parts parts =
-                new SearchController.Parts(waves, roster, checkpoints, ledger, handle, spill, new AfterSearch());
+                new SearchController.Parts(waves, roster, checkpoints, ledger, handle, spill, kept, new AfterSearch());
         int workers = options.spread() > 0
                         || crowding != Crowding.NONE
                         || !manifest.ranges().isEmpty()
@@ -169,6 +175,9 @@ public final class Coordinator extends Actor {
         for (Note note : status.notes()) {
             if (note instanceof Note.Lost lost) {
                 recovery.record(lost);
+                restart = () -> recovery.findNewest(this::startFrom);
+            } else if (note instanceof Note.PartLost) {
+                kept.losePart();
                 restart = () -> recovery.findNewest(this::startFrom);
             } else if (note instanceof Note.Outgrown(State source)) {
                 restart = () -> startFrom(Manifest.empty(session.space().widen(ledger.encoding(), source)));
@@ -317,7 +326,10 @@ public final class Coordinator extends Actor {
             Outcome outcome = outcome(shares, witnesses, found);
             if (!(ownersSeekPaths && outcome.missingPaths() > 0 && seeksPathsAgain(outcome, roomier))) {
                 leave();
-                handle.complete(outcome, complete ? ledger.markingLists() : List.of(), ledger.parts());
+                handle.complete(
+                        outcome,
+                        complete ? ledger.markingLists() : List.of(),
+                        complete ? ledger.keptGraph(session.space().task().model()) : Optional.empty());
             }
         });
     }
@@ -355,7 +367,9 @@ public final class Coordinator extends Actor {
                 !shares.isEmpty(),
                 shares,
                 Stream.concat(witnesses.stream(), timeLocks.stream()).toList(),
-                ledger.work(),
+                kept.graph()
+                        .map(graph -> ledger.workOfLoading(graph.sections().size()))
+                        .orElseGet(ledger::work),
                 List.copyOf(found.verdicts()),
                 found.timeLocks() != null);
     }
@@ -392,7 +406,7 @@ public final class Coordinator extends Actor {
 
     /** A worker has run out of memory. Returns whether the search should go back to its checkpoint, with more room. */
     private boolean findsMoreMemory() {
-        if (scouting.yieldMemory()) {
+        if (scouting.yieldMemory() || kept.giveUp()) {
             return true;
         }
         Optional<Crowding> roomier = roomOnOtherNodes();

@@ -16,7 +16,7 @@ import org.reachline.model.task.Progress;
 import org.reachline.platform.failure.NoVerdictException;
 import org.reachline.platform.transport.Peer;
 import org.reachline.states.markings.MarkingDiagram;
-import org.reachline.states.part.PartName;
+import org.reachline.states.part.GraphManifest;
 
 /** All that passes between a coordinator and whoever started it. Thread-safe. */
 final class SearchControl implements Exploration {
@@ -34,7 +34,7 @@ final class SearchControl implements Exploration {
     private volatile boolean paused;
     private volatile boolean spareCore;
     private volatile boolean markingsWanted;
-    private volatile List<PartName> parts = List.of();
+    private volatile Optional<GraphManifest> keptGraph = Optional.empty();
     private volatile List<MarkingDiagram> markings = List.of();
 
     /** A loan of the search's memory. */
@@ -79,8 +79,8 @@ final class SearchControl implements Exploration {
     }
 
     @Override
-    public List<PartName> parts() {
-        return parts;
+    public Optional<GraphManifest> keptGraph() {
+        return keptGraph;
     }
 
     @Override
@@ -170,8 +170,8 @@ final class SearchControl implements Exploration {
         interim = Optional.of(shown);
     }
 
-    void complete(Outcome answer, List<MarkingDiagram> lists, List<PartName> kept) {
-        parts = kept;
+    void complete(Outcome answer, List<MarkingDiagram> lists, Optional<GraphManifest> kept) {
+        keptGraph = kept;
         markings = lists;
         outcome.complete(answer);
     }

@@ -23,6 +23,7 @@ import org.reachline.explore.shard.Stretches;
 import org.reachline.model.task.CheckOptions;
 import org.reachline.model.task.Progress;
 import org.reachline.platform.failure.NoVerdictException;
+import org.reachline.states.part.GraphManifest;
 import org.slf4j.LoggerFactory;
 
 /**
@@ -76,6 +77,7 @@ final class SearchController {
             SearchTotals ledger,
             SearchControl handle,
             SpillPolicy spill,
+            KeptStart kept,
             Finish finish) {}
 
     /** What follows the search. */
@@ -121,13 +123,28 @@ final class SearchController {
 
     void start(Manifest from, ReaderPatience patience) {
         parts.waves().send(parts.roster().ready(), balancer.current(), _ -> {
-            if (from.ranges().isEmpty()) {
+            if (parts.kept().graph().isPresent()) {
+                load(parts.kept().graph().orElseThrow());
+            } else if (from.ranges().isEmpty()) {
                 parts.waves().send(parts.roster().ready(), new WaveOrder.Begin(), _ -> search());
             } else {
                 phase = Progress.Phase.RESTORING;
                 restore(from, from.files(), patience);
             }
         });
+    }
+
+    /** The parts are as good as a checkpoint, so none is saved. */
+    private void load(GraphManifest graph) {
+        phase = Progress.Phase.RESTORING;
+        parts.waves()
+                .send(
+                        balancer.current().owners(),
+                        new WaveOrder.LoadParts(graph),
+                        _ -> poller.settle(status -> {
+                            checkState(status.totalStates() == graph.states(), "a kept graph's counts do not add up");
+                            listAndCount();
+                        }));
     }
 
     private void restore(Manifest from, List<StoredFile> unread, ReaderPatience patience) {
@@ -401,7 +418,7 @@ final class SearchController {
         if (savesBeforeClaims()) {
             savedAtEnd = true;
             save();
-        } else if (options.keepGraph()) {
+        } else if (options.keepGraph() || parts.kept().isLost()) {
             parts.waves().send(balancer.current().owners(), new WaveOrder.KeepParts(), _ -> listAndCount());
         } else {
             listAndCount();

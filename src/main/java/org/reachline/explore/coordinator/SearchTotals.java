@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkState;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import org.reachline.explore.message.Note;
 import org.reachline.explore.message.TimeAccount;
@@ -17,6 +18,7 @@ import org.reachline.model.task.Share;
 import org.reachline.model.task.Work;
 import org.reachline.states.graph.Tally;
 import org.reachline.states.markings.MarkingDiagram;
+import org.reachline.states.part.GraphManifest;
 import org.reachline.states.part.PartName;
 
 /** What the coordinator has heard of a run, from its checkpoint on. Used by its thread. */
@@ -123,9 +125,10 @@ final class SearchTotals {
                 : List.of();
     }
 
-    /** Returns the parts that the workers have stored. */
-    List<PartName> parts() {
-        return List.copyOf(parts);
+    /** Every worker has counted. Returns the parts that they have stored, if those hold all states. */
+    Optional<GraphManifest> keptGraph(Model model) {
+        return Optional.of(GraphManifest.of(model, parts, tallies.size()))
+                .filter(graph -> graph.states() == latest.totalStates());
     }
 
     /** The latest wave has counted no state twice. It may have missed some, as while spilled states are sorted. */
@@ -223,6 +226,11 @@ final class SearchTotals {
 
     Work work() {
         return new Work(latest.totalStates(), 0, 0, 0, resumedStates(), networkBytes);
+    }
+
+    /** Returns the work of a run that has taken the states of so many configurations from a kept graph. */
+    Work workOfLoading(int configurations) {
+        return new Work(0, 0, 0, configurations, 0, networkBytes);
     }
 
     /** Every worker has counted. The states were counted twice: as they were found, and from the finished sets. */

@@ -5,6 +5,7 @@ import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.reachline.explore.backward.BackwardClockSets;
@@ -28,8 +29,10 @@ import org.reachline.states.graph.Tally;
 import org.reachline.states.markings.MarkingDiagram;
 import org.reachline.states.part.PackedPart;
 import org.reachline.states.part.PartCutter;
+import org.reachline.states.part.PlacedPart;
 import org.reachline.states.symbolic.KeyTable;
 import org.reachline.states.symbolic.Moves;
+import org.reachline.states.symbolic.PartRestorer;
 import org.reachline.states.symbolic.SetGraph;
 import org.reachline.states.symbolic.StateSets;
 import org.reachline.states.symbolic.marking.MarkingCodec;
@@ -76,6 +79,10 @@ final class ClockSetShards implements MemoryShards {
     private final ClockSets.Roots roots;
     private int atOnce = 1;
     private boolean inRounds;
+
+    /** Whether its states come from parts, so that none has been looked at for goals. */
+    private boolean loaded;
+
     private List<State> unsown = List.of();
     private @Nullable StoreCursor uncounted;
     private @Nullable MarkingLister lister;
@@ -154,6 +161,15 @@ final class ClockSetShards implements MemoryShards {
     public void absorb(byte[] batch) {
         collectIfDue();
         router.absorb(batch);
+    }
+
+    @Override
+    public Consumer<PlacedPart> beginLoading() {
+        loaded = true;
+        return part -> {
+            collectIfDue();
+            new PartRestorer(graph, part).giveAll(router::restore);
+        };
     }
 
     @Override
@@ -283,6 +299,9 @@ final class ClockSetShards implements MemoryShards {
         long before = diagrams.work();
         graph.findMoves(sources, moves);
         diagrams.prefetch(sources.sets, sources.size);
+        if (loaded) {
+            goals.seeAll();
+        }
         if (counting.choose(sources)) {
             counting.count(sources, moves);
         }

@@ -3,6 +3,7 @@ package org.reachline.explore.forward;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.List;
 import java.util.function.ObjIntConsumer;
+import java.util.stream.IntStream;
 import org.reachline.explore.shard.Sighting;
 import org.reachline.explore.shard.SightingLog;
 import org.reachline.model.task.Goal;
@@ -45,6 +46,12 @@ final class GoalWatch {
                 sight(new Goal(Goal.Kind.DEADLOCK, configuration, 0), source);
             }
         }
+    }
+
+    /** Looks for both kinds of goals in all the sources, whose moves have been found. */
+    void seeAll() {
+        seeMarkings(IntArrayList.wrap(IntStream.range(0, states.size).toArray()));
+        seekDeadlocks();
     }
 
     /** Is false only if {@link #seekStandstill} would find none among a source's states, whatever others its marking has. */

@@ -106,6 +106,12 @@ final class Router implements ClockSets.Roots {
         store.offer(offers);
     }
 
+    /** Takes a marking that no owner has yet, with its visited set, which is interned. */
+    void restore(int[] marking, int visited) {
+        offers.markings = marking;
+        route(0, codec.clockHash(marking, 0), visited, EMPTY, false);
+    }
+
     void absorb(byte[] batch) {
         if (!TablePiece.areIn(batch)) {
             routeAll(batch);

@@ -2,11 +2,12 @@ package org.reachline.explore.group;
 
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Function;
+import org.reachline.explore.GraphShelf;
 import org.reachline.explore.message.Envelope;
 import org.reachline.explore.shard.StateSpaces;
 import org.reachline.platform.memory.MemoryPool;
 import org.reachline.platform.transport.Peer;
-import org.reachline.states.part.PackedPart;
 
 /**
  * All that the protocol knows of its node: a clock, a network, a disk, threads and models. A simulation replaces it.
@@ -21,8 +22,8 @@ public interface SearchEnvironment {
 
     RunFiles files(String run);
 
-    /** Stores a part, and tells whether it is durable. */
-    CompletableFuture<Boolean> keep(PackedPart part);
+    /** Does something with the kept graphs, on a thread that may block. */
+    <T> CompletableFuture<T> onShelf(Function<GraphShelf, T> work);
 
     MemoryPool memory();
 

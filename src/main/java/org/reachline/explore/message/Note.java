@@ -40,6 +40,9 @@ public sealed interface Note {
     /** Each holder of a file has no intact copy, or is one of the {@code silent} nodes. */
     record Lost(String file, List<Peer> silent) implements Note {}
 
+    /** A part of the kept graph could not be read. */
+    record PartLost() implements Note {}
+
     /** All the markings that a worker owns. */
     record Listed(List<MarkingDiagram> markings) implements Note {}
 

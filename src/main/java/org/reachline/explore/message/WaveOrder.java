@@ -5,6 +5,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.reachline.explore.shard.SetOrder;
 import org.reachline.explore.shard.ShardMap;
+import org.reachline.states.part.GraphManifest;
 
 /** What a wave tells each worker to do before it reports. */
 @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME)
@@ -24,6 +25,9 @@ public sealed interface WaveOrder {
 
     /** Makes each of some workers read a file of a checkpoint, and pass on what it does not own. */
     record Load(List<Reading> readings, ReaderPatience patience) implements WaveOrder {}
+
+    /** Makes each owner read its share of a kept graph's parts, and pass on what it does not own. */
+    record LoadParts(GraphManifest graph) implements WaveOrder {}
 
     /**
      * Enters a phase, or stays in it.

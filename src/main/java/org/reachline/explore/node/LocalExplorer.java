@@ -12,6 +12,7 @@ import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.reachline.explore.Assignment;
 import org.reachline.explore.Exploration;
+import org.reachline.explore.GraphShelf;
 import org.reachline.explore.InterruptedAttemptException;
 import org.reachline.explore.shard.Sighting;
 import org.reachline.explore.shard.StateSpaces;
@@ -22,8 +23,7 @@ import org.reachline.model.task.Work;
 import org.reachline.platform.failure.NoVerdictException;
 import org.reachline.platform.memory.MemoryPool;
 import org.reachline.states.markings.MarkingDiagram;
-import org.reachline.states.part.PartName;
-import org.reachline.states.part.PartStore;
+import org.reachline.states.part.GraphManifest;
 import org.slf4j.LoggerFactory;
 
 /**
@@ -36,21 +36,21 @@ public final class LocalExplorer implements AutoCloseable {
     private final Path folder;
     private final MemoryPool memory;
     private final StateSpaces spaces;
-    private final PartStore parts;
+    private final GraphShelf shelf;
     private @Nullable Workplace workplace;
     private boolean closed;
     private long lastAttempt;
 
     public LocalExplorer(Path folder, MemoryPool memory, StateSpaces spaces) {
-        this(folder, memory, spaces, PartStore.NONE);
+        this(folder, memory, spaces, GraphShelf.NONE);
     }
 
-    /** Its owners put the graphs that are to be kept into {@code parts}. */
-    public LocalExplorer(Path folder, MemoryPool memory, StateSpaces spaces, PartStore parts) {
+    /** Its owners keep and find graphs on a shelf. */
+    public LocalExplorer(Path folder, MemoryPool memory, StateSpaces spaces, GraphShelf shelf) {
         this.folder = folder;
         this.memory = memory;
         this.spaces = spaces;
-        this.parts = parts;
+        this.shelf = shelf;
     }
 
     /** Returns the group of this many threads of this machine. */
@@ -103,7 +103,7 @@ public final class LocalExplorer implements AutoCloseable {
         if (workplace == null) {
             LocalRunLocks locks = LocalRunLocks.open(folder, Path.of(System.getProperty("java.io.tmpdir")));
             RunFolders folders = new RunFolders(locks.folder());
-            workplace = new Workplace(locks, folders, new NodeExplorer(new NoLinks(), folders, memory, spaces, parts));
+            workplace = new Workplace(locks, folders, new NodeExplorer(new NoLinks(), folders, memory, spaces, shelf));
             workplace.discardAbandoned();
         }
         return workplace;
@@ -175,8 +175,8 @@ public final class LocalExplorer implements AutoCloseable {
         }
 
         @Override
-        public List<PartName> parts() {
-            return exploration.parts();
+        public Optional<GraphManifest> keptGraph() {
+            return exploration.keptGraph();
         }
 
         @Override

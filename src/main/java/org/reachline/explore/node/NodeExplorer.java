@@ -8,10 +8,12 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.reachline.explore.Assignment;
 import org.reachline.explore.CheckpointLog;
 import org.reachline.explore.Exploration;
 import org.reachline.explore.Explorer;
+import org.reachline.explore.GraphShelf;
 import org.reachline.explore.group.Actor;
 import org.reachline.explore.group.RunFiles;
 import org.reachline.explore.group.SearchEnvironment;
@@ -24,8 +26,6 @@ import org.reachline.platform.store.Cbor;
 import org.reachline.platform.transport.Peer;
 import org.reachline.platform.transport.Topic;
 import org.reachline.platform.transport.Transport;
-import org.reachline.states.part.PackedPart;
-import org.reachline.states.part.PartStore;
 
 /** The explorer of a real node: a thread for each actor, files on its disk, and messages over its transport. */
 public final class NodeExplorer implements Explorer {
@@ -40,7 +40,7 @@ public final class NodeExplorer implements Explorer {
     private final CopyChoice keepers;
     private final MemoryPool memory;
     private final StateSpaces spaces;
-    private final PartStore parts;
+    private final GraphShelf shelf;
     private final ExecutorService keeping = ThreadPools.queueing("explore-keep-", DISK_THREADS);
     private final ExecutorService disk = ThreadPools.queueing("explore-disk-", DISK_THREADS);
     private final ExecutorService syncs = ThreadPools.queueing("explore-sync-", SYNC_THREADS);
@@ -48,16 +48,16 @@ public final class NodeExplorer implements Explorer {
     private final ActorHost host = new ActorHost(new Node());
 
     public NodeExplorer(Transport transport, Path folder, MemoryPool memory, StateSpaces spaces) {
-        this(transport, folder, memory, spaces, PartStore.NONE);
+        this(transport, folder, memory, spaces, GraphShelf.NONE);
     }
 
-    /** Its owners put the graphs that are to be kept into {@code parts}. */
-    public NodeExplorer(Transport transport, Path folder, MemoryPool memory, StateSpaces spaces, PartStore parts) {
-        this(transport, new RunFolders(folder), memory, spaces, parts);
+    /** Its owners keep and find graphs on a shelf. */
+    public NodeExplorer(Transport transport, Path folder, MemoryPool memory, StateSpaces spaces, GraphShelf shelf) {
+        this(transport, new RunFolders(folder), memory, spaces, shelf);
     }
 
-    NodeExplorer(Transport transport, RunFolders folders, MemoryPool memory, StateSpaces spaces, PartStore parts) {
-        this.parts = parts;
+    NodeExplorer(Transport transport, RunFolders folders, MemoryPool memory, StateSpaces spaces, GraphShelf shelf) {
+        this.shelf = shelf;
         this.transport = transport;
         this.memory = memory;
         this.spaces = spaces;
@@ -135,8 +135,8 @@ public final class NodeExplorer implements Explorer {
         }
 
         @Override
-        public CompletableFuture<Boolean> keep(PackedPart part) {
-            return CompletableFuture.supplyAsync(() -> parts.put(part), keeping);
+        public <T> CompletableFuture<T> onShelf(Function<GraphShelf, T> work) {
+            return CompletableFuture.supplyAsync(() -> work.apply(shelf), keeping);
         }
 
         @Override

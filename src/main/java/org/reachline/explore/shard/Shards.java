@@ -3,9 +3,11 @@ package org.reachline.explore.shard;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Consumer;
 import org.reachline.states.graph.Tally;
 import org.reachline.states.markings.MarkingDiagram;
 import org.reachline.states.part.PackedPart;
+import org.reachline.states.part.PlacedPart;
 
 /**
  * The states that one owner holds: those it has visited, those that are pending, and those on their way to other owners.
@@ -40,6 +42,14 @@ public interface Shards extends AutoCloseable {
     void addEntries();
 
     void absorb(byte[] batch);
+
+    /**
+     * Returns what takes in the parts of a whole graph, in place of a search. It passes on what this owner does not own. Every owner is asked for it,
+     * and then seeks the goals as it counts. It may throw {@link org.reachline.states.graph.OutgrownException}. See {@link StateSpace#searchesBackward}.
+     */
+    default Consumer<PlacedPart> beginLoading() {
+        throw new UnsupportedOperationException("these shards are only searched");
+    }
 
     /**
      * Expands some pending states, and returns false if there were none.

@@ -15,9 +15,10 @@ import org.reachline.explore.shard.Shards;
 import org.reachline.platform.store.Cbor;
 
 /** Reads some files of a checkpoint into one worker's shards, a few ahead. Used by that worker's thread. */
-final class CheckpointReader {
+final class CheckpointReader implements StateReader {
     private static final int MOST_AHEAD = 4;
 
+    private final Shards shards;
     private final FileFinder finder;
     private final Consumer<Note> notes;
     private final Deque<StoredFile> unread;
@@ -26,18 +27,20 @@ final class CheckpointReader {
     /** A file that is lost stays in this count, so the worker never seems to have finished. */
     private int ahead;
 
-    CheckpointReader(FileFinder finder, List<StoredFile> wanted, Consumer<Note> notes) {
+    CheckpointReader(Shards shards, FileFinder finder, List<StoredFile> wanted, Consumer<Note> notes) {
+        this.shards = shards;
         this.finder = finder;
         this.notes = notes;
         unread = new ArrayDeque<>(wanted);
     }
 
-    boolean finished() {
+    @Override
+    public boolean finished() {
         return unread.isEmpty() && ahead == 0;
     }
 
-    /** Takes in one file if it has arrived, and returns whether it had. */
-    boolean advance(Shards shards) {
+    @Override
+    public boolean advance() {
         for (; ahead < MOST_AHEAD && !unread.isEmpty(); ahead++) {
             StoredFile file = unread.remove();
             finder.find(file, content -> read.add(Map.entry(file, content)), () -> lose(file));

@@ -57,7 +57,7 @@ final class PartKeeper {
         PartName name = part.name();
         underWay++;
         worker.await(
-                environment.keep(part),
+                environment.onShelf(shelf -> shelf.parts().put(part)),
                 durable -> {
                     underWay--;
                     if (durable) {

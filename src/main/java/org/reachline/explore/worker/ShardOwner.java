@@ -23,6 +23,7 @@ import org.reachline.explore.shard.Sighting;
 import org.reachline.explore.worker.Timekeeper.Activity;
 import org.reachline.states.graph.OutgrownException;
 import org.reachline.states.graph.Tally;
+import org.reachline.states.part.GraphManifest;
 
 /** One worker's shards, and what it does with them under each order and between orders. Used by that worker's thread. */
 final class ShardOwner implements AutoCloseable {
@@ -41,7 +42,7 @@ final class ShardOwner implements AutoCloseable {
     private Shards shards;
     private @Nullable RoundKeeper rounds;
     private @Nullable BatchExchange exchange;
-    private @Nullable CheckpointReader reader;
+    private @Nullable StateReader reader;
     private @Nullable CheckpointWriter writer;
     private @Nullable PartKeeper keeper;
 
@@ -87,6 +88,15 @@ final class ShardOwner implements AutoCloseable {
                 }
             }
             case WaveOrder.Load load -> load(load, exchange.owners());
+            case WaveOrder.LoadParts(GraphManifest graph) ->
+                reader = new PartReader(
+                        session.environment(),
+                        worker,
+                        graph.share(
+                                exchange.owners().indexOf(seat),
+                                exchange.owners().size()),
+                        shards.beginLoading(),
+                        notes::add);
             case WaveOrder.Poll poll -> {
                 enter(poll.phase());
                 exchange.grant(poll.creditBytes());
@@ -195,7 +205,7 @@ final class ShardOwner implements AutoCloseable {
             return false;
         }
         if (reader != null && !reader.finished()) {
-            return reader.advance(shards);
+            return reader.advance();
         }
         return switch (phase) {
             case HOLD -> shards.settle();
@@ -294,6 +304,7 @@ final class ShardOwner implements AutoCloseable {
 
     private void load(WaveOrder.Load order, List<SearchParty> owners) {
         reader = new CheckpointReader(
+                shards,
                 new FileFinder(session, worker, order.patience(), SearchParty.nodesOf(owners)),
                 order.readings().stream()
                         .filter(reading -> reading.worker() == seat.number())

@@ -12,6 +12,7 @@ import org.reachline.states.part.GraphPart;
 import org.reachline.states.part.KeyedMarkings;
 import org.reachline.states.part.MarkingKeys;
 import org.reachline.states.part.PartDiagrams;
+import org.reachline.states.part.PlacedPart;
 import org.reachline.states.symbolic.SortedLevels;
 
 /**
@@ -26,9 +27,7 @@ record MarkingRun(int configuration, int[] timedPlaces, long start, int rows) {
     record Writer(Nets nets, ScratchFile runs, ScratchFile sets, MemoryPool memory) {
         /** Writes a part of a section, with the keys that its configuration has in the graph. */
         MarkingRun write(GraphPart part, GraphManifest.Section section, MarkingKeys keys) {
-            int[] timedPlaces = Arrays.stream(part.timedPlaces())
-                    .map(place -> section.places()[place])
-                    .toArray();
+            int[] timedPlaces = new PlacedPart(part, section.configuration(), section.places()).timedPlaces();
             KeyedMarkings markings = part.markings().under(keys, place -> section.places()[place]);
             markings.sort();
             try (SortedLevels sorted = new SortedLevels(part.sets(), memory)) {

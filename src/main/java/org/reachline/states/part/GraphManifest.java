@@ -1,5 +1,6 @@
 package org.reachline.states.part;
 
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -10,8 +11,12 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.reachline.model.Model;
 
-/** Lists the parts that together hold each reachable state of a task or a model once. Configurations without states are left out. */
-public record GraphManifest(List<Section> sections) {
+/**
+ * Lists the parts that together hold each reachable state of a task or a model once. Configurations without states are left out.
+ *
+ * @param owners how many owners the states had, at least one
+ */
+public record GraphManifest(List<Section> sections, int owners) {
     /**
      * The parts of one configuration. They were written for some task, whose indexes need not be the manifest's.
      *
@@ -25,36 +30,40 @@ public record GraphManifest(List<Section> sections) {
     }
 
     /** Returns the manifest of the parts of a task, in that task's indexes. */
-    public static GraphManifest of(Model model, List<PartName> parts) {
+    public static GraphManifest of(Model model, List<PartName> parts, int owners) {
         Map<Integer, List<PartName>> byConfiguration = parts.stream()
                 .collect(Collectors.groupingBy(PartName::configuration, TreeMap::new, Collectors.toList()));
-        return new GraphManifest(byConfiguration.entrySet().stream()
-                .map(own -> new Section(
-                        own.getKey(),
-                        IntStream.range(
-                                        0,
-                                        model.configurations()
-                                                .get(own.getKey())
-                                                .places()
-                                                .size())
-                                .toArray(),
-                        own.getValue()))
-                .toList());
+        return new GraphManifest(
+                byConfiguration.entrySet().stream()
+                        .map(own -> new Section(
+                                own.getKey(),
+                                IntStream.range(
+                                                0,
+                                                model.configurations()
+                                                        .get(own.getKey())
+                                                        .places()
+                                                        .size())
+                                        .toArray(),
+                                own.getValue()))
+                        .toList(),
+                owners);
     }
 
     /** Returns it with other indexes. {@code places} gives the new ones of a configuration's places, by the old ones of both. */
     public GraphManifest renumbered(IntUnaryOperator configurations, IntFunction<int[]> places) {
-        return new GraphManifest(sections.stream()
-                .map(section -> {
-                    int[] indexes = places.apply(section.configuration());
-                    return new Section(
-                            configurations.applyAsInt(section.configuration()),
-                            Arrays.stream(section.places())
-                                    .map(place -> indexes[place])
-                                    .toArray(),
-                            section.parts());
-                })
-                .toList());
+        return new GraphManifest(
+                sections.stream()
+                        .map(section -> {
+                            int[] indexes = places.apply(section.configuration());
+                            return new Section(
+                                    configurations.applyAsInt(section.configuration()),
+                                    Arrays.stream(section.places())
+                                            .map(place -> indexes[place])
+                                            .toArray(),
+                                    section.parts());
+                        })
+                        .toList(),
+                owners);
     }
 
     public long states() {
@@ -63,5 +72,21 @@ public record GraphManifest(List<Section> sections) {
 
     public List<PartName> parts() {
         return sections.stream().flatMap(section -> section.parts().stream()).toList();
+    }
+
+    /** Deals the parts out in turn, and returns those that one of some takers gets. */
+    public List<Section> share(int taker, int takers) {
+        List<Section> shared = new ArrayList<>();
+        int index = 0;
+        for (Section section : sections) {
+            List<PartName> own = new ArrayList<>();
+            for (PartName part : section.parts()) {
+                if (index++ % takers == taker) {
+                    own.add(part);
+                }
+            }
+            shared.add(new Section(section.configuration(), section.places(), own));
+        }
+        return shared;
     }
 }

@@ -6,7 +6,7 @@ import org.reachline.states.part.ClockDiagrams;
 import org.reachline.states.part.PartDiagrams;
 
 /** Builds the sets of one part in a store of sets, each node once. It is of no use after a collection. */
-public final class PartLoader {
+final class PartLoader {
     private final ClockSets sets;
     private final ClockLayouts layouts;
     private final PartDiagrams part;
@@ -14,7 +14,7 @@ public final class PartLoader {
     /** The interned copy of each of the part's nodes, or the empty set. */
     private final int[] copies;
 
-    public PartLoader(ClockSets sets, ClockLayouts layouts, PartDiagrams part) {
+    PartLoader(ClockSets sets, ClockLayouts layouts, PartDiagrams part) {
         this.sets = sets;
         this.layouts = layouts;
         this.part = part;
@@ -22,9 +22,19 @@ public final class PartLoader {
         copies[ClockDiagrams.END] = Sets.UNIT;
     }
 
-    /** Returns one of the part's sets as a labelled one, for a marking whose clocks have these stops. */
-    public int load(int set, long[] stops) {
-        return sets.label(copyOf(part.rootOf(set)), layouts.of(stops, part.levelsOf(set)).id);
+    /**
+     * Returns one of the part's sets, labelled and interned. Its levels are in the order of their first clocks.
+     *
+     * @param stops those of its marking's clocks, in any order
+     * @param levels the level that each of those has in the part
+     * @param apart a number for each, so that clocks with different ones get different levels
+     */
+    int load(int set, long[] stops, int[] levels, int[] apart) {
+        ClockLayouts.Conversion conversion = layouts.join(layouts.of(stops, levels).id, layouts.of(stops, apart).id);
+        int loaded =
+                sets.intern(sets.label(layouts.convert(copyOf(part.rootOf(set)), conversion), conversion.joined()));
+        sets.tidy();
+        return loaded;
     }
 
     private int copyOf(int node) {

@@ -16,8 +16,6 @@ import org.reachline.states.part.PartDiagrams;
  */
 public final class SortedLevels implements AutoCloseable {
     private final MemoryAccount memory;
-    private final ClockSets sets;
-    private final ClockLayouts layouts;
     private final PartDiagrams original;
     private final PartLoader loader;
     private final PartDiagrams sorted = new PartDiagrams();
@@ -27,8 +25,8 @@ public final class SortedLevels implements AutoCloseable {
     public SortedLevels(PartDiagrams original, MemoryPool pool) {
         this.original = original;
         memory = new MemoryAccount(pool);
-        sets = new ClockSets(memory);
-        layouts = new ClockLayouts(sets, memory);
+        ClockSets sets = new ClockSets(memory);
+        ClockLayouts layouts = new ClockLayouts(sets, memory);
         loader = new PartLoader(sets, layouts, original);
         copyOriginal = sorted.copierFrom(original);
         copyRewritten = sorted.copierFrom(new SetDiagrams(sets, layouts));
@@ -45,11 +43,7 @@ public final class SortedLevels implements AutoCloseable {
         if (Arrays.equals(levels, original.levelsOf(set))) {
             return copyOriginal.applyAsInt(set);
         }
-        int loaded = loader.load(set, stops);
-        ClockLayouts.Conversion conversion = layouts.join(sets.labelOf(loaded), layouts.of(stops, levels).id);
-        int rewritten = sets.intern(sets.label(layouts.convert(sets.unlabel(loaded), conversion), conversion.joined()));
-        sets.tidy();
-        return copyRewritten.applyAsInt(rewritten);
+        return copyRewritten.applyAsInt(loader.load(set, stops, original.levelsOf(set), levels));
     }
 
     @Override

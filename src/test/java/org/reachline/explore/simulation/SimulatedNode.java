@@ -3,6 +3,8 @@ package org.reachline.explore.simulation;
 import java.io.IOException;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Function;
+import org.reachline.explore.GraphShelf;
 import org.reachline.explore.group.Actor;
 import org.reachline.explore.group.RunFiles;
 import org.reachline.explore.group.SearchEnvironment;
@@ -14,7 +16,6 @@ import org.reachline.explore.worker.SearchWorker;
 import org.reachline.platform.memory.MemoryPool;
 import org.reachline.platform.store.Cbor;
 import org.reachline.platform.transport.Peer;
-import org.reachline.states.part.PackedPart;
 
 /**
  * One life of a node, from its start to its crash. It runs the real host, coordinator and workers on simulated time.
@@ -140,8 +141,8 @@ final class SimulatedNode implements SearchEnvironment {
     }
 
     @Override
-    public CompletableFuture<Boolean> keep(PackedPart part) {
-        return CompletableFuture.completedFuture(false);
+    public <T> CompletableFuture<T> onShelf(Function<GraphShelf, T> work) {
+        return CompletableFuture.completedFuture(work.apply(GraphShelf.NONE));
     }
 
     @Override

@@ -93,6 +93,9 @@ packages as they were called at the time; [twelve-packages.md](twelve-packages.m
 - [The catalog and its guard](catalog-guard.md)
 - [Keeping results on disk, for their whole retention](catalog-on-disk.md)
 - [Whose a copy is, and how new its members are](old-members.md)
+- [Importing the jobs of a leftover copy](importing-leftovers.md)
+- [Keeping the rules' numbers with each result](rules-with-each-result.md)
+- [Tokens](tokens.md)
 - [Keeping the leader at 1,000 nodes](keeping-the-leader.md)
 
 ## The project

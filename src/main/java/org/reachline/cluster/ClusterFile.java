@@ -1,14 +1,17 @@
 package org.reachline.cluster;
 
 import static com.google.common.base.Preconditions.checkArgument;
+import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.core.JacksonException;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.json.JsonMapper;
+import com.google.common.hash.Hashing;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import org.reachline.catalog.protocol.Listing;
 import org.reachline.platform.store.DurableFiles;
 import org.reachline.platform.transport.Credentials;
 import org.reachline.platform.transport.Peer;
@@ -52,6 +55,12 @@ public record ClusterFile(int version, List<Peer> catalog, Credentials credentia
             String cause = e.getCause() instanceof IllegalArgumentException invalid ? ": " + invalid.getMessage() : "";
             throw new IllegalArgumentException(file + " is not a Reachline connection file" + cause);
         }
+    }
+
+    /** Returns what this file says of the catalog. */
+    public Listing listing() {
+        return new Listing(
+                Hashing.sha256().hashString(credentials.certificate(), UTF_8).toString(), catalog);
     }
 
     /** Tells whether a member has a node's name. Its machine's label may be another. */

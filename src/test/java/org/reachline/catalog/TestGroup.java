@@ -330,7 +330,7 @@ final class TestGroup implements AutoCloseable {
                 .forEach(Thread::interrupt);
     }
 
-    private static void copy(Path from, Path to) throws IOException {
+    static void copy(Path from, Path to) throws IOException {
         try (Stream<Path> tree = Files.walk(from)) {
             for (Path path : tree.toList()) {
                 Files.copy(path, to.resolve(from.relativize(path)));

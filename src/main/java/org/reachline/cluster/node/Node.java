@@ -1,10 +1,8 @@
 package org.reachline.cluster.node;
 
 import static com.google.common.base.Preconditions.checkArgument;
-import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.base.Throwables;
-import com.google.common.hash.Hashing;
 import com.google.common.io.Closer;
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.IOException;
@@ -23,7 +21,6 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import org.reachline.catalog.CatalogMember;
 import org.reachline.catalog.leftover.LeftoverExchange;
-import org.reachline.catalog.protocol.Listing;
 import org.reachline.cluster.ClusterFile;
 import org.reachline.cluster.engine.CheckingEngine;
 import org.reachline.cluster.jobs.LedgerLimits;
@@ -64,7 +61,10 @@ public final class Node implements AutoCloseable {
                 self,
                 new InetSocketAddress(config.listenHost(), self.port()),
                 config.cluster().credentials()));
-        catalog = own(CatalogMember.start(transport, config.data().resolve(CATALOG_FOLDER), listing(config.cluster())));
+        catalog = own(CatalogMember.start(
+                transport,
+                config.data().resolve(CATALOG_FOLDER),
+                config.cluster().listing()));
         CheckingEngine engine =
                 own(new CheckingEngine(transport, config.data(), config.threads(), config.memoryBytes()));
         graphs = engine.graphs();
@@ -91,7 +91,7 @@ public final class Node implements AutoCloseable {
         cluster.credentials().requireOperator();
         try (FileChannel lock = lockFile(data)) {
             checkArgument(lock.tryLock() != null, "a node is running on %s; stop that node first", data);
-            CatalogMember.form(data.resolve(CATALOG_FOLDER), listing(cluster));
+            CatalogMember.form(data.resolve(CATALOG_FOLDER), cluster.listing());
         }
     }
 
@@ -161,11 +161,6 @@ public final class Node implements AutoCloseable {
     public void close() throws IOException {
         closed = true;
         parts.close();
-    }
-
-    private static Listing listing(ClusterFile cluster) {
-        String certificate = cluster.credentials().certificate();
-        return new Listing(Hashing.sha256().hashString(certificate, UTF_8).toString(), cluster.catalog());
     }
 
     private void sayFarewell(boolean failed) {

@@ -1,0 +1,86 @@
+package org.reachline.catalog;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Optional;
+import java.util.SplittableRandom;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/**
+ * Random {@link CatalogHistory}s against the real catalog and ledger. For a long run, set {@code
+ * -Dreachline.histories.count} and {@code -Dreachline.histories.seed}.
+ */
+@Execution(ExecutionMode.CONCURRENT)
+@Timeout(300)
+class CatalogHistoryTest {
+    private static final int COUNT = Integer.getInteger("reachline.histories.count", 2);
+    private static final long FIRST_SEED = Long.getLong("reachline.histories.seed", 1);
+    private static final int STEPS = 30;
+
+    @TempDir
+    static Path root;
+
+    private static FaultyDisks disks;
+
+    @BeforeAll
+    static void takeOverTheDisks() {
+        disks = new FaultyDisks(root, new SplittableRandom(FIRST_SEED));
+    }
+
+    @AfterAll
+    static void releaseTheDisks() throws IOException {
+        disks.close();
+    }
+
+    static LongStream seeds() {
+        return LongStream.range(FIRST_SEED, FIRST_SEED + COUNT);
+    }
+
+    @ParameterizedTest
+    @MethodSource("seeds")
+    void underThePromisedFaultsNothingIsEverDeniedOrChangedAndNoOperatorIsNeeded(long seed) throws IOException {
+        try (CatalogHistory history = new CatalogHistory(root, disks, seed, true)) {
+            history.run(STEPS);
+
+            assertThat(history.settles())
+                    .as("seed %d serves all after %s", seed, history.steps)
+                    .isTrue();
+            assertThat(history.clients.denied)
+                    .as("denied or changed with seed %d, after %s", seed, history.steps)
+                    .isEmpty();
+            assertThat(history.clients.failures).isEmpty();
+        }
+    }
+
+    @ParameterizedTest
+    @MethodSource("seeds")
+    void underAnyFaultsOneCatalogInTheEndServesAllOfWhichACopySurvives(long seed) throws IOException {
+        try (CatalogHistory history = new CatalogHistory(root, disks, seed, false)) {
+            history.run(STEPS);
+            if (!history.settles()) {
+                history.callTheOperator();
+            }
+
+            List<Catalog.Lead> leads =
+                    TestGroup.await(() -> Optional.of(history.leads()).filter(found -> !found.isEmpty()));
+            assertThat(leads)
+                    .as("leaders with seed %d, after %s", seed, history.steps)
+                    .hasSize(1);
+            assertThat(history.missingIn(leads.getFirst()))
+                    .as("lost with seed %d, after %s", seed, history.steps)
+                    .isEmpty();
+            assertThat(history.clients.failures).isEmpty();
+        }
+    }
+}

@@ -101,8 +101,10 @@ final class CatalogRequestHandler implements AutoCloseable {
                     seat.accept(start);
                     yield true;
                 }
-                case CatalogRequest.ListKeys call -> Loan.answer(call, reader.lend(call.digest()));
-                case CatalogRequest.ReadValues call -> Loan.answer(call, reader.lend(call.digest()));
+                case CatalogRequest.ListKeys call ->
+                    reader.lend(call.digest(), table -> table.fingerprintPage(call.prefix(), call.after()));
+                case CatalogRequest.ReadValues call ->
+                    reader.lend(call.digest(), table -> table.valuePage(call.keys()));
                 case CatalogRequest.Ask ask -> replica().answer(ask);
                 case CatalogRequest.Raft call -> answer(call);
                 case CatalogRequest.Regroup(Group wanted) ->

@@ -11,8 +11,11 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 import org.reachline.catalog.disk.Table;
+import org.reachline.catalog.leftover.LocalPagedTable;
+import org.reachline.catalog.leftover.PagedTable;
 import org.reachline.catalog.protocol.CatalogRequest;
 import org.reachline.catalog.protocol.CopySummary;
+import org.reachline.catalog.protocol.ValuePage;
 import org.reachline.catalog.raft.Replica;
 
 /** Tells a founder or an operator what this node holds, and lends a copy. For one thread. */
@@ -20,6 +23,10 @@ final class CopyReader {
     private static final Duration WAIT_FOR_STOP = Duration.ofSeconds(2);
     private static final Duration PAUSE = Duration.ofMillis(20);
     private static final Duration LENT_FOR = Duration.ofSeconds(10);
+
+    interface Reading<T> {
+        T read(PagedTable table) throws IOException;
+    }
 
     private record Lent(long digest, List<HeldCopy> copies, Table table) {}
 
@@ -54,8 +61,23 @@ final class CopyReader {
         return new CatalogRequest.Read.Reply(seat.pledge(), found);
     }
 
+    /** Reads the copy with a digest. This node may seed from it too, and sets it aside at some moment of that. */
+    <T> T lend(long digest, Reading<T> reading) throws IOException {
+
+        try {
+            T page = reading.read(new LocalPagedTable(open(digest)));
+            if (!(page instanceof ValuePage values) || values.damage() == null) {
+                return page;
+            }
+        } catch (IOException _) {
+            // It is read again below.
+        }
+        copies.rescan(); // This waits for a move that is under way.
+        return reading.read(new LocalPagedTable(open(digest)));
+    }
+
     /** Keeps the table for the next calls, unless its files move. */
-    Table lend(long digest) throws IOException {
+    private Table open(long digest) throws IOException {
         Lent last = lent.get();
         List<HeldCopy> present = copies.own();
         if (last != null && last.digest() == digest && last.copies().equals(present)) {

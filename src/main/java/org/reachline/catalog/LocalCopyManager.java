@@ -182,8 +182,8 @@ final class LocalCopyManager {
                     : usable.isEmpty()
                             ? draft.snapshots().read()
                             : usable.getFirst().read().table();
-            new Seed(start.position(), source.changedAtMillis(), equal ? own.fingerprints("") : loan.fingerprints())
-                    .writeTo(draft, own, loan::values);
+            new Seed(start.position(), source.changedAtMillis(), equal ? own.fingerprints("") : loan.fingerprints(""))
+                    .writeTo(draft, own, loan::read);
         });
         // Foundings may break for as long as other disks are full. One copy of the same contents keeps their rank.
         for (HeldCopy same :
@@ -247,7 +247,7 @@ final class LocalCopyManager {
         try {
             synchronized (this) {
                 if (!seat.isAdmitted() && own().contains(held)) {
-                    StoredCopy.mend(held.copy());
+                    held.copy().mend();
                 }
             }
             return held.inspect();

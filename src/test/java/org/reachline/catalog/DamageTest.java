@@ -6,7 +6,6 @@ import static org.reachline.catalog.TestGroup.awaitTrue;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -87,29 +86,8 @@ class DamageTest {
         }
     }
 
-    /** A founding reads such a log as it is. Only a member that rejoins writes it anew. */
     @Test
-    void aCrashWhileCoveredDamageIsCutOutCostsNothing() throws IOException {
-        try (TestGroup group = new TestGroup(root, 3)) {
-            putAroundSnapshot(group);
-            group.awaitAllCaughtUp();
-            group.stop("a");
-            CopyFiles.damage(group, "a", "precious");
-            Path file = CopyFiles.holding(group, "a", "?recious");
-            byte[] bytes = Files.readAllBytes(file);
-            group.start("a");
-            group.awaitCaughtUp("a");
-            group.stop(group.names);
-            Files.write(file, bytes, StandardOpenOption.CREATE_NEW);
-            group.wipe("b");
-            group.wipe("c");
-            group.start(group.names);
-            assertThat(group.get("late")).isEqualTo("damaged");
-        }
-    }
-
-    @Test
-    void aMemberThatRejoinsSavesWhatItCutsFromItsLog() throws IOException {
+    void aMemberThatRejoinsWithADamagedLogGetsANewCopy() throws IOException {
         try (TestGroup group = new TestGroup(root, 3)) {
             group.put("job", "precious");
             group.put("later", "written");
@@ -118,7 +96,7 @@ class DamageTest {
             CopyFiles.damage(group, "a", "precious");
             group.start("a");
             group.awaitCaughtUp("a");
-            assertThat(CopyFiles.named(group, "a", "/damaged-log/")).isNotEmptyFile();
+            group.awaitNoLeftovers(group.names);
             group.stop(group.names);
             group.wipe("b");
             group.wipe("c");

@@ -51,6 +51,12 @@ public record Copy(Path folder) {
         }
     }
 
+    /** Brings back as much of a missing or damaged snapshot as this folder has elsewhere. */
+    public void mend() throws IOException {
+        clearArrivals();
+        spareSnapshot().mend(damagedLog());
+    }
+
     /** Returns the space that is left on this copy's disk. */
     public long freeBytes() {
         return folder.toFile().getUsableSpace();
@@ -61,7 +67,7 @@ public record Copy(Path folder) {
         return folder.resolve("log");
     }
 
-    /** Returns the folder in which files of the log are saved before damage is cut from them. */
+    /** Returns the folder for files that were found damaged. */
     public Path damagedLog() {
         return folder.resolve("damaged-log");
     }

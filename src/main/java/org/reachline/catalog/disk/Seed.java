@@ -20,9 +20,9 @@ public record Seed(Position position, long changedAtMillis, SortedMap<String, Lo
     private static final int BATCH_BYTES = 8 << 20;
     private static final int BATCH_KEYS = 5_000;
 
-    /** Gives the values that the member lacks, in the order of their keys. */
+    /** Gives the values that the member lacks. */
     public interface Lender {
-        byte[][] values(List<String> keys) throws IOException;
+        Map<String, byte[]> values(List<String> keys) throws IOException;
     }
 
     /**
@@ -66,12 +66,13 @@ public record Seed(Position position, long changedAtMillis, SortedMap<String, Lo
 
     /** Empties the list of keys. */
     private void borrow(List<String> keys, Lender lender, Table table) throws IOException {
-        byte[][] values = keys.isEmpty() ? new byte[0][] : lender.values(List.copyOf(keys));
-        for (int i = 0; i < keys.size(); i++) {
-            if (!Objects.equals(fingerprints.get(keys.get(i)), Table.fingerprint(values[i]))) {
+        Map<String, byte[]> values = lender.values(keys);
+        for (String key : keys) {
+            byte[] value = values.get(key);
+            if (value == null || !Objects.equals(fingerprints.get(key), Table.fingerprint(value))) {
                 throw new IOException("the lent copy has changed");
             }
-            table.put(keys.get(i), values[i]);
+            table.put(key, value);
         }
         keys.clear();
         table.spill();

@@ -12,6 +12,8 @@ import java.util.Set;
 import java.util.stream.Collectors;
 import org.reachline.platform.store.DurableFiles;
 import org.reachline.platform.store.Folders;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * A second set of a snapshot's files, for a member that has no other to get them from. Neither set is written from a
@@ -21,37 +23,32 @@ import org.reachline.platform.store.Folders;
  * {@link #keep} has returned.
  */
 public record SpareSnapshot(Path folder, Snapshots original) {
+    private static final Logger LOG = LoggerFactory.getLogger(SpareSnapshot.class);
+
     /** Is more than the room that new jobs need, so that the spare gives way before they are refused. */
     private static final long LEAST_FREE_BYTES = 64 << 20;
 
-    /** Replaces each file of the original that is missing, damaged or unreadable, and returns those that it replaced. */
-    public List<Path> mendOriginal() throws IOException {
-        List<Path> mended = new ArrayList<>();
-        for (Path spare : Folders.list(folder)) {
-            Path file = original.folder().resolve(spare.getFileName());
-            if (!spare.toString().endsWith(DurableFiles.PARTIAL_SUFFIX) && !isSound(file) && isSound(spare)) {
-                copy(spare, file);
-                mended.add(file);
-            }
-        }
-        return mended;
-    }
-
     /**
-     * Puts the spare in place of a damaged original, if it is of an earlier snapshot, and tells whether it did.
+     * Replaces each file of the original that is missing, damaged or unreadable. If that is of a later snapshot, and stays
+     * damaged, the spare takes its place.
      *
-     * @param damaged the folder that takes the original's index
+     * @param damaged the folder that then takes the original's index
      */
-    public boolean replaceLaterOriginal(Path damaged) throws IOException {
-        Optional<Path> own = new Snapshots(folder).latestIndex();
-        Optional<Path> index = original.latestIndex();
-        if (own.isEmpty() || index.isEmpty() || !isSound(own.get()) || !differs(index.get())) {
-            return false;
+    void mend(Path damaged) throws IOException {
+        mendFiles();
+        try {
+            original.read().verifyFiles();
+        } catch (DamageException e) {
+            Optional<Path> own = new Snapshots(folder).latestIndex();
+            Optional<Path> index = original.latestIndex();
+            if (own.isEmpty() || index.isEmpty() || !isSound(own.get()) || !differs(index.get())) {
+                throw e;
+            }
+            Path saved = Files.createDirectories(damaged).resolve(index.get().getFileName());
+            Files.move(index.get(), saved, StandardCopyOption.ATOMIC_MOVE);
+            mendFiles();
+            LOG.warn("Starting from the spare of the snapshot before, and the log since: {}", e.getMessage());
         }
-        Path saved = Files.createDirectories(damaged).resolve(index.get().getFileName());
-        Files.move(index.get(), saved, StandardCopyOption.ATOMIC_MOVE);
-        var _ = mendOriginal();
-        return true;
     }
 
     /**
@@ -105,6 +102,16 @@ public record SpareSnapshot(Path folder, Snapshots original) {
             Path spare = earlier.resolve(file.getFileName());
             if (Folders.exists(spare)) {
                 ValueFiles.link(spare, spareOf(file));
+            }
+        }
+    }
+
+    private void mendFiles() throws IOException {
+        for (Path spare : Folders.list(folder)) {
+            Path file = original.folder().resolve(spare.getFileName());
+            if (!spare.toString().endsWith(DurableFiles.PARTIAL_SUFFIX) && !isSound(file) && isSound(spare)) {
+                copy(spare, file);
+                LOG.warn("Took {} from the spare snapshot, since it was missing, damaged or unreadable", file);
             }
         }
     }

@@ -9,6 +9,8 @@ import java.util.Optional;
 import java.util.SortedMap;
 import org.reachline.catalog.disk.DamageException;
 import org.reachline.catalog.disk.Table;
+import org.reachline.catalog.protocol.FingerprintPage;
+import org.reachline.catalog.protocol.ValuePage;
 
 /** Cuts a table on this node into pages. */
 public record LocalPagedTable(Table table) implements PagedTable {

@@ -9,24 +9,13 @@ import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Function;
-import org.jspecify.annotations.Nullable;
 import org.reachline.catalog.disk.DamageException;
 import org.reachline.catalog.disk.Table;
+import org.reachline.catalog.protocol.FingerprintPage;
+import org.reachline.catalog.protocol.ValuePage;
 
 /** A table that never changes, and is read in pages that each fit into a message. Calls block. */
 public interface PagedTable {
-    record FingerprintPage(SortedMap<String, Long> fingerprints, boolean last) {}
-
-    /**
-     * The values of the first few keys that were asked for.
-     *
-     * @param answered how many of the keys this covers, from the first
-     * @param damage is set, and all else empty, if one of them is damaged
-     */
-    record ValuePage(
-            Map<String, byte[]> values,
-            int answered,
-            @Nullable String damage) {}
 
     /** Returns the next keys with a prefix that come after a key. */
     FingerprintPage fingerprintPage(String prefix, String after) throws IOException;

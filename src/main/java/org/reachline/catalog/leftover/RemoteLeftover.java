@@ -1,10 +1,10 @@
 package org.reachline.catalog.leftover;
 
-import com.google.common.base.Throwables;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
-import java.util.concurrent.CompletionException;
+import org.reachline.catalog.protocol.FingerprintPage;
+import org.reachline.catalog.protocol.ValuePage;
 import org.reachline.platform.transport.Peer;
 import org.reachline.platform.transport.Transport;
 
@@ -15,19 +15,11 @@ record RemoteLeftover(Transport transport, Peer holder, String handle) implement
 
     @Override
     public FingerprintPage fingerprintPage(String prefix, String after) throws IOException {
-        return call(new LeftoverCall.ListKeys(handle, prefix, after));
+        return new LeftoverCall.ListKeys(handle, prefix, after).call(transport, holder, TIMEOUT);
     }
 
     @Override
     public ValuePage valuePage(List<String> keys) throws IOException {
-        return call(new LeftoverCall.ReadValues(handle, keys));
-    }
-
-    private <R> R call(LeftoverCall<R> call) throws IOException {
-        try {
-            return call.send(transport, holder, TIMEOUT).join();
-        } catch (CompletionException e) {
-            throw new IOException("it could not be read: " + Throwables.getRootCause(e), e);
-        }
+        return new LeftoverCall.ReadValues(handle, keys).call(transport, holder, TIMEOUT);
     }
 }

@@ -73,6 +73,11 @@ record LogFiles(List<SegmentFile> covered, List<Kept> kept, List<SegmentFile> dr
         return continues ? Optional.of(new Kept(rest, contents.end())) : Optional.empty();
     }
 
+    /** Tells whether the log has lost an acknowledged write, or entries that its files' names show. */
+    boolean fallsShortOf(Position acknowledged) {
+        return acknowledged.compareTo(end) > 0 || formerIndex > end.index();
+    }
+
     /** Tells whether damage that the snapshot covers was passed over. Ratis cannot read such a file. */
     boolean skipsDamage() {
         return kept.stream().anyMatch(part -> part.file().skipsStart());

@@ -38,7 +38,7 @@ final class RaftServers {
 
         RaftGroupId groupId = RaftTypes.groupId(admission.group());
         Path files = files(copy, admission.group());
-        Position end = LogRenewal.renew(copy, files, machine.snapshotPosition(), machine.watermark());
+        Position end = LogRenewal.renew(files, machine.snapshotPosition(), machine.watermark());
         MetaFiles.renew(
                 files,
                 self.name(),

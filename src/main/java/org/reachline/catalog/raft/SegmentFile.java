@@ -3,7 +3,6 @@ package org.reachline.catalog.raft;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import com.google.common.io.ByteStreams;
-import com.google.common.primitives.Ints;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -18,7 +17,6 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.thirdparty.com.google.protobuf.CodedInputStream;
-import org.apache.ratis.thirdparty.com.google.protobuf.CodedOutputStream;
 import org.reachline.catalog.disk.ReadFailure;
 import org.reachline.catalog.protocol.Position;
 import org.reachline.platform.store.Checksum;
@@ -47,16 +45,6 @@ record SegmentFile(Path path, long first, long last, boolean skipsStart) {
                     : new Position(
                             entries.getLast().getTerm(), entries.getLast().getIndex());
         }
-
-        /** Tells whether anything but padding follows the sound entries. */
-        boolean hasRest() {
-            for (int at = soundLength; at < bytes.limit(); at++) {
-                if (bytes.get(at) != 0) {
-                    return true;
-                }
-            }
-            return false;
-        }
     }
 
     static Optional<SegmentFile> named(Path path) {
@@ -68,18 +56,6 @@ record SegmentFile(Path path, long first, long last, boolean skipsStart) {
                 name.group(1) != null
                         ? new SegmentFile(path, Long.parseLong(name.group(1)), OPEN, false)
                         : new SegmentFile(path, Long.parseLong(name.group(2)), Long.parseLong(name.group(3)), false));
-    }
-
-    static byte[] bytesOf(List<LogEntryProto> entries) throws IOException {
-        ByteArrayOutputStream file = new ByteArrayOutputStream();
-        file.write(HEADER);
-        for (LogEntryProto entry : entries) {
-            byte[] frame = new byte[CodedOutputStream.computeMessageSizeNoTag(entry)];
-            CodedOutputStream.newInstance(frame).writeMessageNoTag(entry);
-            file.write(frame);
-            file.write(Ints.toByteArray(Checksum.of(frame)));
-        }
-        return file.toByteArray();
     }
 
     boolean isOpen() {

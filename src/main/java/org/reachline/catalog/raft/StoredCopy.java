@@ -37,15 +37,6 @@ public record StoredCopy(Table table, CopySummary summary) {
         }
     }
 
-    /** Does for a damaged snapshot what the start of a run would do. */
-    public static void mend(Copy copy) throws IOException {
-        copy.clearArrivals();
-        var _ = new SpareKeeper(copy, () -> true).open(() -> {
-            copy.snapshots().read().verifyFiles();
-            return copy;
-        });
-    }
-
     private static StoredCopy read(Copy copy, GroupId group, LogFiles.Reader reader, CopySummary.Condition condition)
             throws IOException {
         Table table = copy.snapshots().read();
@@ -67,9 +58,7 @@ public record StoredCopy(Table table, CopySummary summary) {
                 new CopySummary(
                         group,
                         snapshot.equals(Position.NONE) ? CopySummary.Condition.UNUSABLE : condition,
-                        condition == CopySummary.Condition.READ
-                                && acknowledged.compareTo(log.end()) <= 0
-                                && log.formerIndex() <= log.end().index(),
+                        condition == CopySummary.Condition.READ && !log.fallsShortOf(acknowledged),
                         log.end(),
                         acknowledged,
                         table.digest(),

@@ -67,7 +67,7 @@ final class TableMachine extends BaseStateMachine {
         snapshots = new SnapshotStorage(copy);
         snapshots.clearArrivals();
         spare = new SpareKeeper(copy, () -> memberCount == 1);
-        replay = spare.open(this::load);
+        replay = load();
         spare.update(snapshots.files(), snapshots.files());
     }
 

@@ -102,8 +102,7 @@ class SnapshotsTest {
         Table old = snapshots.read();
         assertThat(old.position()).isEqualTo(new Position(2, 9));
         Copy draft = new Copy(snapshots.folder().resolve("draft"));
-        new Seed(new Position(3, 1), old.changedAtMillis(), old.fingerprints(""))
-                .writeTo(draft, old, _ -> new byte[0][]);
+        new Seed(new Position(3, 1), old.changedAtMillis(), old.fingerprints("")).writeTo(draft, old, _ -> Map.of());
         assertThat(draft.snapshots().open().snapshot().orElseThrow().valueFiles())
                 .hasSize(3);
         Table upgraded = draft.snapshots().open().table();
@@ -122,7 +121,7 @@ class SnapshotsTest {
         Copy draft = new Copy(other);
         new Seed(new Position(5, 1), 0, wanted).writeTo(draft, snapshots.read(), keys -> {
             borrowed.addAll(keys);
-            return new byte[][] {value(VALUES)};
+            return Map.of("key" + VALUES, value(VALUES));
         });
         assertThat(borrowed).containsExactly("key" + VALUES);
         for (Path file : own.valueFiles()) {

@@ -40,7 +40,8 @@ class SpareSnapshotTest {
         assertThatThrownBy(() -> spare.keep(files, List.of(), 0)).isInstanceOf(DamageException.class);
         assertThatThrownBy(() -> spare.discard(files)).isInstanceOf(DamageException.class);
 
-        assertThat(spare.mendOriginal()).containsExactly(file);
+        spare.mend(spare.folder().resolveSibling("damaged"));
+        Snapshot.verify(file);
         assertThat(spare.keep(files, List.of(), 0)).isFalse();
         assertThat(spare.folder()).doesNotExist();
     }

@@ -1,15 +1,20 @@
 package org.reachline.catalog.raft;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.primitives.Ints;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.stream.LongStream;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.reachline.catalog.protocol.Position;
+import org.reachline.platform.store.Checksum;
 
 class LogFilesTest {
     @TempDir
@@ -18,7 +23,7 @@ class LogFilesTest {
     /** The leader still sends such a file to a member that lags. */
     @Test
     void damageIsNoticedInAFileThatTheSnapshotWhollyCovers() throws IOException {
-        byte[] bytes = SegmentFile.bytesOf(LongStream.rangeClosed(1, 5)
+        byte[] bytes = bytesOf(LongStream.rangeClosed(1, 5)
                 .mapToObj(index ->
                         LogEntryProto.newBuilder().setTerm(1).setIndex(index).build())
                 .toList());
@@ -34,5 +39,17 @@ class LogFilesTest {
         assertThat(log.hasDamagedCoveredFile())
                 .as("a file that was purged meanwhile")
                 .isFalse();
+    }
+
+    private static byte[] bytesOf(List<LogEntryProto> entries) throws IOException {
+        ByteArrayOutputStream file = new ByteArrayOutputStream();
+        file.write("RaftLog1".getBytes(UTF_8));
+        for (LogEntryProto entry : entries) {
+            ByteArrayOutputStream frame = new ByteArrayOutputStream();
+            entry.writeDelimitedTo(frame);
+            frame.writeTo(file);
+            file.write(Ints.toByteArray(Checksum.of(frame.toByteArray())));
+        }
+        return file.toByteArray();
     }
 }

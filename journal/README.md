@@ -90,6 +90,7 @@ packages as they were called at the time; [twelve-packages.md](twelve-packages.m
 
 ## The catalog
 
+- [Founding a new group, and merging every other copy](catalog-founding.md)
 - [The catalog and its guard](catalog-guard.md)
 - [Keeping results on disk, for their whole retention](catalog-on-disk.md)
 - [Whose a copy is, and how new its members are](old-members.md)

@@ -1,5 +1,7 @@
 # The catalog and its guard
 
+The floor and the tickets still stand. The restart of all, and all that is said here of second catalogs, gave way to [founding and merging](catalog-founding.md).
+
 Figures are from processes on one busy 32-core machine (load 30 to 58).
 
 ## The problem

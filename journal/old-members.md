@@ -1,5 +1,7 @@
 # Whose a copy is, and how new its members are
 
+The ranking of copies that is described here gave way to [founding and merging](catalog-founding.md).
+
 A dozen losses had three causes: a copy knew neither whose it was nor how new its list of members was; positions were compared across histories; and a copy was
 given up on hearsay. Each `bug-*` file has one case. This page has the rules.
 

@@ -37,7 +37,8 @@ class CopySummaryTest {
     @Test
     void damageToAnEarlierGroupOrAnEmptyCopyHoldsNothingUp() {
         CopySummary sound = copy(7, Condition.READ, 3, 3);
-        List<CopySummary> copies = List.of(copy(5, Condition.UNUSABLE, -1, 900), sound, copy(8, Condition.UNUSABLE, -1, -1));
+        List<CopySummary> copies =
+                List.of(copy(5, Condition.UNUSABLE, -1, 900), sound, copy(8, Condition.UNUSABLE, -1, -1));
         assertThat(CopySummary.bestOf(copies, NO_RECOVERY)).contains(sound);
     }
 

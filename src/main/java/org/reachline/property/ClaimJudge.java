@@ -1,13 +1,12 @@
 package org.reachline.property;
 
-import com.google.common.collect.ArrayListMultimap;
-import com.google.common.collect.ListMultimap;
 import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Predicate;
 import org.reachline.model.Claim;
 import org.reachline.model.Formula;
@@ -27,10 +26,6 @@ public final class ClaimJudge {
     private final List<Verdict> verdicts;
     private final Observer observer;
     private final ShortestTraces<Integer> traces = new ShortestTraces<>();
-    /** By what they share. */
-    private final ListMultimap<Claim, Claim> unjudgedLocals = ArrayListMultimap.create();
-
-    private final Map<Claim, Verdict> judgedAlongside = new HashMap<>();
     private int lastSet = ReachableSets.ALL;
 
     /** Hears how far the judge has come, on the judge's thread. Each list is a view, which changes as it goes on. */
@@ -50,9 +45,6 @@ public final class ClaimJudge {
         this.sets = sets;
         this.task = task;
         interpreter = new Interpreter(task.model());
-        task.claims().stream()
-                .filter(claim -> claim.scope().isLocal())
-                .forEach(claim -> unjudgedLocals.put(SharedCheck.sharedPart(claim), claim));
     }
 
     /** Returns a verdict for each claim, in order. The shortest traces are kept. It blocks while the sets do. */
@@ -74,80 +66,84 @@ public final class ClaimJudge {
      * judged again, since to hold their sets meanwhile could cost a verdict.
      */
     private List<Verdict> judgeAll(boolean makesSets) {
-        List<Claim> claims = task.claims();
-        int deferred = makesSets ? claims.size() : Math.max(0, claims.size() - 1);
-        for (int index = 0; index < deferred; index++) {
-            verdicts.set(index, judge(index, _ -> false));
-        }
-        Predicate<Verdict> announce = verdict -> {
-            verdicts.set(deferred, verdict);
+        List<List<Integer>> deferred = byProperty();
+        List<Integer> last =
+                makesSets || deferred.isEmpty() || deferred.getLast().size() > 1 ? List.of() : deferred.removeLast();
+        deferred.forEach(claims -> judge(claims, _ -> false));
+        if (last.isEmpty()) {
             observer.judged(Collections.unmodifiableList(verdicts));
-            return true;
-        };
-        if (deferred < claims.size()) {
-            Verdict verdict = judge(deferred, announce);
-            if (verdicts.get(deferred).equals(Verdict.UNDECIDED)) {
-                var _ = announce.test(verdict);
-            }
-            settle(deferred, verdict);
         } else {
-            observer.judged(Collections.unmodifiableList(verdicts));
+            judgeAndTrace(last.getFirst());
         }
-        for (int index = 0; index < deferred; index++) {
-            if (verdicts.get(index).lacksTrace()) {
-                settle(index, judge(index, _ -> true));
-            }
+        for (List<Integer> claims : deferred) {
+            judge(
+                    claims.stream()
+                            .filter(index -> verdicts.get(index).lacksTrace())
+                            .toList(),
+                    _ -> true);
         }
         return List.copyOf(verdicts);
     }
 
+    /** Returns the indexes of the claims, with those of one local property together. */
+    private List<List<Integer>> byProperty() {
+        Map<Object, List<Integer>> groups = new LinkedHashMap<>();
+        for (int index = 0; index < task.claims().size(); index++) {
+            Claim claim = task.claims().get(index);
+            groups.computeIfAbsent(
+                            claim.scope().isLocal() ? SharedCheck.sharedPart(claim) : index, _ -> new ArrayList<>())
+                    .add(index);
+        }
+        return new ArrayList<>(groups.values());
+    }
+
+    /** The observer hears of the last verdict before its trace is sought, or else when it turns out to need none. */
+    private void judgeAndTrace(int last) {
+        AtomicBoolean announced = new AtomicBoolean();
+        judge(List.of(last), verdict -> {
+            verdicts.set(last, verdict);
+            announced.set(true);
+            observer.judged(Collections.unmodifiableList(verdicts));
+            return true;
+        });
+        if (!announced.get()) {
+            observer.judged(Collections.unmodifiableList(verdicts));
+        }
+    }
+
     private void settle(int claim, Verdict verdict) {
         verdicts.set(claim, verdict);
-        if (verdict.trace() != null) {
+        if (verdict.trace() != null && !verdict.lacksTrace()) {
             traces.add(claim, verdict.trace().moves())
                     .forEach(index -> verdicts.set(index, verdicts.get(index).withoutMoves()));
         }
     }
 
-    private Verdict judge(int index, Predicate<Verdict> mayTrace) {
-        observer.judging(new ClaimAtHand(index + 1, verdicts.size(), null), Collections.unmodifiableList(verdicts));
-        Interruption.poll();
-        Claim claim = task.claims().get(index);
-        Verdict known = judgedAlongside.remove(claim);
-        if (known == null) {
-            return judgeAnew(claim, mayTrace);
+    /** Takes the claims of one property. */
+    private void judge(List<Integer> claims, Predicate<Verdict> mayTrace) {
+        if (claims.isEmpty()) {
+            return;
         }
-        return known.lacksTrace() && mayTrace.test(known) ? judgeAnew(claim, _ -> true) : known;
-    }
-
-    private Verdict judgeAnew(Claim claim, Predicate<Verdict> mayTrace) {
-        try (SetAlgebra algebra = new SetAlgebra(sets, () -> ++lastSet)) {
-            TraceBuilder trace = newTrace(algebra, mayTrace);
-            return switch (claim) {
-                case Claim.Holds _, Claim.LeadsTo _ -> judgeWithFellows(claim, algebra, trace);
-                case Claim.Free free -> new GoalSearch(task, sets).judge(free, algebra, trace);
-                case Claim.Count count ->
-                    count(new FormulaSets(task.model(), claim.scope(), algebra).satisfying(count.formula()), trace);
-                case Claim.Bound bound -> new Verdict(true, BigInteger.valueOf(bound(bound.sums(), algebra)), null);
-            };
-        }
-    }
-
-    /** The first claim of a local property also gives the others their verdicts, without traces. */
-    private Verdict judgeWithFellows(Claim claim, SetAlgebra algebra, TraceBuilder trace) {
-        try (SharedCheck check = new SharedCheck(task.model(), claim, sets, algebra)) {
-            for (Claim fellow : unjudgedLocals.removeAll(SharedCheck.sharedPart(claim))) {
-                if (!fellow.equals(claim)) {
-                    Interruption.poll();
-                    judgedAlongside.put(fellow, check.judge(fellow, newTrace(algebra, _ -> false)));
-                }
+        try (SetAlgebra algebra = new SetAlgebra(sets, () -> ++lastSet);
+                SharedCheck shared =
+                        new SharedCheck(task.model(), task.claims().get(claims.getFirst()), sets, algebra)) {
+            for (int index : claims) {
+                observer.judging(
+                        new ClaimAtHand(index + 1, verdicts.size(), null), Collections.unmodifiableList(verdicts));
+                Interruption.poll();
+                TraceBuilder trace = new TraceBuilder(interpreter, sets, algebra, task.entries(), traces, mayTrace);
+                Claim claim = task.claims().get(index);
+                settle(
+                        index,
+                        switch (claim) {
+                            case Claim.Holds _, Claim.LeadsTo _ -> shared.judge(claim, trace);
+                            case Claim.Free free -> new GoalSearch(task, sets).judge(free, algebra, trace);
+                            case Claim.Count count -> count(shared.formulas().satisfying(count.formula()), trace);
+                            case Claim.Bound bound ->
+                                new Verdict(true, BigInteger.valueOf(bound(bound.sums(), algebra)), null);
+                        });
             }
-            return check.judge(claim, trace);
         }
-    }
-
-    private TraceBuilder newTrace(SetAlgebra algebra, Predicate<Verdict> mayTrace) {
-        return new TraceBuilder(interpreter, sets, algebra, task.entries(), traces, mayTrace);
     }
 
     private Verdict count(int set, TraceBuilder trace) {

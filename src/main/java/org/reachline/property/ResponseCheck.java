@@ -109,7 +109,9 @@ final class ResponseCheck implements AutoCloseable {
     }
 
     private void show(Trigger trigger, WaitTimes times, long time, TraceBuilder trace) {
-        trigger.show(times.meeting(time, algebra), trace);
+        try (SetAlgebra scratch = algebra.scratch()) {
+            trigger.show(times.meeting(time, scratch), trace);
+        }
         times.show(time, trace);
     }
 

@@ -2,7 +2,9 @@ package org.reachline.property;
 
 import static java.util.Objects.requireNonNullElse;
 
+import com.google.common.base.Suppliers;
 import java.math.BigInteger;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.reachline.model.Claim;
 import org.reachline.model.ClaimScope;
@@ -16,13 +18,15 @@ import org.reachline.model.task.Verdict;
  */
 final class SharedCheck implements AutoCloseable {
     private final Claim shared;
-    private final FormulaSets formulas;
-    private final @Nullable ResponseCheck responses;
+    private final ReachableSets sets;
+    private final Supplier<FormulaSets> formulas;
+    private @Nullable ResponseCheck responses;
 
+    /** It makes no sets until it is asked. */
     SharedCheck(Model model, Claim claim, ReachableSets sets, SetAlgebra algebra) {
+        this.sets = sets;
         shared = sharedPart(claim);
-        formulas = new FormulaSets(model, shared.scope(), algebra);
-        responses = shared instanceof Claim.LeadsTo leads ? new ResponseCheck(formulas, sets, leads) : null;
+        formulas = Suppliers.memoize(() -> new FormulaSets(model, shared.scope(), algebra));
     }
 
     /** Returns what is equal for the claims that one check can judge. */
@@ -55,18 +59,26 @@ final class SharedCheck implements AutoCloseable {
         if (premise.equals(StateFormula.truth())) {
             return true;
         }
-        try (SetAlgebra own = formulas.algebra.scratch()) {
-            return !own.isEmpty(own.intersection(formulas.satisfying(premise), formulas.judged(scope, own)));
+        try (SetAlgebra own = formulas().algebra.scratch()) {
+            return !own.isEmpty(
+                    own.intersection(formulas().satisfying(premise), formulas().judged(scope, own)));
         }
+    }
+
+    FormulaSets formulas() {
+        return formulas.get();
     }
 
     /** Formulas are known by their identity, so the shared ones stand for the claim's. */
     private Verdict decide(Claim claim, TraceBuilder trace) {
-        if (responses != null && shared instanceof Claim.LeadsTo sides && claim instanceof Claim.LeadsTo own) {
+        if (shared instanceof Claim.LeadsTo sides && claim instanceof Claim.LeadsTo own) {
+            if (responses == null) {
+                responses = new ResponseCheck(formulas(), sets, sides);
+            }
             return responses.judge(
                     new Claim.LeadsTo(sides.trigger(), sides.response(), own.least(), own.limit(), own.scope()), trace);
         }
-        return new CtlCheck(formulas, trace).judge(new Claim.Holds(((Claim.Holds) shared).formula(), claim.scope()));
+        return new CtlCheck(formulas(), trace).judge(new Claim.Holds(((Claim.Holds) shared).formula(), claim.scope()));
     }
 
     @Override

@@ -130,7 +130,9 @@ final class TraceBuilder {
     /** Begins the trace with a path from an entry into a set that is not empty. */
     void reach(int set) {
         if (entries.size() > 1 && !beginIn(set)) {
-            beginIn(algebra.somePath(ReachableSets.ALL, set, MoveFilter.ALL));
+            try (SetAlgebra scratch = algebra.scratch()) {
+                beginIn(scratch.somePath(ReachableSets.ALL, set, MoveFilter.ALL));
+            }
         }
         goTo(ReachableSets.ALL, set, MoveFilter.ALL);
     }

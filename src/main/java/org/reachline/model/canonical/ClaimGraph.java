@@ -1,21 +1,38 @@
 package org.reachline.model.canonical;
 
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.BiConsumer;
+import java.util.function.ToIntFunction;
 import org.reachline.model.Claim;
 import org.reachline.model.ClaimScope;
 import org.reachline.model.StateFormula;
 import org.reachline.model.canonical.ClaimFormat.Kind;
 
 /** The claims' part of a task's graph. They tell equal instances apart, as invariants do. */
-record ClaimGraph(LabelledGraph graph, List<NetGraph> nets) {
+final class ClaimGraph {
+    private final LabelledGraph graph;
+    private final List<NetGraph> nets;
+
+    /** A local property has a claim for each configuration, and they share the vertices of their formulas. */
+    private final Map<StateFormula, Integer> ofLocalClaims = new HashMap<>();
+
+    ClaimGraph(LabelledGraph graph, List<NetGraph> nets) {
+        this.graph = graph;
+        this.nets = nets;
+    }
+
     /** Returns the claim's vertex. */
     int add(Claim claim) {
+        ToIntFunction<StateFormula> vertexOf =
+                claim.scope().isLocal() ? formula -> ofLocalClaims.computeIfAbsent(formula, this::add) : this::add;
         int vertex = switch (claim) {
-            case Claim.Holds holds -> inOrder(vertex(Kind.HOLDS, 0), holds.formula(), holds.premise());
+            case Claim.Holds holds -> inOrder(vertex(Kind.HOLDS, 0), vertexOf, holds.formula(), holds.premise());
             case Claim.LeadsTo leads ->
                 inOrder(
                         vertex(Kind.LEADS_TO, Hashes.of(leads.least(), leads.limit())),
+                        vertexOf,
                         leads.trigger(),
                         leads.response());
             case Claim.Count count -> inOrder(vertex(Kind.COUNT, 0), count.formula());
@@ -26,18 +43,18 @@ record ClaimGraph(LabelledGraph graph, List<NetGraph> nets) {
                         vertex(Kind.BOUND, 0),
                         (net, part) -> nets.get(net).addSum(part, bound.sums().get(net), 0));
         };
-        addScope(vertex, claim.scope());
+        addScope(vertex, claim.scope(), vertexOf);
         return vertex;
     }
 
-    private void addScope(int claim, ClaimScope scope) {
+    private void addScope(int claim, ClaimScope scope, ToIntFunction<StateFormula> vertexOf) {
         for (int net = 0; net < scope.presence().size(); net++) {
             if (scope.covers(net)) {
                 graph.addEdge(claim, nets.get(net).root(), Role.SOURCE.hash(scope.judges(net) ? 1 : 0));
             }
         }
-        scope.fair().forEach(steps -> graph.addEdge(claim, add(steps), Role.PART.hash(1)));
-        scope.rare().forEach(steps -> graph.addEdge(claim, add(steps), Role.PART.hash(2)));
+        scope.fair().forEach(steps -> graph.addEdge(claim, vertexOf.applyAsInt(steps), Role.PART.hash(1)));
+        scope.rare().forEach(steps -> graph.addEdge(claim, vertexOf.applyAsInt(steps), Role.PART.hash(2)));
     }
 
     private int add(StateFormula formula) {
@@ -72,8 +89,12 @@ record ClaimGraph(LabelledGraph graph, List<NetGraph> nets) {
     }
 
     private int inOrder(int vertex, StateFormula... operands) {
+        return inOrder(vertex, this::add, operands);
+    }
+
+    private int inOrder(int vertex, ToIntFunction<StateFormula> vertexOf, StateFormula... operands) {
         for (int index = 0; index < operands.length; index++) {
-            graph.addEdge(vertex, add(operands[index]), Role.OPERAND.hash(index));
+            graph.addEdge(vertex, vertexOf.applyAsInt(operands[index]), Role.OPERAND.hash(index));
         }
         return vertex;
     }

@@ -28,8 +28,10 @@ final class ResponseCheck implements AutoCloseable {
     /** The waiting states whose time may have no bound. It is narrowed only if a wait begins in one. */
     private final int unbounded;
 
-    /** Whether some wait begins in a state from which any path avoids the response. */
-    private final boolean mayHaveNoBound;
+    // What is so for some wait in any configuration. Where it is not, the single claims need not ask.
+    private final boolean anyWaits;
+    private final boolean anyMayAvoid;
+    private final boolean anyUnbounded;
 
     private @Nullable WaitTimes latest;
     private @Nullable WaitTimes earliest;
@@ -44,14 +46,16 @@ final class ResponseCheck implements AutoCloseable {
         moves = wait.moves();
         avoidance = new Avoidance(formulas, sets, shared.response(), wait);
         try (Trigger anywhere = new Trigger(formulas, shared)) {
-            mayHaveNoBound = anywhere.beginsIn(avoidance.onSomePath);
-        }
-        if (!mayHaveNoBound) {
-            unbounded = avoidance.onSomePath;
-        } else if (formulas.scope.hasFairness()) {
-            unbounded = delayingCycles().lasting(avoidance.onSomePath, algebra.atRest());
-        } else {
-            unbounded = avoidance.onCountingPath();
+            anyMayAvoid = anywhere.beginsIn(avoidance.onSomePath);
+            anyWaits = anyMayAvoid || anywhere.beginsIn(avoidance.waiting);
+            if (!anyMayAvoid) {
+                unbounded = avoidance.onSomePath;
+            } else if (formulas.scope.hasFairness()) {
+                unbounded = delayingCycles().lasting(avoidance.onSomePath, algebra.atRest());
+            } else {
+                unbounded = avoidance.onCountingPath();
+            }
+            anyUnbounded = anyMayAvoid && anywhere.beginsIn(unbounded);
         }
     }
 
@@ -59,14 +63,15 @@ final class ResponseCheck implements AutoCloseable {
         try (Trigger trigger = new Trigger(formulas, claim)) {
             long least = claim.least() == Claim.LeadsTo.NO_LEAST ? TOO_LONG : shortestTime(trigger);
             BigInteger shortest = least == TOO_LONG ? null : BigInteger.valueOf(least);
-            if (mayHaveNoBound && trigger.beginsIn(avoidance.onCountingPath())) {
+            boolean fair = formulas.scope.hasFairness();
+            if ((fair ? anyMayAvoid : anyUnbounded) && trigger.beginsIn(avoidance.onCountingPath())) {
                 return trace.showing(new Verdict(false, null, shortest, null), () -> {
                     trigger.show(avoidance.onCountingPath(), trace);
                     avoidance.show(trace);
                 });
             }
             BigInteger longest = null;
-            if (mayHaveNoBound && formulas.scope.hasFairness() && trigger.beginsIn(unbounded)) {
+            if (fair && anyUnbounded && trigger.beginsIn(unbounded)) {
                 if (claim.limit() != Claim.LeadsTo.NO_LIMIT) {
                     return trace.showing(new Verdict(false, null, shortest, null), () -> showNoBound(trigger, trace));
                 }
@@ -117,7 +122,7 @@ final class ResponseCheck implements AutoCloseable {
 
     /** The sets cannot follow a step forwards, so the time after one is found by asking which times it can lead to. */
     private long longestTime(Trigger trigger) {
-        if (!trigger.beginsIn(avoidance.waiting)) {
+        if (!anyWaits) {
             return 0;
         }
         ReachableSets.LongestStays stays = (ReachableSets.LongestStays) latest().stays();
@@ -165,7 +170,7 @@ final class ResponseCheck implements AutoCloseable {
 
     /** Whether a wait with a bound may be cut off from the response: by an urgent switch, or in unfair cycles that take no time. */
     private boolean mayStopWithoutResponse() {
-        return (mayHaveNoBound && formulas.scope.hasFairness())
+        return (anyMayAvoid && formulas.scope.hasFairness())
                 || (!moves.barredSwitches().isEmpty()
                         && formulas.model.switches().stream().anyMatch(Switch::urgent));
     }

@@ -9,8 +9,8 @@ import java.util.function.LongPredicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.reachline.model.Claim;
+import org.reachline.model.Model;
 import org.reachline.model.StateFormula;
-import org.reachline.model.Switch;
 import org.reachline.model.task.Verdict;
 
 /**
@@ -157,11 +157,10 @@ final class ResponseCheck implements AutoCloseable {
     private WaitTimes latest() {
         if (latest == null) {
             int bounded = algebra.difference(avoidance.waiting, unbounded);
-            if (mayStopWithoutResponse()) {
+            if (mayStopWithoutResponse(bounded)) {
                 // Only the states with time left to pass stay in the set, so every stay can end by leaving it.
-                int delaying = algebra.predecessors(
-                        formulas.states, MoveFilter.stepsOf(formulas.model).with(MoveFilter.Delay.BEFORE_ALL));
-                bounded = algebra.somePath(bounded, algebra.intersection(bounded, delaying), moves);
+                int delaying = algebra.difference(bounded, algebra.of(new SetOperation.Frozen(bounded)));
+                bounded = algebra.somePath(bounded, delaying, moves);
             }
             latest = new WaitTimes(sets, sets.longestStays(bounded, moves), true, bounded, moves);
         }
@@ -169,10 +168,18 @@ final class ResponseCheck implements AutoCloseable {
     }
 
     /** Whether a wait with a bound may be cut off from the response: by an urgent switch, or in unfair cycles that take no time. */
-    private boolean mayStopWithoutResponse() {
-        return (anyMayAvoid && formulas.scope.hasFairness())
-                || (!moves.barredSwitches().isEmpty()
-                        && formulas.model.switches().stream().anyMatch(Switch::urgent));
+    private boolean mayStopWithoutResponse(int bounded) {
+        if (anyMayAvoid && formulas.scope.hasFairness()) {
+            return true;
+        }
+        if (moves.barredSwitches().isEmpty()) {
+            return false;
+        }
+        Model model = formulas.model;
+        int urgent = algebra.where(
+                StateFormula.opening(model, index -> model.switches().get(index).urgent()));
+        int ending = algebra.where(StateFormula.opening(model, index -> !moves.takesSwitch(index)));
+        return algebra.meet(bounded, algebra.intersection(urgent, ending));
     }
 
     private WaitTimes earliest() {

@@ -64,6 +64,13 @@ final class ComparisonTest {
             configuration A { instance m : %1$s  %3$s }
             """;
 
+    private static final String LOCAL = """
+            module Belt(n) { place a = 1, b  transition x : a[1, inf] -> b  transition y : b[n, inf] -> a
+              property back : x leads to y after 1 within 5  property works : live x }
+            configuration A { instance m : Belt(1) }  configuration B { instance m : Belt(2) }
+            switch go : A -> B when m.a  initial A
+            """;
+
     private static final String ENDLESS =
             "module M { place p  transition t : -> p } configuration A { instance m : M } ";
 
@@ -785,6 +792,29 @@ final class ComparisonTest {
         assertThat(compare(text, text.replace("idle5099 : never -> never", "other : never ->"))
                         .fresh())
                 .hasSize(1);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            initial A          | initial A fair m.y             | fair m.y is new
+            place a            | rare y  place a                | rare m.y is new
+            initial A          | initial A allow m.back in B    | allow m.back is new
+            within 5           | within 6                       | property m.back is changed
+            after 1 within     | within                         | property m.back is changed
+            property works     | fair x property other          | fair m.x is new
+            """)
+    void askingLessOfARequirementIsAWeakening(String before, String after, String told) throws IOException {
+        assertThat(compare(LOCAL, LOCAL.replace(before, after)).weakened()).anyMatch(line -> line.contains(told));
+    }
+
+    @Test
+    void aLocalPropertyIsAFindingOfItsOwnConfiguration() throws IOException {
+        String slow = LOCAL.replace("m : Belt(2)", "m : Belt(9)");
+
+        assertThat(compare(LOCAL, slow).fresh()).containsExactly("m.back in B");
+        assertThat(compare(slow, LOCAL).fixed()).containsExactly("m.back in B");
+        assertThat(compare(slow, slow.replace("m : Belt(1)", "m : Belt(3)")).known())
+                .containsExactly("m.back in B");
     }
 
     private RevisionComparison compare(String old, String revised, String... options) throws IOException {

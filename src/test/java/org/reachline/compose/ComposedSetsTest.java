@@ -11,6 +11,7 @@ import org.reachline.model.task.TimeScale;
 import org.reachline.platform.failure.NoVerdictException;
 import org.reachline.platform.memory.MemoryPool;
 import org.reachline.property.PlainVerdicts;
+import org.reachline.testing.CyclingLines;
 import org.reachline.testing.Models;
 import org.reachline.testing.PlainExplorer;
 import org.reachline.testing.RandomClaims;
@@ -30,6 +31,12 @@ class ComposedSetsTest {
                 .count();
 
         assertThat(judged).isGreaterThan(SEEDS * 2L / 3);
+        assertThat(memory.usedBytes()).isZero();
+    }
+
+    @Test
+    void judgesRandomRequirementsAsTheDefinitionsDo() {
+        assertThat(LongStream.range(0, SEEDS / 2).parallel()).allMatch(seed -> isJudgedRight(CyclingLines.task(seed)));
         assertThat(memory.usedBytes()).isZero();
     }
 

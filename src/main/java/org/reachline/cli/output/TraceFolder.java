@@ -14,6 +14,7 @@ import java.nio.file.StandardOpenOption;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.Locale;
+import java.util.Objects;
 import java.util.Set;
 import java.util.regex.Pattern;
 import org.reachline.check.Counterexample;
@@ -51,7 +52,8 @@ final class TraceFolder {
                 case INVARIANT -> "invariant-" + found.invariant();
                 case PROPERTY -> "property-" + found.property();
             };
-            String stem = part(model) + "." + part(found.configuration()) + "." + part(finding);
+            String stem = part(model) + "." + part(Objects.requireNonNullElse(found.judgedIn(), found.configuration()))
+                    + "." + part(finding);
             String name = stem;
             // Some file systems ignore case.
             for (int copy = 2; !used.add(name.toLowerCase(Locale.ROOT)) || !claim(file(name), result.model()); copy++) {

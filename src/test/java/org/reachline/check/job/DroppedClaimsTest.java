@@ -98,6 +98,17 @@ final class DroppedClaimsTest {
     }
 
     @Test
+    void aPartThatRunsOutOfMemoryIsCountedWithoutItsLocalProperties() throws Exception {
+        Result.Complete result = check(
+                "configuration B extends A { property moves : live m.move }  configuration C extends B {}  initial B",
+                _ -> failing(NoVerdictException.Reason.DISK_FULL, "no further task is needed"));
+
+        assertThat(result.states()).isEqualTo(4);
+        assertThat(result.undecidedNames()).containsExactly("moves in B");
+        assertThat(result.undecided().getFirst().message()).contains("out of memory", "write 'allow moves in B'");
+    }
+
+    @Test
     void aTraceThatDoesNotFitCostsNoVerdictAndIsSoughtForwardsIfItCanBe() {
         Result.Complete result = checkWithoutRoomForMoves();
 

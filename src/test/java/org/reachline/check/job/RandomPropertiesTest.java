@@ -3,6 +3,7 @@ package org.reachline.check.job;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
+import com.google.common.collect.Lists;
 import com.google.common.collect.Streams;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -29,6 +30,7 @@ import org.reachline.model.task.CheckOptions;
 import org.reachline.model.task.Task;
 import org.reachline.model.task.Verdict;
 import org.reachline.property.PlainVerdicts;
+import org.reachline.testing.CyclingLines;
 import org.reachline.testing.Models;
 import org.reachline.testing.RandomClaims;
 
@@ -39,7 +41,7 @@ final class RandomPropertiesTest {
     @ParameterizedTest
     @EnumSource(names = {"AUTO", "EXPLORE"})
     void eachPropertyHasItsVerdictAndATraceThatReplays(CheckOptions.Method method, @TempDir Path data) {
-        List<Counterexample> found = check(method, data, RandomClaims::task);
+        List<Counterexample> found = check(method, data, seed -> withProperties(RandomClaims.task(seed)));
 
         assertThat(found).filteredOn(one -> one.loop() != null).hasSizeGreaterThan(SEEDS / 10);
     }
@@ -51,21 +53,22 @@ final class RandomPropertiesTest {
         List<Counterexample> found = check(
                 method,
                 data,
-                seed -> RandomClaims.withLocalClaims(
-                        seed % 5 == 0 ? Task.of(Models.parse(SwitchWebs.text(seed))) : RandomClaims.task(seed), seed));
+                seed -> seed % 3 == 0
+                        ? withProperties(
+                                RandomClaims.withLocalClaims(Task.of(Models.parse(SwitchWebs.text(seed))), seed))
+                        : CyclingLines.model(2 * seed));
 
         assertThat(found)
                 .filteredOn(one -> one.trace().stream().anyMatch(entry -> entry.switchName() != null))
                 .hasSizeGreaterThan(SEEDS / 5);
     }
 
-    private static List<Counterexample> check(CheckOptions.Method method, Path data, LongFunction<Task> tasks) {
+    private static List<Counterexample> check(CheckOptions.Method method, Path data, LongFunction<ParsedModel> models) {
         CheckOptions options = new CheckOptions(true, method, 0, 1_000_000, false, 5_000);
         List<Counterexample> found = new ArrayList<>();
         try (LocalChecker checker = new LocalChecker(data, 2, 1 << 28)) {
             for (long seed = 0; seed < SEEDS; seed++) {
-                Task task = tasks.apply(seed);
-                ParsedModel parsed = withProperties(task);
+                ParsedModel parsed = models.apply(seed);
                 Result result = checker.check("seed " + seed, () -> parsed, options)
                         .result()
                         .join();
@@ -73,7 +76,9 @@ final class RandomPropertiesTest {
                 assertThat(result).as("seed %d", seed).isInstanceOf(Result.Complete.class);
                 List<PropertyResult> own = ((Result.Complete) result)
                         .properties().stream()
-                                .filter(one -> Allowance.named(one.name()).isEmpty())
+                                .filter(one -> Allowance.named(one.name())
+                                        .filter(name -> name != Allowance.FAIR_PATH_EXISTS)
+                                        .isEmpty())
                                 .toList();
                 assertThat(own)
                         .as("seed %d", seed)
@@ -82,8 +87,8 @@ final class RandomPropertiesTest {
                                 PropertyResult::holds,
                                 PropertyResult::value,
                                 PropertyResult::least)
-                        .isEqualTo(expected(task, parsed, ((Result.Complete) result).entered()));
-                Playback playback = new Playback(task.model());
+                        .isEqualTo(expected(parsed, ((Result.Complete) result).entered()));
+                Playback playback = new Playback(parsed.model());
                 for (PropertyResult failed :
                         own.stream().filter(property -> !property.holds()).toList()) {
                     Playback.End end = playback.play(failed.counterexample(), _ -> {});
@@ -110,8 +115,12 @@ final class RandomPropertiesTest {
         return new ParsedModel(task.model(), properties);
     }
 
-    private static List<Tuple> expected(Task task, ParsedModel parsed, Set<String> entered) {
-        List<Verdict> verdicts = PlainVerdicts.of(task);
+    private static List<Tuple> expected(ParsedModel parsed, Set<String> entered) {
+        List<Verdict> verdicts = PlainVerdicts.of(new Task(
+                parsed.model(),
+                List.of(parsed.model().initial()),
+                false,
+                Lists.transform(parsed.properties(), Property::claim)));
         List<Tuple> expected = new ArrayList<>();
         Streams.forEachPair(parsed.properties().stream(), verdicts.stream(), (property, verdict) -> {
             if (property.configuration() == null || entered.contains(property.configuration())) {

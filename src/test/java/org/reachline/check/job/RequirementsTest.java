@@ -1,5 +1,6 @@
 package org.reachline.check.job;
 
+import org.reachline.check.Counterexample;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
@@ -173,6 +174,31 @@ final class RequirementsTest {
                     .extracting(row -> row.reuse().source() == Source.STORED)
                     .containsExactly(true, false);
         }
+    }
+
+    @Test
+    void aTraceShowsNothingAgainstAModelThatAsksLess() {
+        String cured = OVEN.formatted("property done : load leads to unload after 3")
+                + "configuration Line { instance oven : Oven(9) }";
+        String carried = OVEN.formatted("property done : load leads to unload within most") + """
+                configuration Quick { instance oven : Oven(4) }  configuration Slow { instance oven : Oven(9) }
+                initial Quick  switch slow : Quick -> Slow keep oven
+                """;
+
+        assertRefuted(RETRY + "rare c.cut", RETRY + "rare c.cut  fair g.grip");
+        assertRefuted(RETRY + "fair g.grip", RETRY + "rare c.cut  fair g.grip");
+        assertRefuted(cured, cured.replace("after 3", "after 2"));
+        assertRefuted(carried, carried + "allow oven.done in Slow");
+        assertRefuted(carried, carried + "allow oven.done in Quick");
+    }
+
+    private void assertRefuted(String failing, String other) {
+        Counterexample found = check(failing, Method.AUTO).failedProperties().getLast().counterexample();
+        ParsedModel parsed = ModelReader.parse(Models.sources(other));
+        Playback.End end = new Playback(parsed.model()).play(found, _ -> {});
+
+        assertThat(end.fault()).isNull();
+        assertThat(PropertyReplay.of(parsed, found, end).fault()).isNotNull();
     }
 
     private List<String> verdicts(String text) {

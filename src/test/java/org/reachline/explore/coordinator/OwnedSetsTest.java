@@ -34,9 +34,11 @@ import org.reachline.platform.memory.MemoryAccount;
 import org.reachline.platform.memory.MemoryPool;
 import org.reachline.property.ClaimJudge;
 import org.reachline.property.GoalSearch;
+import org.reachline.property.PlainVerdicts;
 import org.reachline.property.TraceCheck;
 import org.reachline.semantics.interpreter.Interpreter;
 import org.reachline.states.symbolic.marking.MarkingCodec;
+import org.reachline.testing.CyclingLines;
 import org.reachline.testing.DenseModels;
 import org.reachline.testing.Models;
 import org.reachline.testing.Outcomes;
@@ -70,6 +72,35 @@ class OwnedSetsTest {
             }
         }
         assertThat(Goal.Kind.values()).allMatch(kind -> kinds.count(kind) >= SEEDS / 100);
+    }
+
+    @Test
+    void randomRequirementsAreJudgedAsTheDefinitionsDo() {
+        for (long seed = 0; seed < SEEDS / 8; seed++) {
+            Task task = CyclingLines.task(seed);
+            try (Owners owners = new Owners(task, 1 + (int) (seed % 3))) {
+                PlainVerdicts.assertRight(task, ClaimJudge.judge(task, owners.sets));
+            }
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {3, 40_000, 2_000_000_000})
+    void theShortestTimeCostsNothingForTheLengthOfATimer(int timer) {
+        ParsedModel parsed = ModelReader.parse(Models.sources("""
+                module Oven { place cold = 1, hot, done, door = 1, open
+                  transition heat : cold[1, 2] -> hot  transition bake : hot[%1$d, inf] -> done
+                  transition lift : door[2, 2] -> open }
+                configuration Line { instance oven : Oven }
+                property early : oven.lift leads to oven.bake after %1$d""".formatted(timer)));
+        Task task = new Task(parsed.model(), List.of(0), false, Lists.transform(parsed.properties(), Property::claim));
+        try (Owners owners = new Owners(task, 2)) {
+            Verdict verdict = ClaimJudge.judge(task, owners.sets).getFirst();
+
+            assertThat(verdict.least()).isEqualTo(timer - 1L);
+            assertThat(verdict.value()).isEqualTo(timer);
+            assertThat(verdict.trace().moves()).extracting(Move::delay).containsExactly(1L, 1L, timer - 1L);
+        }
     }
 
     @ParameterizedTest

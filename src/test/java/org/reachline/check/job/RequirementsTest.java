@@ -1,6 +1,5 @@
 package org.reachline.check.job;
 
-import org.reachline.check.Counterexample;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
@@ -8,6 +7,7 @@ import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.reachline.check.Counterexample;
 import org.reachline.check.PropertyResult;
 import org.reachline.check.Result;
 import org.reachline.check.Source;
@@ -193,7 +193,8 @@ final class RequirementsTest {
     }
 
     private void assertRefuted(String failing, String other) {
-        Counterexample found = check(failing, Method.AUTO).failedProperties().getLast().counterexample();
+        Counterexample found =
+                check(failing, Method.AUTO).failedProperties().getLast().counterexample();
         ParsedModel parsed = ModelReader.parse(Models.sources(other));
         Playback.End end = new Playback(parsed.model()).play(found, _ -> {});
 

@@ -26,6 +26,7 @@ packages as they were called at the time; [twelve-packages.md](twelve-packages.m
 
 - [Searching backwards](searching-backwards.md)
 - [Properties by composition](composing-properties.md)
+- [Steps, least times, fairness and local properties](requirements.md)
 - [Finding standstills](finding-standstills.md)
 - [Finding time locks](finding-time-locks.md)
 - [Planned ends](planned-ends.md)

@@ -6,6 +6,7 @@ packages as they were called at the time; [twelve-packages.md](twelve-packages.m
 ## Models and tasks
 
 - [Reading and interpreting models](reading-and-interpreting.md)
+- [Guards with `or`, `not` and parentheses](guards-with-choices.md)
 - [Canonical tasks, and cutting a model into them](canonical-tasks.md)
 - [What a revision costs outside the engines](driving-a-revision.md)
 - [Comparing a revision with an old model](comparing-with-an-old-model.md)
@@ -29,6 +30,7 @@ packages as they were called at the time; [twelve-packages.md](twelve-packages.m
 - [Steps, least times, fairness and local properties](requirements.md)
 - [Finding standstills](finding-standstills.md)
 - [Finding time locks](finding-time-locks.md)
+- [Required events, and three warnings](required-events-and-warnings.md)
 - [Planned ends](planned-ends.md)
 - [Keeping what is known when a limit falls](keeping-known-verdicts.md)
 - [Findings without a path, and findings of a job that gives up](findings-without-a-path.md)

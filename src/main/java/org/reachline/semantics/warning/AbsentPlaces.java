@@ -104,7 +104,7 @@ final class AbsentPlaces {
         return new Warning(
                 Warning.Kind.ABSENT_PLACE,
                 property.location(),
-                "property %s reads 0 for %s in %s, which has the same module as %s"
+                "property %s reads 0 for %s in %s; it may be meant to read %s there, which has the same module"
                         .formatted(
                                 property.name(),
                                 Phrases.list(standIns.keySet(), "and"),

@@ -75,6 +75,16 @@ final class DroppedClaimsTest {
     }
 
     @Test
+    void theFurtherTaskAlsoTellsWhetherAPremiseHolds() throws Exception {
+        Result.Complete result = check(
+                "property idle : AG (m.b > 3 implies m.a)  property last : AG (m.b == 3 implies not m.a)",
+                task -> ended(CompletableFuture.completedFuture(answerOf(task))));
+
+        assertThat(result.undecided()).isEmpty();
+        assertThat(result.warnings()).singleElement().asString().contains("property idle holds only because");
+    }
+
+    @Test
     void aFailingPropertyWaitsForItsOwnPath() throws Exception {
         AtomicInteger looks = new AtomicInteger();
         Result.Complete result = check(

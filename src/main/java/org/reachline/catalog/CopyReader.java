@@ -66,14 +66,18 @@ final class CopyReader {
 
         try {
             T page = reading.read(new LocalPagedTable(open(digest)));
-            if (!(page instanceof ValuePage values) || values.damage() == null) {
+            if (!isDamaged(page)) {
                 return page;
             }
         } catch (IOException _) {
             // It is read again below.
         }
         copies.rescan(); // This waits for a move that is under way.
-        return reading.read(new LocalPagedTable(open(digest)));
+        T page = reading.read(new LocalPagedTable(open(digest)));
+        if (isDamaged(page)) {
+            copies.doubtAll();
+        }
+        return page;
     }
 
     /** Keeps the table for the next calls, unless its files move. */
@@ -88,5 +92,9 @@ final class CopyReader {
         CompletableFuture.delayedExecutor(LENT_FOR.toMillis(), TimeUnit.MILLISECONDS)
                 .execute(() -> lent.compareAndSet(opened, null));
         return opened.table();
+    }
+
+    private static boolean isDamaged(Object page) {
+        return page instanceof ValuePage values && values.damage() != null;
     }
 }

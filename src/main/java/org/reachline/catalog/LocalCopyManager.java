@@ -131,6 +131,11 @@ final class LocalCopyManager {
         shelves.current().forEach(HeldCopy::doubt);
     }
 
+    /** Has the next founding check all files again, since one has rotted after it was inspected. */
+    void doubtAll() {
+        own().forEach(HeldCopy::doubt);
+    }
+
     boolean isInspecting() {
         return inspecting;
     }

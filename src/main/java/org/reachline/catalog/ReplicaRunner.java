@@ -121,6 +121,9 @@ final class ReplicaRunner {
                 replica = run(copy, admission);
                 sinceReadsFail.reset();
             }
+        } catch (DamageException | ReadFailure e) {
+            copies.doubtAll();
+            throw e;
         } finally {
             if (replica == null) {
                 admission.guard().close();

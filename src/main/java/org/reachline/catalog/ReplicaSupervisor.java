@@ -298,7 +298,7 @@ final class ReplicaSupervisor implements AutoCloseable {
     private void report(String trouble) {
         if (!lastTrouble.equals(trouble)) {
             lastTrouble = trouble;
-            LOG.warn("This catalog member is in trouble, and keeps trying: {}", trouble);
+            LOG.warn("This node's part of the catalog is in trouble, and keeps trying: {}", trouble);
         }
     }
 

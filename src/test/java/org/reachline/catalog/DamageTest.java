@@ -9,6 +9,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -293,6 +294,27 @@ class DamageTest {
             group.start("a");
 
             assertThat(group.get("job")).isEqualTo("in the log");
+        }
+    }
+
+    /** The first foundings fail for lack of room, and leave the copy inspected. */
+    @Test
+    void rotThatComesBetweenTwoFoundingsIsMended() throws IOException {
+        try (FaultyDisks disks = new FaultyDisks(root, new SplittableRandom(1));
+                TestGroup group = new TestGroup(root, 1)) {
+            putIntoSnapshot(group, "job");
+            group.stop("a");
+            Path values = CopyFiles.named(
+                    group,
+                    "a",
+                    "/snapshots/" + CopyFiles.named(group, "a", ".values").getFileName());
+            disks.fail(List.of("a"), Set.of(FaultyDisks.Operation.FORCE), 1);
+            group.start("a");
+            awaitTrue(
+                    () -> group.standing("a").filter(node -> !node.holdsCopy()).isPresent());
+            TestGroup.flipByte(values, 100);
+            disks.mend();
+            assertThat(group.get("job")).isEqualTo(LARGE);
         }
     }
 

@@ -13,6 +13,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.reachline.explore.forward.ClockSetSpace;
 import org.reachline.model.task.Task;
+import org.reachline.testing.CyclingLines;
 import org.reachline.testing.DenseModels;
 import org.reachline.testing.LongResponses;
 import org.reachline.testing.Models;
@@ -201,6 +202,14 @@ class SimulationTest {
 
     /** Simulated messages are slow, and a trace needs some for each move. So there are only a few claims. */
     private static Task withClaims(long seed) {
+        if (seed % 8 == 1) {
+            Task line = CyclingLines.task(seed);
+            return new Task(
+                    line.model(),
+                    line.entries(),
+                    false,
+                    line.claims().reversed().subList(0, 2));
+        }
         Task task = seed % 4 == 0 ? RandomClaims.task(SmallLines.task(seed).model(), seed) : RandomClaims.task(seed);
         return new Task(task.model(), task.entries(), false, task.claims().subList(0, 3));
     }

@@ -95,7 +95,8 @@ record ModelPart(Set<Integer> entries, List<Integer> configurations, List<Intege
                 deadEnds != null,
                 configurations.stream().anyMatch(seeksTimeLock::test),
                 claims.of(configurations));
-        return new ModelPart(Set.copyOf(entries), configurations, List.copyOf(switches), CanonicalTask.of(task));
+        return new ModelPart(
+                Set.copyOf(entries), configurations, List.copyOf(switches), CanonicalTask.withClaimsApart(task));
     }
 
     /** Returns the part of one entry, which seeks nothing but its deadlocks, its invariants and some claims. */

@@ -3,9 +3,7 @@ package org.reachline.check.plan;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Multimaps;
-import java.nio.ByteBuffer;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -13,8 +11,6 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
-import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import org.reachline.explore.shard.Sighting;
 import org.reachline.explore.shard.SightingLog;
 import org.reachline.model.Model;
@@ -99,46 +95,13 @@ final class GraphQuery {
         return sightings.list();
     }
 
-    /**
-     * Judges the task's claims, which are given in the order of its dynamics. Throws {@link NoVerdictException} if a new
-     * one needs more than the markings.
-     */
-    List<Verdict> verdicts(List<byte[]> claims, BiFunction<Task, List<Sighting>, List<Witness>> tracer) {
-        Map<ByteBuffer, Verdict> known = new HashMap<>();
-        boolean sameRivals = claims.stream()
-                .map(ByteBuffer::wrap)
-                .collect(Collectors.toSet())
-                .containsAll(tracedClaims());
-        for (int index = 0; index < kept.claims().size(); index++) {
-            Verdict verdict = kept.outcome().verdicts().get(index);
-            if (!verdict.equals(Verdict.UNDECIDED)
-                    && (verdict.trace() == null || stands(verdict.trace().path(), sameRivals))) {
-                known.put(ByteBuffer.wrap(kept.claims().get(index)), verdict);
-            }
-        }
-        List<Verdict> verdicts = new ArrayList<>();
-        for (int index = 0; index < claims.size(); index++) {
-            Verdict same = known.get(ByteBuffer.wrap(claims.get(index)));
-            Task asking = new Task(
-                    task.model(), task.entries(), false, List.of(task.claims().get(index)));
-            verdicts.add(
-                    same != null
-                            ? same.mapTrace(
-                                    renumbering::configuration,
-                                    (entry, moves) -> renumbering.moves(keptModel, entry, moves))
-                            : ClaimJudge.judge(asking, new MarkingSets(task, List.of(markings), tracer))
-                                    .getFirst());
-        }
-        return verdicts;
-    }
-
-    private List<ByteBuffer> tracedClaims() {
-        return IntStream.range(0, kept.claims().size())
-                .filter(index -> {
-                    Verdict.Trace trace = kept.outcome().verdicts().get(index).trace();
-                    return trace != null && !trace.moves().isEmpty();
-                })
-                .mapToObj(index -> ByteBuffer.wrap(kept.claims().get(index)))
+    /** Judges the task's claims. Throws {@link NoVerdictException} if one needs more than the markings. */
+    List<Verdict> verdicts(BiFunction<Task, List<Sighting>, List<Witness>> tracer) {
+        return task.claims().stream()
+                .map(claim -> ClaimJudge.judge(
+                                new Task(task.model(), task.entries(), false, List.of(claim)),
+                                new MarkingSets(task, List.of(markings), tracer))
+                        .getFirst())
                 .toList();
     }
 

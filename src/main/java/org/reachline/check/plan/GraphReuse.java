@@ -10,6 +10,7 @@ import org.reachline.check.Source;
 import org.reachline.explore.shard.Sighting;
 import org.reachline.explore.witness.Tracer;
 import org.reachline.model.canonical.CanonicalTask;
+import org.reachline.model.canonical.TaskBytes;
 import org.reachline.model.task.Outcome;
 import org.reachline.model.task.Task;
 import org.reachline.model.task.Verdict;
@@ -54,10 +55,9 @@ final class GraphReuse {
             results.storeGraph(
                     dynamics,
                     new KeptGraph(
-                            task,
+                            TaskBytes.of(task).plain(),
                             dynamics.numbering(),
-                            dynamics.claims(),
-                            answer.outcome(),
+                            answer.outcome().withVerdicts(List.of()),
                             composed,
                             cpuMillis,
                             diagrams));
@@ -96,12 +96,12 @@ final class GraphReuse {
             List<Verdict> verdicts;
             try (UnpackedDiagrams unpacked = new UnpackedDiagrams(memory)) {
                 query = new GraphQuery(task, dynamics.numbering(), kept, unpacked);
-                verdicts = query.verdicts(dynamics.claims(), (_, sightings) -> untraced(sightings));
+                verdicts = query.verdicts((_, sightings) -> untraced(sightings));
                 run.showSightings(query.sightings());
                 Answer untraced = answerOf(query, verdicts, untraced(query.sightings()), tracing);
                 run.showInterim(untraced);
                 if (untraced.outcome().missingPaths() > query.sightings().size()) {
-                    verdicts = query.verdicts(dynamics.claims(), tracing::trace);
+                    verdicts = query.verdicts(tracing::trace);
                     run.showInterim(answerOf(query, verdicts, untraced(query.sightings()), tracing));
                 }
             }

@@ -10,14 +10,13 @@ import org.reachline.states.markings.MarkingDiagram;
  *
  * @param task its canonical bytes
  * @param numbering how those indexes relate to the task's {@link TaskDynamics}
- * @param claims see {@link TaskDynamics#claims}
  * @param cpuMillis the processor time that it took
  * @param diagrams all its markings
  */
 record KeptGraph(
         byte[] task,
         CanonicalNumbering numbering,
-        List<byte[]> claims,
+
         Outcome outcome,
         boolean composed,
         long cpuMillis,

@@ -94,11 +94,16 @@ public final class Planner implements AutoCloseable {
 
     /** Returns the stored answer, if there is one and the options allow it. May block. */
     public Optional<Answer> stored(byte[] task, CheckOptions options) {
+        return remainder(task, options).stored();
+    }
+
+    /** Returns what the store leaves to be done of a task, as far as the options allow its use. May block. */
+    public Remainder remainder(byte[] task, CheckOptions options) {
         return mayShareResults(options)
-                ? OptionalWork.attempt("a stored result", () -> results.outcome(task))
-                        .filter(_ -> !options.keepGraph() || hasKeptGraph(task))
-                        .map(Answer::reusing)
-                : Optional.empty();
+                ? OptionalWork.attempt("a stored result", () -> Optional.of(results.remainder(task)))
+                        .filter(left -> !options.keepGraph() || left.stored().isEmpty() || hasKeptGraph(task))
+                        .orElseGet(() -> Remainder.allOf(task))
+                : Remainder.allOf(task);
     }
 
     /** Whether the store has all states of a task with the same dynamics: as parts, or as composition left them. May block. */

@@ -8,10 +8,17 @@ import com.google.common.primitives.Longs;
 import java.nio.charset.StandardCharsets;
 import java.util.Collection;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.IntStream;
+import org.reachline.check.Answer;
+import org.reachline.model.canonical.CanonicalTask;
+import org.reachline.model.canonical.TaskBytes;
 import org.reachline.model.task.Outcome;
+import org.reachline.model.task.Task;
+import org.reachline.model.task.Verdict;
 import org.reachline.platform.store.Cbor;
 import org.reachline.platform.store.PiecewiseStore;
 import org.reachline.platform.store.Store;
@@ -22,7 +29,7 @@ import org.reachline.platform.store.Store;
  */
 final class StoredResults implements AutoCloseable {
     private static final byte[] OUTCOME = "outcome 4 ".getBytes(StandardCharsets.US_ASCII);
-    private static final byte[] GRAPH = "graph 4 ".getBytes(StandardCharsets.US_ASCII);
+    private static final byte[] GRAPH = "graph 5 ".getBytes(StandardCharsets.US_ASCII);
     private static final byte[] UNKEPT = "unkept 1 ".getBytes(StandardCharsets.US_ASCII);
     private static final byte[] STAGE = "stage 3 ".getBytes(StandardCharsets.US_ASCII);
     private static final byte[] MODULE = "module 1 ".getBytes(StandardCharsets.US_ASCII);
@@ -30,13 +37,38 @@ final class StoredResults implements AutoCloseable {
     private static final int PIECE_BYTES = 4 << 20;
 
     private final WriteBehind store;
+    private final StoredVerdicts verdicts;
 
     /** For graphs and stages. */
     private final Store pieces;
 
     StoredResults(Store store) {
         this.store = new WriteBehind(store);
+        verdicts = new StoredVerdicts(this.store);
         pieces = new PiecewiseStore(store, PIECE_BYTES);
+    }
+
+    /** Looks up the very task, and then its counts and each of its claims apart. */
+    Remainder remainder(byte[] task) {
+        Optional<Outcome> whole = outcome(task);
+        if (whole.isPresent()) {
+            return new Remainder(task, List.of(), whole.map(Answer::reusing));
+        }
+        Task decoded = CanonicalTask.decode(task);
+        if (decoded.claims().isEmpty()) {
+            return Remainder.allOf(task);
+        }
+        List<Verdict> known = verdicts.of(decoded);
+        List<Integer> open = IntStream.range(0, known.size())
+                .filter(index -> known.get(index).equals(Verdict.UNDECIDED))
+                .boxed()
+                .toList();
+        if (open.size() == known.size()) {
+            return Remainder.allOf(task);
+        }
+        byte[] rest = TaskBytes.of(task).asking(open);
+        Remainder left = new Remainder(rest, known, Optional.empty());
+        return new Remainder(rest, known, outcome(rest).map(Answer::reusing).map(left::completed));
     }
 
     Optional<Outcome> outcome(byte[] task) {
@@ -91,6 +123,10 @@ final class StoredResults implements AutoCloseable {
     void putOutcome(byte[] task, Outcome outcome) {
         checkArgument(outcome.definitive(), "only a definitive outcome may be stored");
         store.put(Bytes.concat(OUTCOME, task), Cbor.write(outcome));
+        if (!outcome.verdicts().isEmpty()) {
+            putOutcome(TaskBytes.of(task).plain(), outcome.withVerdicts(List.of()));
+            verdicts.add(CanonicalTask.decode(task), outcome.verdicts());
+        }
     }
 
     @Override

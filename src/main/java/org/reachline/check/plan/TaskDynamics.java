@@ -17,10 +17,10 @@ import org.reachline.model.task.Task;
  * What decides a task's reachable states: the task without its invariants and claims, and without the switches that leave it,
  * unless they are urgent and so stop time.
  *
- * @param bytes the canonical form of that, in which none of them has had any say
- * @param claims the task's claims in that form's order
+ * @param canonical the form of that, in which none of them has had any say
+ * @param exits where the switches that it leaves out are open
  */
-record TaskDynamics(byte[] bytes, CanonicalNumbering numbering, List<byte[]> claims) {
+record TaskDynamics(CanonicalTask canonical, CanonicalNumbering numbering, StateFormula exits) {
     static TaskDynamics of(Task task) {
         Model model = task.model();
         List<Configuration> nets = model.configurations().stream()
@@ -41,21 +41,26 @@ record TaskDynamics(byte[] bytes, CanonicalNumbering numbering, List<byte[]> cla
         int[] switches =
                 Arrays.stream(own.switches()).map(index -> indexes[index]).toArray();
         return new TaskDynamics(
-                canonical.bytes(),
+                canonical,
                 new CanonicalNumbering(own.configurations(), own.places(), own.transitions(), switches),
-                task.claims().stream()
-                        .map(claim -> keyOf(claim, model, canonical))
-                        .toList());
+                StateFormula.opening(model, index -> !includes(model.switches().get(index))));
     }
 
-    /** Any switch that leaves the task ends a local wait, so that verdict also depends on where those are open. */
-    private static byte[] keyOf(Claim claim, Model model, CanonicalTask canonical) {
-        if (!(claim instanceof Claim.LeadsTo) || !claim.scope().isLocal()) {
+    byte[] bytes() {
+        return canonical.bytes();
+    }
+
+    /**
+     * Returns a claim in this form's order and without its bounds, so that equal bytes mean the same search. Any switch that leaves
+     * the task ends a wait, so a {@code leads to} also depends on where those are open.
+     */
+    byte[] question(Claim claim) {
+        if (!(claim instanceof Claim.LeadsTo leads)) {
             return canonical.bytesOf(claim);
         }
-        StateFormula exits =
-                StateFormula.opening(model, index -> !includes(model.switches().get(index)));
-        return Bytes.concat(canonical.bytesOf(claim), canonical.bytesOf(new Claim.Count(exits)));
+        Claim unbounded = new Claim.LeadsTo(
+                leads.trigger(), leads.response(), Math.min(leads.least(), 0), Claim.LeadsTo.NO_LIMIT, leads.scope());
+        return Bytes.concat(canonical.bytesOf(unbounded), canonical.bytesOf(new Claim.Count(exits)));
     }
 
     static boolean includes(Switch change) {

@@ -1,10 +1,12 @@
 package org.reachline.check.plan;
 
+import com.google.common.util.concurrent.Striped;
 import java.nio.ByteBuffer;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
+import java.util.concurrent.locks.Lock;
 import org.reachline.platform.concurrent.ThreadPools;
 import org.reachline.platform.store.Store;
 
@@ -18,6 +20,7 @@ final class WriteBehind implements AutoCloseable {
 
     private final Store store;
     private final Map<ByteBuffer, byte[]> pending = new ConcurrentHashMap<>();
+    private final Striped<Lock> writing = Striped.lock(MAX_QUEUED);
     private final ExecutorService writers = ThreadPools.slowingCallers("publish-", THREADS, MAX_QUEUED);
 
     WriteBehind(Store store) {
@@ -28,13 +31,25 @@ final class WriteBehind implements AutoCloseable {
         return Optional.ofNullable(pending.get(ByteBuffer.wrap(key))).or(() -> store.get(key));
     }
 
+    Optional<byte[]> getLatest(byte[] key) {
+        return Optional.ofNullable(pending.get(ByteBuffer.wrap(key))).or(() -> store.getLatest(key));
+    }
+
+    /** Of two values for one key, the later is stored last. */
     void put(byte[] key, byte[] value) {
-        pending.put(ByteBuffer.wrap(key), value);
+        ByteBuffer name = ByteBuffer.wrap(key);
+        pending.put(name, value);
         execute(() -> {
+            Lock lock = writing.get(name);
+            lock.lock();
+            byte[] latest = pending.get(name);
             try {
-                store.put(key, value);
+                if (latest != null) {
+                    store.put(key, latest);
+                }
             } finally {
-                pending.remove(ByteBuffer.wrap(key), value);
+                pending.remove(name, latest);
+                lock.unlock();
             }
         });
     }

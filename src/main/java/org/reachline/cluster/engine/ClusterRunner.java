@@ -9,6 +9,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
 import org.reachline.check.Answer;
 import org.reachline.check.CoveringTask;
 import org.reachline.check.Failures;
@@ -16,6 +17,7 @@ import org.reachline.check.TaskRun;
 import org.reachline.check.TaskRunner;
 import org.reachline.check.plan.Estimates;
 import org.reachline.check.plan.Planner;
+import org.reachline.check.plan.Remainder;
 import org.reachline.cluster.protocol.LeaderOrder;
 import org.reachline.cluster.protocol.TaskEnding;
 import org.reachline.cluster.protocol.TaskSpec;
@@ -65,8 +67,8 @@ final class ClusterRunner implements TaskRunner {
         RemoteRun run = new RemoteRun(claimNames);
         lookups.execute(() -> {
             try {
-                planner.stored(task, options)
-                        .ifPresentOrElse(run.answer::complete, () -> run.ask(task, options, scope));
+                Remainder left = planner.remainder(task, options);
+                left.stored().ifPresentOrElse(run.answer::complete, () -> run.ask(left, options, scope));
             } catch (RuntimeException | Error failure) {
                 run.fail(failure);
             }
@@ -122,15 +124,20 @@ final class ClusterRunner implements TaskRunner {
         private Optional<String> asked = Optional.empty();
         private boolean confirmed;
 
+        /** Adds the stored verdicts to an answer. */
+        private volatile UnaryOperator<Answer> completion = UnaryOperator.identity();
+
         RemoteRun(List<String> claimNames) {
             this.claimNames = claimNames;
         }
 
-        void ask(byte[] task, CheckOptions options, String scope) {
-            ask(specOf(task, options, scope).withClaimNames(claimNames), reply -> {
-                Answer given = answerOf(reply);
+        void ask(Remainder left, CheckOptions options, String scope) {
+            byte[] task = left.task();
+            completion = left::completed;
+            ask(specOf(task, options, scope).withClaimNames(left.remaining(claimNames)), reply -> {
+                Answer given = left.completed(answerOf(reply));
                 if (options.keepGraph() && !wasAskedForGraph(reply) && scope.isEmpty() && !planner.hasKeptGraph(task)) {
-                    ask(task, options, KEEPING_GRAPH);
+                    ask(left, options, KEEPING_GRAPH);
                 } else {
                     answer.complete(given);
                 }
@@ -180,7 +187,7 @@ final class ClusterRunner implements TaskRunner {
 
         @Override
         public synchronized Optional<Answer> interim() {
-            return asked.flatMap(requests::interim);
+            return asked.flatMap(requests::interim).map(completion);
         }
 
         @Override

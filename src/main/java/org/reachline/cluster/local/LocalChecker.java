@@ -21,6 +21,7 @@ import org.reachline.check.job.DriverThreads;
 import org.reachline.check.job.LocalJob;
 import org.reachline.check.plan.Estimates;
 import org.reachline.check.plan.Planner;
+import org.reachline.check.plan.Remainder;
 import org.reachline.check.plan.SharedRuns;
 import org.reachline.check.plan.WholeGraphs;
 import org.reachline.explore.Exploration;
@@ -69,12 +70,18 @@ public final class LocalChecker implements AutoCloseable {
     }
 
     private record Tasks(Planner planner, TaskRunner sharedRuns) implements TaskRunner {
-        /** A stored answer costs one small read, so it does not queue behind the tasks that need a thread. */
         @Override
         public TaskRun start(byte[] task, CheckOptions options) {
-            return planner.stored(task, options)
+            return start(task, options, List.of());
+        }
+
+        /** A stored answer costs one small read, so it does not queue behind the tasks that need a thread. */
+        @Override
+        public TaskRun start(byte[] task, CheckOptions options, List<String> claimNames) {
+            Remainder left = planner.remainder(task, options);
+            return left.stored()
                     .<TaskRun>map(AnsweredRun::new)
-                    .orElseGet(() -> sharedRuns.start(task, options));
+                    .orElseGet(() -> left.completed(sharedRuns.start(left.task(), options), claimNames));
         }
 
         @Override

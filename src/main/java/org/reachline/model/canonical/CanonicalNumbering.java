@@ -1,5 +1,8 @@
 package org.reachline.model.canonical;
 
+import java.util.Arrays;
+import java.util.stream.IntStream;
+
 /**
  * The indexes that a task gives to the parts of its canonical form. Two tasks with equal canonical bytes are the same
  * task once each part of one is taken for the part of the other that has the same canonical index.
@@ -9,4 +12,17 @@ package org.reachline.model.canonical;
  * @param transitions likewise
  * @param switches for each canonical switch, the task's index of it
  */
-public record CanonicalNumbering(int[] configurations, int[][] places, int[][] transitions, int[] switches) {}
+public record CanonicalNumbering(int[] configurations, int[][] places, int[][] transitions, int[] switches) {
+    /** Returns the numbering that the canonical form has of itself. */
+    public CanonicalNumbering identity() {
+        return new CanonicalNumbering(
+                identity(configurations),
+                Arrays.stream(places).map(CanonicalNumbering::identity).toArray(int[][]::new),
+                Arrays.stream(transitions).map(CanonicalNumbering::identity).toArray(int[][]::new),
+                identity(switches));
+    }
+
+    private static int[] identity(int[] indexes) {
+        return IntStream.range(0, indexes.length).toArray();
+    }
+}

@@ -1,6 +1,8 @@
 package org.reachline.model.canonical;
 
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -29,14 +31,31 @@ public final class CanonicalTask {
     private final TaskOrder order;
     private final byte[] bytes;
 
-    private CanonicalTask(Task task) {
+    private CanonicalTask(Task task, TaskOrder order) {
         model = task.model();
-        order = TaskGraph.order(task);
+        this.order = order;
         bytes = TaskWriter.write(task, order);
     }
 
+    /** Claims tell equal instances apart, as invariants do. */
     public static CanonicalTask of(Task task) {
-        return new CanonicalTask(task);
+        return new CanonicalTask(task, TaskGraph.order(task));
+    }
+
+    /**
+     * Gives the claims no say in the order of the model. So the bytes begin with those of the task without claims, and each
+     * claim's bytes are the same whichever others it has beside it.
+     */
+    public static CanonicalTask withClaimsApart(Task task) {
+        TaskOrder plain = TaskGraph.order(task.withClaims(List.of()));
+        List<byte[]> claims =
+                task.claims().stream().map(claim -> bytesOf(claim, plain)).toList();
+        Permutation sorted = Permutation.of(IntStream.range(0, claims.size())
+                .boxed()
+                .sorted(Comparator.comparing(claims::get, Arrays::compare))
+                .mapToInt(index -> index)
+                .toArray());
+        return new CanonicalTask(task, new TaskOrder(plain.configurations(), plain.switches(), sorted, plain.nets()));
     }
 
     /** Returns the task that some canonical bytes are. Each instance's places, and its transitions, are adjacent. */
@@ -51,6 +70,10 @@ public final class CanonicalTask {
 
     /** Returns a claim about the original task in this order, so that equal bytes mean the same claim. */
     public byte[] bytesOf(Claim claim) {
+        return bytesOf(claim, order);
+    }
+
+    private static byte[] bytesOf(Claim claim, TaskOrder order) {
         NumberWriter out = new NumberWriter();
         ClaimFormat.write(claim, order, out);
         return out.toBytes();

@@ -3,6 +3,7 @@ package org.reachline.model.canonical;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -26,6 +27,10 @@ import org.reachline.platform.store.NumberReader;
 final class TaskReader {
     private final NumberReader in;
     private final Map<Switch.KeptPlace, Switch.KeptPlace> keptPlaces = new HashMap<>();
+
+    /** Where the model ends, and then each claim. */
+    private final List<Integer> ends = new ArrayList<>();
+
     private int configuration = -1;
     private int switches;
 
@@ -45,6 +50,18 @@ final class TaskReader {
         return new TaskReader(bytes).readTask();
     }
 
+    static TaskBytes split(byte[] bytes) {
+        TaskReader reader = new TaskReader(bytes);
+        var _ = reader.readTask();
+        List<byte[]> pieces = new ArrayList<>();
+        int start = 0;
+        for (int end : reader.ends) {
+            pieces.add(Arrays.copyOfRange(bytes, start, end));
+            start = end;
+        }
+        return new TaskBytes(pieces.getFirst(), pieces.subList(1, pieces.size()));
+    }
+
     private Task readTask() {
         int version = in.readInt();
         checkArgument(version == TaskWriter.FORMAT_VERSION, "a task of the unknown format %s", version);
@@ -55,8 +72,10 @@ final class TaskReader {
         Model model = new Model(
                 in.readList(this::readConfiguration), in.readList(this::readSwitch), rules, entries.getFirst());
         List<Claim> claims = new ArrayList<>();
+        ends.add(in.position());
         while (!in.atEnd()) {
             claims.add(ClaimFormat.read(in));
+            ends.add(in.position());
         }
         return new Task(model, entries, seeksStandstill, seeksTimeLock, claims);
     }

@@ -61,6 +61,10 @@ public record Outcome(
         return new Outcome(complete, shares, firstOfEachGoalCounts, work, verdicts, knowsTimeLocks);
     }
 
+    public Outcome withVerdicts(List<Verdict> others) {
+        return new Outcome(complete, shares, witnesses, work, others, knowsTimeLocks);
+    }
+
     /** Returns the same counts and witnesses with another account of the work. */
     public Outcome withWork(Work other) {
         return new Outcome(complete, shares, witnesses, other, verdicts, knowsTimeLocks);

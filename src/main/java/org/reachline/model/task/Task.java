@@ -32,6 +32,10 @@ public record Task(
         this(model, entries, false);
     }
 
+    public Task withClaims(List<Claim> others) {
+        return new Task(model, entries, seeksStandstill, seeksTimeLock, others);
+    }
+
     /** Returns the task that covers a whole model. */
     public static Task of(Model model) {
         return new Task(model, List.of(model.initial()));

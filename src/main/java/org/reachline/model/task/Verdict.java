@@ -4,9 +4,11 @@ import static java.util.Objects.requireNonNull;
 
 import java.math.BigInteger;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.BiFunction;
 import java.util.function.IntUnaryOperator;
 import org.jspecify.annotations.Nullable;
+import org.reachline.model.Claim;
 import org.reachline.model.Move;
 
 /**
@@ -72,6 +74,24 @@ public record Verdict(
 
     public Verdict withTrace(@Nullable Trace other) {
         return new Verdict(holds, value, least, vacuous, other);
+    }
+
+    /**
+     * Turns the verdict on a {@code leads to} with some limit into that on the same with other bounds. Returns nothing if that
+     * needs a trace which this one lacks.
+     */
+    public Optional<Verdict> underOtherBounds(long ownLimit, Claim.LeadsTo other) {
+        BigInteger time = exactValue();
+        if (time == null) {
+            // Without fairness, a wait that has no longest time fails whatever the bounds.
+            return value == null && !holds && !other.scope().hasFairness() ? Optional.of(this) : Optional.empty();
+        }
+        if (time.compareTo(BigInteger.valueOf(other.limit())) > 0) {
+            return time.compareTo(BigInteger.valueOf(ownLimit)) > 0 ? Optional.of(this) : Optional.empty();
+        }
+        return least == null || least.compareTo(BigInteger.valueOf(other.least())) >= 0
+                ? Optional.of(new Verdict(true, value, least, vacuous, null))
+                : Optional.empty();
     }
 
     public Verdict asVacuous() {

@@ -15,6 +15,10 @@ public final class NumberReader {
         this.bytes = bytes;
     }
 
+    public int position() {
+        return position;
+    }
+
     public boolean atEnd() {
         return position == bytes.length;
     }

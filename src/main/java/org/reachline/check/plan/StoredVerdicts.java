@@ -1,0 +1,143 @@
+package org.reachline.check.plan;
+
+import com.google.common.base.Suppliers;
+import com.google.common.collect.Iterables;
+import com.google.common.collect.ListMultimap;
+import com.google.common.collect.Multimaps;
+import com.google.common.collect.Streams;
+import com.google.common.primitives.Bytes;
+import com.google.common.util.concurrent.Striped;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.locks.Lock;
+import java.util.function.Supplier;
+import org.reachline.model.Claim;
+import org.reachline.model.Model;
+import org.reachline.model.canonical.CanonicalTask;
+import org.reachline.model.task.Task;
+import org.reachline.model.task.Verdict;
+import org.reachline.model.task.Witness;
+import org.reachline.platform.store.Cbor;
+
+/**
+ * The verdicts on all claims that were put to tasks with one {@link TaskDynamics}. They share one stored value, so a look-up
+ * is one read. Two processes that add at the same moment may lose a verdict, which costs time only. Thread-safe, and may block.
+ */
+final class StoredVerdicts {
+    private static final byte[] KIND = "verdicts 1 ".getBytes(StandardCharsets.US_ASCII);
+
+    /** Beyond this many, or the moves of one result, the oldest are forgotten. */
+    private static final int MOST_OLD_ENTRIES = 2_048;
+
+    private final WriteBehind store;
+    private final Striped<Lock> adding = Striped.lock(16);
+
+    /**
+     * A verdict, in the indexes of the dynamics' canonical form.
+     *
+     * @param question see {@link TaskDynamics#question}
+     * @param least with {@code limit}, the bounds that the verdict is about
+     */
+    record Entry(byte[] question, long least, long limit, Verdict verdict) {
+        static Entry of(byte[] question, Claim claim, Verdict verdict) {
+            return claim instanceof Claim.LeadsTo leads
+                    ? new Entry(question, leads.least(), leads.limit(), verdict)
+                    : new Entry(question, 0, 0, verdict);
+        }
+
+        /** Returns the verdict on a claim with the same question, unless its bounds call for a trace that is not here. */
+        Optional<Verdict> verdictOn(Claim claim) {
+            return !(claim instanceof Claim.LeadsTo leads) || (leads.least() == least && leads.limit() == limit)
+                    ? Optional.of(verdict)
+                    : verdict.underOtherBounds(limit, leads);
+        }
+
+        int moves() {
+            return verdict.trace() == null ? 0 : verdict.trace().moves().size();
+        }
+    }
+
+    /** The stored value, newest first. */
+    record Entries(List<Entry> entries) {}
+
+    StoredVerdicts(WriteBehind store) {
+        this.store = store;
+    }
+
+    /** Returns a verdict for each of a task's claims, which is undecided if none is stored. */
+    List<Verdict> of(Task task) {
+        TaskDynamics dynamics = TaskDynamics.of(task);
+        ListMultimap<ByteBuffer, Entry> known =
+                Multimaps.index(read(dynamics), entry -> ByteBuffer.wrap(entry.question()));
+        Supplier<Model> canonical =
+                Suppliers.memoize(() -> CanonicalTask.decode(dynamics.bytes()).model());
+        Renumbering back = new Renumbering(dynamics.numbering().identity(), dynamics.numbering());
+        return task.claims().stream()
+                .map(claim -> known.get(ByteBuffer.wrap(dynamics.question(claim))).stream()
+                        .flatMap(entry -> entry.verdictOn(claim).stream())
+                        .findFirst()
+                        .orElse(Verdict.UNDECIDED)
+                        .mapTrace(back::configuration, (entry, moves) -> back.moves(canonical.get(), entry, moves)))
+                .toList();
+    }
+
+    /** Takes a verdict for each of a task's claims, and keeps those that no other run could improve on. */
+    void add(Task task, List<Verdict> verdicts) {
+        TaskDynamics dynamics = TaskDynamics.of(task);
+        Renumbering forth =
+                new Renumbering(dynamics.numbering(), dynamics.numbering().identity());
+        List<Entry> entries = new ArrayList<>();
+        Streams.forEachPair(task.claims().stream(), verdicts.stream(), (claim, verdict) -> {
+            if (isFinal(verdict)) {
+                entries.add(Entry.of(
+                        dynamics.question(claim),
+                        claim,
+                        verdict.mapTrace(
+                                forth::configuration, (entry, moves) -> forth.moves(task.model(), entry, moves))));
+            }
+        });
+        Lock lock = adding.get(Arrays.hashCode(dynamics.bytes()));
+        lock.lock();
+        try {
+            store.put(key(dynamics), Cbor.write(new Entries(followedBy(entries, read(dynamics)))));
+        } finally {
+            lock.unlock();
+        }
+    }
+
+    private static List<Entry> followedBy(List<Entry> fresh, List<Entry> old) {
+        Map<List<Object>, Entry> kept = new LinkedHashMap<>();
+        long movesLeft = Witness.MAX_MOVES;
+        for (Entry entry : Iterables.concat(fresh, Iterables.limit(old, MOST_OLD_ENTRIES))) {
+            List<Object> asked = List.of(ByteBuffer.wrap(entry.question()), entry.least(), entry.limit());
+            if (entry.moves() <= movesLeft && kept.putIfAbsent(asked, entry) == null) {
+                movesLeft -= entry.moves();
+            }
+        }
+        return List.copyOf(kept.values());
+    }
+
+    /** Another run may have more memory for a trace, or fewer rivals for its room. */
+    private static boolean isFinal(Verdict verdict) {
+        Verdict.Trace trace = verdict.trace();
+        return trace == null
+                ? verdict.holds()
+                : trace.path() == Witness.Path.WHOLE || trace.path() == Witness.Path.TOO_LONG;
+    }
+
+    private List<Entry> read(TaskDynamics dynamics) {
+        return store.getLatest(key(dynamics))
+                .map(bytes -> Cbor.read(bytes, Entries.class).entries())
+                .orElse(List.of());
+    }
+
+    private static byte[] key(TaskDynamics dynamics) {
+        return Bytes.concat(KIND, dynamics.bytes());
+    }
+}

@@ -1,0 +1,121 @@
+package org.reachline.check.plan;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.collect.Lists;
+import java.util.List;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.reachline.check.Answer;
+import org.reachline.check.Source;
+import org.reachline.model.Claim;
+import org.reachline.model.Property;
+import org.reachline.model.canonical.CanonicalTask;
+import org.reachline.model.language.ModelReader;
+import org.reachline.model.language.ParsedModel;
+import org.reachline.model.task.Outcome;
+import org.reachline.model.task.Task;
+import org.reachline.property.ClaimJudge;
+import org.reachline.property.InterpretedSets;
+import org.reachline.property.PlainVerdicts;
+import org.reachline.semantics.interpreter.Interpreter;
+import org.reachline.testing.MemoryStore;
+import org.reachline.testing.Models;
+import org.reachline.testing.PlainExplorer;
+import org.reachline.testing.RandomClaims;
+import org.reachline.testing.RandomModels;
+
+/** An edit to a model's properties costs only the claims that it touches. */
+final class StoredVerdictsTest {
+    private static final String LINE = """
+            module Station {
+              place idle = 1, busy
+              transition start : idle[1, 2] -> busy
+              transition finish : busy[2, 4] -> idle
+            }
+            configuration Line { instance a : Station  instance b : Station }
+            """;
+    private static final String LIVE = "property works : live a.start\n";
+    private static final String QUICK = "property quick : b.busy leads to b.idle within 4\n";
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                LIVE,
+                QUICK,
+                "",
+                QUICK + "property renamed : live a.start",
+                LIVE + "property quick : b.busy leads to b.idle within 9",
+                LIVE + "property quick : b.busy leads to b.idle"
+            })
+    void deletingRenamingOrRelaxingLeavesNothingToDo(String properties) {
+        assertThat(remainder(LIVE + QUICK, properties).stored()).isPresent();
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                LIVE + QUICK + "property home : AG EF (a.idle and b.idle)",
+                LIVE + "property quick : b.busy leads to b.idle within 3"
+            })
+    void onlyANewClaimOrABoundThatNeedsATraceIsLeft(String properties) {
+        Remainder left = remainder(LIVE + QUICK, properties);
+
+        assertThat(left.stored()).isEmpty();
+        assertThat(CanonicalTask.decode(left.task()).claims()).hasSize(1);
+    }
+
+    @Test
+    void storedVerdictsAndTracesServeOtherSetsOfClaimsUnderOtherBounds() {
+        int served = 0;
+        for (long seed = 0; seed < Integer.getInteger("reachline.seeds", 40); seed++) {
+            Task first = RandomClaims.task(seed);
+            Random random = new Random(seed);
+            Task second = first.withClaims(first.claims().reversed().stream()
+                    .filter(_ -> random.nextInt(8) > 0)
+                    .map(claim -> claim instanceof Claim.LeadsTo leads
+                            ? new Claim.LeadsTo(
+                                    leads.trigger(),
+                                    leads.response(),
+                                    leads.least() < 0 ? leads.least() : random.nextInt(4),
+                                    random.nextInt(7),
+                                    leads.scope())
+                            : claim)
+                    .toList());
+            Remainder left = remainder(first, second);
+            Task rest = CanonicalTask.decode(left.task());
+            Outcome whole = left.completed(new Answer(judged(rest), Source.EXPLORED, List.of()))
+                    .outcome();
+
+            PlainVerdicts.assertRight(
+                    second, CanonicalTask.withClaimsApart(second).restore(whole).verdicts());
+            served += second.claims().size() - rest.claims().size();
+        }
+        assertThat(served).isGreaterThan(400);
+    }
+
+    private static Remainder remainder(String before, String after) {
+        return remainder(task(before), task(after));
+    }
+
+    private static Remainder remainder(Task before, Task after) {
+        try (StoredResults results = new StoredResults(new MemoryStore())) {
+            byte[] first = CanonicalTask.withClaimsApart(before).bytes();
+            results.putOutcome(first, judged(CanonicalTask.decode(first)));
+            return results.remainder(CanonicalTask.withClaimsApart(after).bytes());
+        }
+    }
+
+    private static Outcome judged(Task task) {
+        Interpreter interpreter = new Interpreter(task.model());
+        return PlainExplorer.explore(task, RandomModels.STATE_LIMIT)
+                .withVerdicts(ClaimJudge.judge(task, new InterpretedSets(interpreter, interpreter.initial())));
+    }
+
+    private static Task task(String properties) {
+        ParsedModel parsed = ModelReader.parse(Models.sources(LINE + properties));
+        return Task.of(parsed.model()).withClaims(Lists.transform(parsed.properties(), Property::claim));
+    }
+}

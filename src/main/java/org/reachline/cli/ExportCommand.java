@@ -193,7 +193,7 @@ final class ExportCommand implements Callable<Integer> {
         ExportWatch watch = new ExportWatch(note -> err().println(Printable.line(output + ": " + note)));
         try (NumberedGraph graph = NumberedGraph.load(checked, manifest, graphs.graphs(), means);
                 ProgressLine _ = new ProgressLine(err(), watch::progress, () -> "writing")) {
-            return outputs.write(graph, result, limits.threads(), watch);
+            return outputs.write(graph, result, means, graphs.cluster(), watch);
         } catch (IOException failure) {
             throw new UncheckedIOException(failure);
         }

@@ -8,6 +8,7 @@ import org.reachline.model.language.ModelReader;
 import org.reachline.model.language.ParsedModel;
 import org.reachline.model.task.CheckOptions;
 import org.reachline.platform.memory.MemoryPool;
+import org.reachline.platform.store.Store;
 import org.reachline.states.numbered.NumberedGraph;
 import org.reachline.states.part.GraphManifest;
 import org.reachline.states.part.GraphSource;
@@ -18,7 +19,10 @@ public final class KeptGraphs {
     private KeptGraphs() {}
 
     public static NumberedGraph of(String text, Path folder) {
-        MemoryStore store = new MemoryStore();
+        return of(text, new MemoryStore(), folder);
+    }
+
+    public static NumberedGraph of(String text, Store store, Path folder) {
         ParsedModel parsed = ModelReader.parse(Models.sources(text));
         try (LocalChecker checker = new LocalChecker(folder, store, 2, 1 << 28)) {
             checker.check("model", () -> parsed, CheckOptions.DEFAULT.keepingGraph(CheckOptions.Method.EXPLORE))

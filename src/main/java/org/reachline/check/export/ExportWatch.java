@@ -38,6 +38,10 @@ public final class ExportWatch {
         }
     }
 
+    public void note(String text) {
+        notes.accept(text);
+    }
+
     public void advance(long states) {
         written.addAndGet(states);
     }

@@ -34,6 +34,11 @@ public final class GraphVenue implements AutoCloseable {
         }
     }
 
+    /** Returns the cluster, if that is the venue. */
+    public Optional<ClusterClient> cluster() {
+        return Optional.ofNullable(client);
+    }
+
     public GraphSource graphs() {
         return store == null ? requireNonNull(client).graphs() : new PartStore(store);
     }

@@ -3,10 +3,13 @@ package org.reachline.cli.output;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Multiset;
 import com.google.common.io.Closer;
 import com.google.common.io.Files;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -20,10 +23,16 @@ import org.reachline.check.export.parquet.ParquetExport;
 import org.reachline.check.export.parquet.StretchWriter;
 import org.reachline.check.report.Wording;
 import org.reachline.cli.option.ExportPart;
+import org.reachline.cluster.export.SharedStretches;
+import org.reachline.cluster.web.ClusterClient;
+import org.reachline.platform.failure.OptionalWork;
 import org.reachline.states.numbered.NumberedGraph;
 
 /** All that one export writes: a graph, as a text or as a folder, and perhaps a table of its markings. */
 public final class ExportOutputs implements AutoCloseable {
+    /** One thread writes fewer in the time that a node takes to load them. */
+    private static final long LEAST_SHARED_STATES = 1 << 20;
+
     private final Closer files = Closer.create();
     private final Format format;
     private final ExportPart part;
@@ -76,15 +85,20 @@ public final class ExportOutputs implements AutoCloseable {
         return Stream.of(text, table).anyMatch(file -> file != null && file.isStandardOutput());
     }
 
-    /** Writes the graph of a result, and returns what to tell the user. */
-    public String write(NumberedGraph graph, Result.Complete result, int threads, ExportWatch watch)
+    /** Writes the graph of a result, and returns what to tell the user. The nodes of a {@code cluster} help with a folder. */
+    public String write(
+            NumberedGraph graph,
+            Result.Complete result,
+            NumberedGraph.Means means,
+            Optional<ClusterClient> cluster,
+            ExportWatch watch)
             throws IOException {
         OptionalLong edges = result.edges() == null
                 ? OptionalLong.empty()
                 : OptionalLong.of(result.edges().longValueExact());
-        TextExport texts = new TextExport(graph, Marks.of(result), threads, watch);
+        TextExport texts = new TextExport(graph, Marks.of(result), means.threads(), watch);
         String summary = text == null
-                ? writeFolder(new GraphStretches(graph), edges, threads, watch)
+                ? writeFolder(new GraphStretches(graph), result.job(), edges, means, cluster, watch)
                 : counts(
                         graph.states(),
                         texts.write(
@@ -105,6 +119,32 @@ public final class ExportOutputs implements AutoCloseable {
     @Override
     public void close() throws IOException {
         files.close();
+    }
+
+    private String writeFolder(
+            StretchWriter own,
+            String job,
+            OptionalLong edges,
+            NumberedGraph.Means means,
+            Optional<ClusterClient> cluster,
+            ExportWatch watch)
+            throws IOException {
+        if (cluster.isEmpty() || part.idsAmong(own.states()).size() < LEAST_SHARED_STATES) {
+            return writeFolder(own, edges, means.threads(), watch);
+        }
+        try (SharedStretches shared = new SharedStretches(own, cluster.orElseThrow()::ask, job, means, watch::note)) {
+            int threads = shared.invite(OptionalWork.attempt(
+                            "the cluster's nodes",
+                            () -> cluster.map(client -> client.status().nodes()))
+                    .orElse(List.of()));
+            String summary = writeFolder(shared, edges, threads, watch);
+            Multiset<String> made = shared.madeByNodes();
+            if (!made.isEmpty()) {
+                watch.note(Wording.count(made.elementSet().size(), "node") + " made "
+                        + Wording.count(2 * made.size(), "file"));
+            }
+            return summary;
+        }
     }
 
     private String writeFolder(StretchWriter writer, OptionalLong edges, int threads, ExportWatch watch)

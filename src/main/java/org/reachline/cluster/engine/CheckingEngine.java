@@ -70,6 +70,10 @@ public final class CheckingEngine implements Engine, AutoCloseable {
         forLargeModels = new JobThreads(threads);
     }
 
+    public MemoryPool memory() {
+        return memory;
+    }
+
     public GraphSource graphs() {
         return new PartStore(store);
     }

@@ -23,6 +23,9 @@ import org.reachline.catalog.CatalogMember;
 import org.reachline.catalog.leftover.LeftoverExchange;
 import org.reachline.cluster.ClusterFile;
 import org.reachline.cluster.engine.CheckingEngine;
+import org.reachline.cluster.export.GraphService;
+import org.reachline.cluster.export.StretchRelay;
+import org.reachline.cluster.export.StretchServer;
 import org.reachline.cluster.jobs.LedgerLimits;
 import org.reachline.cluster.jobs.RetentionLedger;
 import org.reachline.cluster.protocol.JobService;
@@ -32,7 +35,7 @@ import org.reachline.platform.store.Release;
 import org.reachline.platform.transport.NettyTransport;
 import org.reachline.platform.transport.Peer;
 import org.reachline.platform.transport.Topic;
-import org.reachline.states.part.GraphSource;
+import org.reachline.states.numbered.NumberedGraph;
 
 /**
  * One running node. Thread-safe.
@@ -50,7 +53,7 @@ public final class Node implements AutoCloseable {
     private final EventLoop loop;
     private final NodeWorker worker;
     private final JobService jobs;
-    private final GraphSource graphs;
+    private final GraphService graphs;
     private volatile boolean closed;
 
     private Node(NodeConfig config, Closer parts) throws IOException {
@@ -67,7 +70,8 @@ public final class Node implements AutoCloseable {
                 config.cluster().listing()));
         CheckingEngine engine =
                 own(new CheckingEngine(transport, config.data(), config.threads(), config.memoryBytes()));
-        graphs = engine.graphs();
+        own(new StretchServer(
+                transport, engine.graphs(), new NumberedGraph.Means(config.data(), config.threads(), engine.memory())));
         loop = own(new EventLoop(transport));
         Duration retention = config.retention();
         long retentionMillis = retention == null ? RetentionLedger.NOT_GIVEN : retention.toMillis();
@@ -83,6 +87,7 @@ public final class Node implements AutoCloseable {
         Roles roles = new Roles(self, catalog, leftovers, worker, loop, LedgerLimits.DEFAULT);
         transport.serve(Topic.SCHEDULE, new RequestServer(loop, roles, catalog::caughtUp)::serve);
         jobs = new RemoteJobService(transport, catalog::leader);
+        graphs = new StretchRelay(transport, jobs, engine.graphs());
         transport.converse(Topic.SCHEDULE, loop.start(roles));
     }
 
@@ -128,8 +133,8 @@ public final class Node implements AutoCloseable {
         return jobs;
     }
 
-    /** Returns the graphs that the cluster keeps. */
-    public GraphSource graphs() {
+    /** Returns what an export needs of the cluster. Only a catalog member can give it. */
+    public GraphService graphs() {
         return graphs;
     }
 

@@ -20,10 +20,9 @@ import org.eclipse.jetty.server.ServerConnector;
 import org.eclipse.jetty.server.SslConnectionFactory;
 import org.eclipse.jetty.util.ssl.SslContextFactory;
 import org.eclipse.jetty.util.thread.QueuedThreadPool;
+import org.reachline.cluster.export.GraphService;
 import org.reachline.cluster.protocol.JobService;
 import org.reachline.platform.transport.Credentials;
-import org.reachline.states.part.GraphSource;
-import org.reachline.states.part.PartStore;
 
 /** Serves the API, the metrics and the web page, all behind the {@link Gate}. Each request has a thread. */
 public final class ApiServer implements AutoCloseable {
@@ -51,20 +50,20 @@ public final class ApiServer implements AutoCloseable {
 
     /** Makes one that has no graphs. */
     public ApiServer(JobService jobs, Credentials credentials, InetSocketAddress listen) throws IOException {
-        this(jobs, PartStore.NONE, credentials, listen);
+        this(jobs, GraphService.NONE, credentials, listen);
     }
 
-    public ApiServer(JobService jobs, GraphSource graphs, Credentials credentials, InetSocketAddress listen)
+    public ApiServer(JobService jobs, GraphService graphs, Credentials credentials, InetSocketAddress listen)
             throws IOException {
         this(jobs, graphs, credentials, listen, !listen.getAddress().isLoopbackAddress());
     }
 
     ApiServer(JobService jobs, Credentials credentials, InetSocketAddress listen, boolean secure) throws IOException {
-        this(jobs, PartStore.NONE, credentials, listen, secure);
+        this(jobs, GraphService.NONE, credentials, listen, secure);
     }
 
     private ApiServer(
-            JobService jobs, GraphSource graphs, Credentials credentials, InetSocketAddress listen, boolean secure)
+            JobService jobs, GraphService graphs, Credentials credentials, InetSocketAddress listen, boolean secure)
             throws IOException {
         server = Javalin.create(config -> {
             config.startup.showJavalinBanner = false;

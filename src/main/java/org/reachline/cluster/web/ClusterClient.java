@@ -25,6 +25,8 @@ import org.reachline.cluster.RefusedException;
 import org.reachline.cluster.Token;
 import org.reachline.cluster.UnavailableException;
 import org.reachline.cluster.UnknownJobException;
+import org.reachline.cluster.export.StretchReply;
+import org.reachline.cluster.export.StretchRequest;
 import org.reachline.cluster.protocol.JobSpec;
 import org.reachline.cluster.protocol.JobUpdates;
 import org.reachline.cluster.protocol.Packed;
@@ -129,6 +131,12 @@ public final class ClusterClient implements AutoCloseable {
     /** Returns the graphs that the cluster keeps. */
     public GraphSource graphs() {
         return new RemoteGraphs(members);
+    }
+
+    /** Has a member pass a request on to a node. */
+    public StretchReply ask(StretchRequest request) {
+        return readBulk(
+                members.send(GraphRoutes.STRETCH, Cbor.write(request), StretchRequest.WAIT), StretchReply.class);
     }
 
     /** Lists jobs, newest first, in as many requests as the query's limit takes. */

@@ -1,35 +1,57 @@
 package org.reachline.cluster.web;
 
 import io.javalin.config.RoutesConfig;
+import io.javalin.http.Context;
+import java.io.IOException;
 import java.util.Optional;
 import java.util.function.Function;
+import org.reachline.cluster.export.GraphService;
+import org.reachline.cluster.export.StretchRequest;
 import org.reachline.platform.store.Cbor;
 import org.reachline.states.part.GraphSource;
 import org.reachline.states.part.PackedPart;
 import org.reachline.states.part.PartName;
 
-/** Serves the manifests and parts of kept graphs, for an export. A reply without a body says that the store lacks the value. Thread-safe. */
+/**
+ * Serves an export: the manifests and parts of kept graphs, and the files that nodes make of them. A reply without a body says that the store
+ * lacks the value. Thread-safe.
+ */
 final class GraphRoutes {
     static final String MANIFEST = ApiRoutes.ROOT + "/bulk/1/graph/manifest";
     static final String PART = ApiRoutes.ROOT + "/bulk/1/graph/part";
 
+    static final String STRETCH = ApiRoutes.ROOT + "/bulk/1/graph/stretch";
+
     /** Few parts are larger. */
     private static final int PART_BYTES = 8 << 20;
 
-    private final GraphSource graphs;
+    private final GraphService service;
     private final Uploads uploads = new Uploads();
     private final ReplyRoom room = new ReplyRoom("parts of graphs", 8 * PART_BYTES);
 
-    GraphRoutes(GraphSource graphs) {
-        this.graphs = graphs;
+    private final ReplyRoom stretchRoom = new ReplyRoom("files of exports", 128 << 20);
+
+    GraphRoutes(GraphService service) {
+        this.service = service;
     }
 
     void addTo(RoutesConfig routes) {
+        GraphSource graphs = service.graphs();
+        routes.post(STRETCH, ApiErrors.guarded(this::relay));
         add(routes, MANIFEST, subject -> graphs.manifest(subject).map(Cbor::write));
         add(
                 routes,
                 PART,
                 name -> graphs.get(BulkRoutes.read(name, PartName.class)).map(PackedPart::bytes));
+    }
+
+    /** A request waits for its node, so it takes its room only once it has the reply. */
+    private void relay(Context context) throws IOException {
+        byte[] body = Cbor.write(
+                service.ask(uploads.receive(context, request -> BulkRoutes.read(request, StretchRequest.class))));
+        try (ReplyRoom.Share _ = stretchRoom.take(body.length)) {
+            BulkRoutes.reply(context, body);
+        }
     }
 
     private void add(RoutesConfig routes, String path, Function<byte[], Optional<byte[]>> value) {

@@ -3,7 +3,9 @@ package org.reachline.platform.store;
 import static com.google.common.base.Preconditions.checkState;
 
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.io.BufferedOutputStream;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
@@ -62,6 +64,27 @@ public final class ScratchFile implements AutoCloseable {
                 .order(ByteOrder.nativeOrder());
         bytes.asLongBuffer().put(words.elements(), 0, words.size());
         return append(bytes) / Long.BYTES;
+    }
+
+    /** Returns a stream that adds to it. Closing that leaves the file open. */
+    public OutputStream appender() {
+        return new BufferedOutputStream(
+                new OutputStream() {
+                    @Override
+                    public void write(int value) {
+                        write(new byte[] {(byte) value}, 0, 1);
+                    }
+
+                    @Override
+                    public void write(byte[] bytes, int from, int count) {
+                        append(ByteBuffer.wrap(bytes, from, count));
+                    }
+                },
+                BYTES_AT_ONCE);
+    }
+
+    public long length() {
+        return length.get();
     }
 
     public byte[] read(long start, int count) {

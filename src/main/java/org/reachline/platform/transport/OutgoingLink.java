@@ -112,7 +112,7 @@ final class OutgoingLink extends Link {
         }
         return switch (topic) {
             case SCHEDULE, CATALOG -> CONTROL_SILENCE_TICKS;
-            case EXPLORE, SEGMENTS, STORE, LEFTOVERS -> BULK_SILENCE_TICKS;
+            case EXPLORE, SEGMENTS, STORE, LEFTOVERS, EXPORT -> BULK_SILENCE_TICKS;
         };
     }
 }

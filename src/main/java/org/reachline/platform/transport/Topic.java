@@ -7,5 +7,6 @@ public enum Topic {
     STORE,
     SCHEDULE,
     CATALOG,
-    LEFTOVERS
+    LEFTOVERS,
+    EXPORT
 }

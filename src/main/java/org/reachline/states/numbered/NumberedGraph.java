@@ -36,6 +36,9 @@ public final class NumberedGraph implements AutoCloseable {
     /** Is raised whenever the same graph could get other ids. */
     private static final int NUMBERING_VERSION = 1;
 
+    /** With its share of the nodes, and of those that {@link org.reachline.states.symbolic.SortedLevels} adds. */
+    private static final int BYTES_PER_BRANCH = 40;
+
     final Nets nets;
     final RankedSets sets;
 
@@ -109,6 +112,14 @@ public final class NumberedGraph implements AutoCloseable {
             }
         }
         initialRank = rankOfDeclared(model.initial());
+    }
+
+    /** Returns about the most room that the temporary files of a graph take. */
+    public static long scratchBytes(GraphManifest manifest) {
+        return manifest.parts().stream()
+                .mapToLong(part -> (long) BYTES_PER_BRANCH * part.branches()
+                        + 2L * Long.BYTES * MarkingTable.strideOf(new MarkingKeys(part.widths())) * part.markings())
+                .sum();
     }
 
     public Model model() {

@@ -13,6 +13,8 @@ public record PackedPart(PartName name, byte[] bytes) {
                         digestOf(bytes),
                         part.configuration(),
                         part.states(),
+                        part.markings().size(),
+                        part.sets().branchCount(),
                         part.markings().keys().widths()),
                 bytes);
     }

@@ -4,7 +4,8 @@ package org.reachline.states.part;
  * Names a stored part by its content, and tells what a reader must know before it loads it.
  *
  * @param digest the SHA-256 of its bytes
+ * @param branches those of all its nodes
  * @param widths those of its {@link MarkingKeys}
  */
 @SuppressWarnings("ArrayRecordComponent") // It is never changed or compared.
-public record PartName(String digest, int configuration, long states, int[] widths) {}
+public record PartName(String digest, int configuration, long states, int markings, int branches, int[] widths) {}

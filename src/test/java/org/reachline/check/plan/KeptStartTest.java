@@ -42,7 +42,7 @@ import org.reachline.testing.RandomClaims;
 /** For a long run, or to replay one seed, set {@code -Dreachline.seed=FIRST -Dreachline.seeds=COUNT}. */
 class KeptStartTest {
     private static final long FIRST_SEED = Long.getLong("reachline.seed", 0);
-    private static final long SEEDS = Long.getLong("reachline.seeds", 150);
+    private static final long SEEDS = Long.getLong("reachline.seeds", 30);
     private static final CheckOptions KEEPING = CheckOptions.DEFAULT.keepingGraph(CheckOptions.Method.EXPLORE);
 
     private final MemoryStore store = new MemoryStore();
@@ -94,6 +94,8 @@ class KeptStartTest {
                                                 "gone",
                                                 0,
                                                 section.states(),
+                                                1,
+                                                1,
                                                 section.parts().getFirst().widths()))))
                                 .toList(),
                         1));

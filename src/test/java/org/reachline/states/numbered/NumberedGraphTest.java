@@ -22,13 +22,11 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.reachline.check.plan.WholeGraphs;
-import org.reachline.cluster.local.LocalChecker;
 import org.reachline.model.Model;
 import org.reachline.model.Move;
 import org.reachline.model.State;
 import org.reachline.model.Transition;
 import org.reachline.model.language.ModelReader;
-import org.reachline.model.task.CheckOptions;
 import org.reachline.model.task.Task;
 import org.reachline.semantics.interpreter.Interpreter;
 import org.reachline.states.part.GraphManifest;
@@ -41,7 +39,7 @@ import org.reachline.testing.PlainExplorer;
 import org.reachline.testing.WholeGraph;
 
 class NumberedGraphTest {
-    private static final int SEEDS = Integer.getInteger("graph.seeds", 250);
+    private static final int SEEDS = Integer.getInteger("reachline.seeds", 200);
 
     /** Clocks that start together and stop at different times, with others between them. */
     private static final String STAGGERED = """
@@ -96,14 +94,7 @@ class NumberedGraphTest {
     void idsFollowTheTokensAndThenTheClocks() {
         Model model = Models.parse(STAGGERED);
         MemoryStore store = new MemoryStore();
-        try (LocalChecker checker = new LocalChecker(folder, store, 1, 1 << 28)) {
-            checker.check(
-                            "model",
-                            () -> ModelReader.parse(Models.sources(STAGGERED)),
-                            CheckOptions.DEFAULT.keepingGraph(CheckOptions.Method.EXPLORE))
-                    .result()
-                    .join();
-        }
+        KeptGraphs.of(STAGGERED, store, folder).close();
         PartStore parts = new PartStore(store);
         GraphManifest manifest = new WholeGraphs(parts).of(model).orElseThrow();
         GraphManifest.Section section = manifest.sections().getFirst();

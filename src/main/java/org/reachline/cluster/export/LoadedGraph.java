@@ -1,0 +1,154 @@
+package org.reachline.cluster.export;
+
+import static com.google.common.base.Preconditions.checkArgument;
+import static com.google.common.base.Preconditions.checkState;
+import static java.util.Objects.requireNonNull;
+
+import java.io.IOException;
+import java.io.OutputStream;
+import java.io.UncheckedIOException;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.reachline.check.export.parquet.GraphStretches;
+import org.reachline.check.export.parquet.StretchWriter;
+import org.reachline.check.plan.WholeGraphs;
+import org.reachline.cluster.protocol.PackedSources;
+import org.reachline.model.Model;
+import org.reachline.model.language.ModelReader;
+import org.reachline.platform.concurrent.Interruption;
+import org.reachline.platform.failure.OptionalWork;
+import org.reachline.platform.store.ScratchFile;
+import org.reachline.states.numbered.IdRange;
+import org.reachline.states.numbered.NumberedGraph;
+import org.reachline.states.part.GraphManifest;
+import org.reachline.states.part.GraphSource;
+import org.reachline.states.part.LostPartException;
+
+/** The graph that a node holds for an export, and the files that it has made of it but not yet given away. One thread uses it. */
+final class LoadedGraph implements AutoCloseable {
+    private static final int CHUNK_BYTES = 2 << 20;
+
+    /** The graph's files may take this part of the free disk, which the catalog and the store need too. */
+    private static final double MOST_OF_FREE_DISK = 0.5;
+
+    /** An export asks for one stretch a thread. A few more may be those of one that was killed. */
+    private static final int STRETCHES_PER_THREAD = 4;
+
+    /** The work may recurse once for each clock, or for each rival in a step. */
+    private static final long STACK_BYTES = 256L << 20;
+
+    final String digest;
+
+    private final NumberedGraph.Means means;
+    private final ExecutorService threads;
+    private final CompletableFuture<StretchWriter> writer;
+    private final Map<IdRange, Stretch> stretches = new HashMap<>();
+    private volatile @Nullable NumberedGraph graph;
+    private volatile boolean closed;
+
+    private record Stretch(ScratchFile states, ScratchFile edges, CompletableFuture<StretchWriter.Content> content) {
+        void close() {
+            states.close();
+            edges.close();
+        }
+    }
+
+    LoadedGraph(String digest, PackedSources sources, GraphSource source, NumberedGraph.Means means) {
+        this.digest = digest;
+        this.means = means;
+        threads = Executors.newFixedThreadPool(
+                means.threads(),
+                Thread.ofPlatform()
+                        .daemon()
+                        .name("export-", 0)
+                        .stackSize(STACK_BYTES)
+                        .factory());
+        writer = start(() -> load(ModelReader.read(sources.unpack()), source));
+    }
+
+    CompletableFuture<?> loading() {
+        return writer;
+    }
+
+    /** Starts on a stretch's files unless it has, and completes once they are made. The graph is loaded. */
+    CompletableFuture<?> making(IdRange ids) {
+        StretchWriter loaded = writer.resultNow();
+        checkArgument(ids.end() <= loaded.states(), "the graph has no such states");
+        checkState(
+                stretches.containsKey(ids) || stretches.size() < STRETCHES_PER_THREAD * means.threads(),
+                "it has too many stretches");
+        return stretches
+                .computeIfAbsent(ids, _ -> {
+                    ScratchFile states = new ScratchFile(means.scratchFolder());
+                    ScratchFile edges = new ScratchFile(means.scratchFolder());
+                    return new Stretch(states, edges, start(() -> write(loaded, ids, states, edges)));
+                })
+                .content();
+    }
+
+    /** Returns some bytes of files that are made, and forgets those with their last. */
+    StretchReply take(IdRange ids, long offset) {
+        Stretch stretch = requireNonNull(stretches.get(ids), "the stretch has been given away");
+        StretchWriter.Content content = stretch.content().resultNow();
+        boolean ofStates = offset < stretch.states().length();
+        ScratchFile file = ofStates ? stretch.states() : stretch.edges();
+        long start = ofStates ? offset : offset - stretch.states().length();
+        byte[] bytes = file.read(start, (int) Math.min(CHUNK_BYTES, file.length() - start));
+        boolean last = !ofStates && start + bytes.length == file.length();
+        if (last) {
+            stretches.remove(ids);
+            stretch.close();
+        }
+        return new StretchReply.Bytes(bytes, ofStates, last ? content : null);
+    }
+
+    /** Returns at once, and frees everything when the work has noticed. */
+    @Override
+    public void close() {
+        closed = true;
+        List<Stretch> left = List.copyOf(stretches.values());
+        stretches.clear();
+        threads.shutdown();
+        Thread.ofPlatform().daemon().name("export-end").start(() -> {
+            threads.close();
+            var _ = OptionalWork.run("the files of an export", () -> {
+                Optional.ofNullable(graph).ifPresent(NumberedGraph::close);
+                left.forEach(Stretch::close);
+            });
+        });
+    }
+
+    private <T> CompletableFuture<T> start(Supplier<T> work) {
+        return CompletableFuture.supplyAsync(() -> Interruption.call(() -> closed, work), threads);
+    }
+
+    private StretchWriter load(Model model, GraphSource source) {
+        GraphManifest manifest = source.manifest(WholeGraphs.subjectOf(model)).orElseThrow(LostPartException::new);
+        checkState(
+                NumberedGraph.scratchBytes(manifest)
+                        <= MOST_OF_FREE_DISK * means.scratchFolder().toFile().getUsableSpace(),
+                "its disk is too full");
+        NumberedGraph loaded = NumberedGraph.load(model, manifest, source, means);
+        graph = loaded;
+        StretchWriter made = new GraphStretches(loaded);
+        checkState(made.graph().equals(digest), "its graph has other ids");
+        return made;
+    }
+
+    private static StretchWriter.Content write(
+            StretchWriter writer, IdRange ids, ScratchFile states, ScratchFile edges) {
+        try (OutputStream stateBytes = states.appender();
+                OutputStream edgeBytes = edges.appender()) {
+            return writer.write(ids, stateBytes, edgeBytes);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+}

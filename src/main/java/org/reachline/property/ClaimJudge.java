@@ -26,6 +26,7 @@ public final class ClaimJudge {
     private final List<Verdict> verdicts;
     private final Observer observer;
     private final ShortestTraces<Integer> traces = new ShortestTraces<>();
+    private final HomeStates homes;
     private int lastSet = ReachableSets.ALL;
 
     /** Hears how far the judge has come, on the judge's thread. Each list is a view, which changes as it goes on. */
@@ -45,6 +46,7 @@ public final class ClaimJudge {
         this.sets = sets;
         this.task = task;
         interpreter = new Interpreter(task.model());
+        homes = new HomeStates(task, sets, () -> ++lastSet);
     }
 
     /** Returns a verdict for each claim, in order. The shortest traces are kept. It blocks while the sets do. */
@@ -58,7 +60,10 @@ public final class ClaimJudge {
      * @param makesSets whether the observer may make sets of its own once all is judged, so that none should be held meanwhile
      */
     public static List<Verdict> judge(Task task, ReachableSets sets, Observer observer, boolean makesSets) {
-        return new ClaimJudge(task, sets, observer).judgeAll(makesSets);
+        ClaimJudge judge = new ClaimJudge(task, sets, observer);
+        try (HomeStates _ = judge.homes) {
+            return judge.judgeAll(makesSets);
+        }
     }
 
     /**
@@ -124,7 +129,7 @@ public final class ClaimJudge {
         if (claims.isEmpty()) {
             return;
         }
-        try (SetAlgebra algebra = new SetAlgebra(sets, () -> ++lastSet);
+        try (SetAlgebra algebra = new SetAlgebra(sets, () -> ++lastSet, homes);
                 SharedCheck shared =
                         new SharedCheck(task.model(), task.claims().get(claims.getFirst()), sets, algebra)) {
             for (int index : claims) {

@@ -6,6 +6,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.IntConsumer;
 import java.util.function.IntSupplier;
+import org.jspecify.annotations.Nullable;
 import org.reachline.model.StateFormula;
 
 /** Makes the set of each operation once, and releases all that it has made when it is closed. */
@@ -14,9 +15,15 @@ final class SetAlgebra implements AutoCloseable {
     private final Map<SetOperation, Integer> made = new HashMap<>();
     private final Set<Integer> live = new HashSet<>();
     private final IntSupplier numbers;
+    private final @Nullable HomeStates homes;
 
     /** {@code numbers} gives positive numbers, each once. */
     SetAlgebra(ReachableSets sets, IntSupplier numbers) {
+        this(sets, numbers, null);
+    }
+
+    SetAlgebra(ReachableSets sets, IntSupplier numbers, @Nullable HomeStates homes) {
+        this.homes = homes;
         this.sets = sets;
         this.numbers = numbers;
     }
@@ -65,7 +72,9 @@ final class SetAlgebra implements AutoCloseable {
     }
 
     int somePath(int through, int goal, MoveFilter moves) {
-        return of(new SetOperation.SomePath(through, goal, moves));
+        return homes != null && through == ReachableSets.ALL && moves.equals(MoveFilter.ALL)
+                ? homes.leadingTo(goal, this)
+                : of(new SetOperation.SomePath(through, goal, moves));
     }
 
     int everyPath(int through, int goal, MoveFilter moves) {
@@ -86,7 +95,7 @@ final class SetAlgebra implements AutoCloseable {
 
     /** Returns an algebra for sets that are needed only for a while. */
     SetAlgebra scratch() {
-        return new SetAlgebra(sets, numbers);
+        return new SetAlgebra(sets, numbers, homes);
     }
 
     /** Returns a set of its own that is equal to one of another algebra. */

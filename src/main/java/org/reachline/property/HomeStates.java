@@ -64,7 +64,8 @@ final class HomeStates implements AutoCloseable {
             }
             if (!entry.tried && task.entries().size() == 1) {
                 entry.tried = true;
-                StateFormula.Marking marking = markingOf(State.declared(model, task.entries().getFirst()));
+                StateFormula.Marking marking =
+                        markingOf(State.declared(model, task.entries().getFirst()));
                 // A state with the same marking and other clocks need not lead to all states.
                 entry.states = sets.count(scratch.where(marking)).equals(BigInteger.ONE) ? marking : null;
             }
@@ -79,9 +80,10 @@ final class HomeStates implements AutoCloseable {
                         Formula.Relation.EQUAL,
                         new Formula.Sum(List.of(), state.marking()[place])))
                 .toList());
-        return new StateFormula.Marking(IntStream.range(0, task.model().configurations().size())
-                .mapToObj(index -> index == state.configuration() ? tokens : new Formula.Not(Formula.always()))
-                .toList());
+        return new StateFormula.Marking(
+                IntStream.range(0, task.model().configurations().size())
+                        .mapToObj(index -> index == state.configuration() ? tokens : new Formula.Not(Formula.always()))
+                        .toList());
     }
 
     /** Counts the {@code EF} formulas of a claim, but for an outermost one, which needs no search. */

@@ -25,6 +25,15 @@ again after 23 s, and the whole cluster restarted in 7 s.
 What it costs: a start reads every file, and a member that lags behind the log gets the whole snapshot, not the files that it lacks. Old
 values no longer heal from memory at the next snapshot, which is why members check one file a minute.
 
+## Thirty nights of 3,000 revisions
+
+The limit of 128 MiB on the leader's heap was reached after 13 such nights. 90,000 jobs were made from a generated night, each compared with its old model, with 2.45 new parts and 10 kB of random bytes for a result.
+They took 241 MiB on the leader, against an estimate of 237. After one map took the place of two for the parts, they took 182 MiB. The table's own share fell from 103 to 79 MiB between the two runs, which had different builds of the catalog,
+so that change alone gains 35 MiB. The limit is now 320 MiB, within the 768 that a node has beside `--memory`.
+
+A new leader reads every job's two records, in 2.6 to 3.4 s. Nearly half is opening a file for each value, and a fifth is decoding; no one change would halve it, so none was made.
+A sole member with `--memory 200m` started on that catalog and answered a check. Three members were not tried at this size.
+
 ## How a model's files are stored
 
 A key for each distinct file makes the heap grow with files and not jobs: 900,000 keys in the test above. One value for each model stores

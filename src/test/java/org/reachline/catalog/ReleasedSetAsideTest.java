@@ -67,8 +67,8 @@ class ReleasedSetAsideTest {
             assertThat(ledger.endedJobs()).isEqualTo(released.size()).isGreaterThanOrEqualTo(7);
             for (Result result : released) {
                 JobRecord job = ledger.find(result.job()).orElseThrow().job();
-                ReleasedFiles.assertIsAsReleased(ledger.result(job).unpack(Result.class), result);
-                assertThat(ledger.otherEndRecords(job)).isEmpty();
+                ReleasedFiles.assertIsAsReleased(ledger.endings().result(job).unpack(Result.class), result);
+                assertThat(ledger.endings().otherEndRecords(job)).isEmpty();
                 assertThat(ModelReader.read(ledger.spec(job).unpack().sources()).configurations())
                         .hasSize(1);
             }

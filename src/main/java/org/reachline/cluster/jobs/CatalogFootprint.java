@@ -6,7 +6,7 @@ final class CatalogFootprint {
     private static final int JOB_HEAP_BYTES = 1_500;
 
     /** A part's key, its size and its count of references. */
-    private static final int PART_HEAP_BYTES = 450;
+    private static final int PART_HEAP_BYTES = 300;
 
     private long diskBytes;
     private long heapBytes;

@@ -3,16 +3,12 @@ package org.reachline.cluster.jobs;
 import static java.util.Objects.requireNonNull;
 import static org.reachline.cluster.jobs.JobKeys.END;
 import static org.reachline.cluster.jobs.JobKeys.JOB;
-import static org.reachline.cluster.jobs.JobKeys.PLACED_END;
 import static org.reachline.cluster.jobs.JobKeys.PLACED_JOB;
-import static org.reachline.cluster.jobs.JobKeys.RESULT;
 
 import com.google.common.collect.ArrayListMultimap;
-import com.google.common.collect.Lists;
 import com.google.common.collect.Multimap;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -24,11 +20,9 @@ import java.util.Optional;
 import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.Set;
-import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.reachline.catalog.Catalog;
-import org.reachline.check.JudgingRules;
 import org.reachline.check.Result;
 import org.reachline.check.Status;
 import org.reachline.cluster.ConflictException;
@@ -37,7 +31,6 @@ import org.reachline.cluster.RefusedException;
 import org.reachline.cluster.protocol.ClusterEnvironment;
 import org.reachline.cluster.protocol.JobEnding;
 import org.reachline.cluster.protocol.JobSpec;
-import org.reachline.cluster.protocol.Packed;
 import org.reachline.cluster.protocol.PackedSources;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -69,8 +62,7 @@ public final class JobLedger {
 
     private final Queue<LedgerEntry> ended = new PriorityQueue<>(
             Comparator.comparingLong(entry -> entry.ended().join().endedUptimeMillis()));
-    private final OtherEndings others;
-    private final OutdatedPasses outdated = new OutdatedPasses(job -> spec(job).sources());
+    private final JobEndings endings;
     private Consumer<String> onEnd = _ -> {};
     private Consumer<LedgerEntry> onAdoption = _ -> {};
     private long nextSequence;
@@ -81,17 +73,14 @@ public final class JobLedger {
         admission = new JobAdmission(lead, limits, footprint);
         parts = new SourceParts(lead, footprint);
         uptime = new UptimeClock(lead, environment);
-        others = new OtherEndings(lead, footprint);
+        endings = new JobEndings(lead, uptime, footprint, job -> spec(job).sources());
         lead.sizes(JOB).keySet().stream()
                 .map(key -> inherit(Records.get(lead, key)))
                 .sorted(Comparator.comparingLong(JobRecord::sequence))
                 .forEach(job -> enter(job).accepted().complete(null));
         for (String key : lead.sizes(END).keySet()) {
             String id = JobKeys.jobOf(key);
-            EndRecord.Brief end =
-                    Placement.applied(EndRecord.read(Records.get(lead, key)).brief(), lead.get(PLACED_END + id));
-            uptime.notBefore(end.endedUptimeMillis());
-            close(requireNonNull(entries.get(id)), end);
+            close(requireNonNull(entries.get(id)), endings.inherit(id));
         }
     }
 
@@ -144,13 +133,9 @@ public final class JobLedger {
         List<EndRecord.Brief> taken = new ArrayList<>();
         for (LeftoverJob.Ending ending : found.endings()) {
             if (entry.claimEnding()) {
-                long endedUptimeMillis = uptime.nowMillis() - ending.ageMillis();
-                puts.put(END + id, ending.end());
-                puts.put(RESULT + id, ending.result());
-                puts.put(PLACED_END + id, Records.write(endedUptimeMillis));
-                taken.add(ending.brief().endedAt(endedUptimeMillis));
-            } else if (!Arrays.equals(ending.end(), lead.get(END + id).orElse(null))) {
-                others.add(id, ending, puts);
+                taken.add(endings.adopt(id, ending, puts));
+            } else {
+                endings.adoptAsOther(id, ending, puts);
             }
         }
         if (!puts.isEmpty()) {
@@ -182,17 +167,9 @@ public final class JobLedger {
     /** Gives a job its result, unless it has one. */
     public void end(LedgerEntry entry, JobEnding ending) {
         if (entry.claimEnding()) {
-            String id = entry.job().id();
-            EndRecord end = new EndRecord(
-                    ending.status(),
-                    environment.wallMillis(),
-                    uptime.nowMillis(),
-                    ending.verdicts(),
-                    ending.size(),
-                    JudgingRules.CURRENT);
-            Map<String, byte[]> puts =
-                    Map.of(END + id, Records.write(end), RESULT + id, Records.write(ending.result()));
-            write(puts, Set.of(), () -> close(entry, end.brief()));
+            Map<String, byte[]> puts = new HashMap<>();
+            EndRecord.Brief end = endings.add(entry.job().id(), ending, environment.wallMillis(), puts);
+            write(puts, Set.of(), () -> close(entry, end));
         }
     }
 
@@ -233,32 +210,8 @@ public final class JobLedger {
         return job.query() || StoredJob.isUnmarkedQuery(Records.get(lead, JOB + job.id()), parts::read);
     }
 
-    /** Reads how a job has ended. */
-    public EndRecord endRecord(JobRecord job) {
-        return outdated.amended(job, storedEnd(job));
-    }
-
-    /** Reads the {@link Result} of a job that has ended. */
-    public Packed result(JobRecord job) {
-        return shownResult(job, storedEnd(job), RESULT + job.id());
-    }
-
-    /** Reads how a job has ended in other copies of the catalog, by date. */
-    public List<EndRecord> otherEndRecords(JobRecord job) {
-        return Lists.transform(others.of(job.id()), OtherEndings.Stored::end);
-    }
-
-    /** Reads the {@link Result} of one of the {@link #otherEndRecords}. */
-    public Optional<Packed> otherResult(JobRecord job, int index) {
-        return others.of(job.id()).stream()
-                .skip(index)
-                .findFirst()
-                .map(other -> shownResult(job, other.end(), other.resultKey()));
-    }
-
-    /** Returns a test that is true once a reply that begins now should read no more jobs, since they have been slow to read. */
-    public BooleanSupplier readingAllowance() {
-        return outdated.allowance();
+    public JobEndings endings() {
+        return endings;
     }
 
     /** Lets time pass, and forgets the jobs that are past a retention. Is to be called about twice a second. */
@@ -278,14 +231,6 @@ public final class JobLedger {
         }
     }
 
-    private EndRecord storedEnd(JobRecord job) {
-        return EndRecord.read(Records.get(lead, END + job.id()));
-    }
-
-    private Packed shownResult(JobRecord job, EndRecord end, String key) {
-        return outdated.amended(job, end, Records.read(Records.get(lead, key), Packed.class));
-    }
-
     private boolean expired(LedgerEntry entry, Duration retention) {
         return uptime.nowMillis() - entry.ended().join().endedUptimeMillis() > retention.toMillis();
     }
@@ -294,12 +239,11 @@ public final class JobLedger {
         JobRecord job = entry.job();
         byte[] record = Records.get(lead, JOB + job.id());
         entries.remove(job.id());
-        outdated.forget(job);
         byKey.remove(new OwnersKey(job.owner(), job.key()), entry);
-        others.forget(job.id(), deletes);
+        endings.forget(job, deletes);
         footprint.removeJob(job, (long) record.length + entry.ended().join().bytes());
         parts.release(StoredJob.read(record).digests(), deletes);
-        Stream.of(JOB, PLACED_JOB, END, PLACED_END, RESULT).forEach(prefix -> deletes.add(prefix + job.id()));
+        deletes.addAll(List.of(JOB + job.id(), PLACED_JOB + job.id()));
     }
 
     private JobRecord inherit(byte[] record) {

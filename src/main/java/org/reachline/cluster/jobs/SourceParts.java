@@ -2,8 +2,6 @@ package org.reachline.cluster.jobs;
 
 import static java.util.Objects.requireNonNull;
 
-import com.google.common.collect.HashMultiset;
-import com.google.common.collect.Multiset;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -20,10 +18,17 @@ final class SourceParts {
 
     private final Catalog.Lead lead;
     private final CatalogFootprint footprint;
-    private final Multiset<String> references = HashMultiset.create();
+    private final Map<String, Part> stored = new HashMap<>();
 
-    /** The bytes that each part takes in the catalog. */
-    private final Map<String, Integer> sizes = new HashMap<>();
+    /** The bytes that a part takes in the catalog, and how often jobs name it. */
+    private static final class Part {
+        final int size;
+        int references;
+
+        Part(int size) {
+            this.size = size;
+        }
+    }
 
     SourceParts(Catalog.Lead lead, CatalogFootprint footprint) {
         this.lead = lead;
@@ -40,11 +45,14 @@ final class SourceParts {
             if (part.content() != null) {
                 carried.put(part.digest(), part.size());
             }
-            Integer size = carried.getOrDefault(part.digest(), sizes.get(part.digest()));
-            if (size == null) {
-                missing.add(part.digest());
-            } else {
+            Integer size = carried.get(part.digest());
+            Part known = stored.get(part.digest());
+            if (size != null) {
                 bytes += size;
+            } else if (known != null) {
+                bytes += known.size;
+            } else {
+                missing.add(part.digest());
             }
         }
         if (!missing.isEmpty()) {
@@ -56,10 +64,10 @@ final class SourceParts {
     /** Adds those parts to a write that no job names yet. A part of an earlier write is durable before this one is. */
     void store(List<SourcePart> parts, Map<String, byte[]> puts) {
         for (SourcePart part : parts) {
-            references.add(part.digest());
-            if (!sizes.containsKey(part.digest())) {
+            if (!stored.containsKey(part.digest())) {
                 put(part.digest(), Records.write(requireNonNull(part.content())), puts);
             }
+            retain(List.of(part.digest()));
         }
     }
 
@@ -70,27 +78,29 @@ final class SourceParts {
     void adopt(List<String> digests, Map<String, byte[]> carried, Map<String, byte[]> puts) {
         List<String> lacking = digests.stream()
                 .distinct()
-                .filter(digest -> !sizes.containsKey(digest))
+                .filter(digest -> !stored.containsKey(digest))
                 .toList();
         List<String> missing =
                 lacking.stream().filter(digest -> !carried.containsKey(digest)).toList();
         if (!missing.isEmpty()) {
             throw new MissingPartsException(missing);
         }
-        references.addAll(digests);
         lacking.forEach(digest -> put(digest, requireNonNull(carried.get(digest)), puts));
+        retain(digests);
     }
 
-    /** Notes the parts of a job that an earlier lead stored. */
+    /** Notes that a job names these parts, which are stored. */
     void retain(List<String> digests) {
-        references.addAll(digests);
+        digests.forEach(digest -> requireNonNull(stored.get(digest)).references++);
     }
 
     /** Adds the parts that only this job named to a write's deletions. */
     void release(List<String> digests, Set<String> deletes) {
         for (String digest : digests) {
-            if (references.remove(digest, 1) == 1) {
-                footprint.removePart(requireNonNull(sizes.remove(digest)));
+            Part part = requireNonNull(stored.get(digest));
+            if (--part.references == 0) {
+                stored.remove(digest);
+                footprint.removePart(part.size);
                 deletes.add(PREFIX + digest);
             }
         }
@@ -106,7 +116,7 @@ final class SourceParts {
     }
 
     private void add(String digest, int size) {
-        sizes.put(digest, size);
+        stored.put(digest, new Part(size));
         footprint.addPart(size);
     }
 }

@@ -140,7 +140,8 @@ public final class ClientRequestHandler {
 
     /** Completes with the packed {@link Result} of one of a job's other endings, which count from 1. */
     public CompletableFuture<Packed> otherResult(String job, int number) {
-        return confirmed(() -> ledger.otherResult(entry(job).job(), number - 1)
+        return confirmed(() -> ledger.endings()
+                .otherResult(entry(job).job(), number - 1)
                 .orElseThrow(() -> new ConflictException("job " + job + " has no other ending " + number)));
     }
 
@@ -159,7 +160,8 @@ public final class ClientRequestHandler {
     }
 
     public CompletableFuture<JobListing> jobs(JobQuery query) {
-        return confirmed(() -> JobListing.of(ledger.newest(), query, this::view, ledger.readingAllowance()));
+        return confirmed(() -> JobListing.of(
+                ledger.newest(), query, this::view, ledger.endings().readingAllowance()));
     }
 
     public CompletableFuture<JobSpec> spec(String job) {
@@ -198,13 +200,13 @@ public final class ClientRequestHandler {
         List<String> unknown = new ArrayList<>();
         Map<String, Progress> progress = new LinkedHashMap<>();
         long bytes = 0;
-        BooleanSupplier readEnough = ledger.readingAllowance();
+        BooleanSupplier readEnough = ledger.endings().readingAllowance();
         for (String job : jobs) {
             LedgerEntry entry = ledger.find(job).orElse(null);
             if (entry == null) {
                 unknown.add(job);
             } else if (entry.ended().isDone() && bytes < RESULT_BYTES_AT_ONCE && !readEnough.getAsBoolean()) {
-                Packed result = ledger.result(entry.job());
+                Packed result = ledger.endings().result(entry.job());
                 ended.put(job, result);
                 bytes += result.size();
             } else if (withProgress) {
@@ -245,7 +247,7 @@ public final class ClientRequestHandler {
 
     private Packed result(LedgerEntry entry) {
         if (entry.ended().isDone()) {
-            return ledger.result(entry.job());
+            return ledger.endings().result(entry.job());
         }
         JobView view = view(entry);
         return Packed.ofValue(new Result.Pending(view.model(), view.id(), view.status(), view.progress()));
@@ -253,7 +255,7 @@ public final class ClientRequestHandler {
 
     private JobView view(LedgerEntry entry) {
         JobRecord job = entry.job();
-        EndRecord end = entry.ended().isDone() ? ledger.endRecord(job) : null;
+        EndRecord end = entry.ended().isDone() ? ledger.endings().endRecord(job) : null;
         Optional<Progress> progress = scheduler.progress(job.id());
         Status open = progress.isPresent() ? Status.RUNNING : Status.QUEUED;
         return new JobView(
@@ -265,7 +267,7 @@ public final class ClientRequestHandler {
                 end == null ? open : end.status(),
                 progress.orElse(Progress.NONE),
                 end,
-                ledger.otherEndRecords(job).stream()
+                ledger.endings().otherEndRecords(job).stream()
                         .map(other -> new JobSummary.OtherEnding(other.status(), other.endedMillis()))
                         .toList());
     }

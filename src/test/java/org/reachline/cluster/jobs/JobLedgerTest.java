@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -24,6 +25,7 @@ import org.reachline.cluster.Submission;
 import org.reachline.cluster.TooLargeException;
 import org.reachline.cluster.protocol.JobSpec;
 import org.reachline.cluster.protocol.PackedSources;
+import org.reachline.cluster.protocol.SourcePacker;
 import org.reachline.model.language.Sources;
 import org.reachline.model.task.CheckOptions;
 
@@ -148,6 +150,29 @@ class JobLedgerTest {
                         .job();
                 assertThat(ledger.jobs.spec(job).unpack()).isEqualTo(submission);
             }
+        }
+    }
+
+    /** Each is compared with the same old model, and has edits in two places. */
+    @Test
+    void aHundredthOfTheRoomHoldsAHundredthOfThirtyNightsOf3000Revisions() throws IOException {
+        LedgerLimits all = LedgerLimits.DEFAULT;
+        Sources old = oneFile(320_000);
+        int revisions = 30 * 3_000 / 100;
+        try (TestLedger ledger = TestLedger.form(
+                folder,
+                new LedgerLimits(revisions, revisions, all.heapBytes() / 100, all.diskBytes() / 100, RETENTION))) {
+            SourcePacker packer = new SourcePacker();
+            for (int revision = 0; revision < revisions; revision++) {
+                byte[] text = old.files().get(old.main()).clone();
+                ByteBuffer.wrap(text).putInt(100 * revision, revision).putInt(200_000 + 100 * revision, revision);
+                String model = "nights/2027-01-05/r%04d/main.tnces".formatted(revision);
+                PackedSources sources = packer.pack(new Sources(model, Map.of(model, text)).withAgainst(old));
+                ledger.jobs.submit(
+                        JobSpec.of("%036d".formatted(revision), "engineer", model, CheckOptions.DEFAULT, sources));
+            }
+            ledger.takeOver();
+            assertThat(ledger.jobs.newest()).hasSize(revisions);
         }
     }
 

@@ -95,13 +95,13 @@ class LeftoverImporterTest {
         assertThat(catalog.merge(other.asLeftover())).isEmpty();
 
         for (int leader = 0; leader < 2; leader++, catalog.takeOver()) {
-            assertThat(errorOf(catalog.jobs.result(job))).isEqualTo("here");
-            assertThat(catalog.jobs.otherEndRecords(job))
+            assertThat(errorOf(catalog.jobs.endings().result(job))).isEqualTo("here");
+            assertThat(catalog.jobs.endings().otherEndRecords(job))
                     .extracting(EndRecord::status)
                     .containsExactly(Status.FAILED);
-            assertThat(catalog.jobs.otherResult(job, 0).map(LeftoverImporterTest::errorOf))
+            assertThat(catalog.jobs.endings().otherResult(job, 0).map(LeftoverImporterTest::errorOf))
                     .hasValue("there");
-            assertThat(catalog.jobs.otherResult(job, 1)).isEmpty();
+            assertThat(catalog.jobs.endings().otherResult(job, 1)).isEmpty();
         }
     }
 
@@ -111,15 +111,15 @@ class LeftoverImporterTest {
         catalog.merge(other.asLeftover());
 
         other.merge(catalog.asLeftover());
-        assertThat(errorOf(other.jobs.result(job))).isEqualTo("there");
-        assertThat(other.jobs.otherEndRecords(job))
+        assertThat(errorOf(other.jobs.endings().result(job))).isEqualTo("there");
+        assertThat(other.jobs.endings().otherEndRecords(job))
                 .extracting(EndRecord::status)
                 .containsExactly(Status.CANCELLED);
 
         try (TestLedger third = TestLedger.form(root.resolve("third"), LIMITS)) {
             third.merge(catalog.asLeftover());
-            assertThat(errorOf(third.jobs.result(job))).isEqualTo("here");
-            assertThat(third.jobs.otherResult(job, 0).map(LeftoverImporterTest::errorOf))
+            assertThat(errorOf(third.jobs.endings().result(job))).isEqualTo("here");
+            assertThat(third.jobs.endings().otherResult(job, 0).map(LeftoverImporterTest::errorOf))
                     .hasValue("there");
         }
     }
@@ -132,8 +132,8 @@ class LeftoverImporterTest {
         catalog.merge(other.asLeftover());
 
         assertThat(entry.ended()).isCompleted();
-        assertThat(errorOf(catalog.jobs.result(entry.job()))).isEqualTo("there");
-        assertThat(catalog.jobs.otherEndRecords(entry.job())).isEmpty();
+        assertThat(errorOf(catalog.jobs.endings().result(entry.job()))).isEqualTo("there");
+        assertThat(catalog.jobs.endings().otherEndRecords(entry.job())).isEmpty();
     }
 
     @Test

@@ -68,7 +68,7 @@ class ReleasedJobsTest {
     private void assertIsWhole(TestLedger ledger, JobRecord job) throws IOException {
         Sources sources = released(job, "sources", Sources.class);
         ReleasedFiles.assertIsAsReleased(
-                ledger.jobs.result(job).unpack(Result.class), released(job, "result", Result.class));
+                ledger.jobs.endings().result(job).unpack(Result.class), released(job, "result", Result.class));
         assertThat(ledger.jobs.spec(job).unpack().sources()).isEqualTo(sources);
         assertThat(ledger.finish(new Submission(job.key(), "ada", job.model(), sources, job.options())))
                 .isEqualTo(job.id());

@@ -42,7 +42,8 @@ class ReleasedPassesTest {
                 Result stored = stored(ledger, job);
                 int exitCode = Findings.of(stored).isEmpty() ? ExitCode.NO_VERDICT : ExitCode.FOUND;
                 assertJudged(ledger, job.model(), exitCode, exitCode, OutdatedPasses.VERDICT);
-                ReleasedFiles.assertIsAsReleased(ledger.jobs.result(job).unpack(Result.class), stored);
+                ReleasedFiles.assertIsAsReleased(
+                        ledger.jobs.endings().result(job).unpack(Result.class), stored);
             }
         }
     }
@@ -73,12 +74,12 @@ class ReleasedPassesTest {
     private static void assertJudged(
             TestLedger ledger, String model, int exitCode, int newOnlyExitCode, String... undecided) {
         JobRecord job = job(ledger, model);
-        Result.Complete result = ledger.jobs.result(job).unpack(Result.Complete.class);
+        Result.Complete result = ledger.jobs.endings().result(job).unpack(Result.Complete.class);
 
         assertThat(ExitCode.of(result)).as(model).isEqualTo(exitCode);
         assertThat(ExitCode.ofNewFindings(result)).as(model).isEqualTo(newOnlyExitCode);
         assertThat(result.undecidedNames()).containsExactly(undecided);
-        assertThat(ledger.jobs.endRecord(job).verdicts().unpack(JobOutline.class))
+        assertThat(ledger.jobs.endings().endRecord(job).verdicts().unpack(JobOutline.class))
                 .isEqualTo(JobOutline.of(result));
     }
 

@@ -76,8 +76,9 @@ class ReleasedClusterTest {
         JobRecord job = ledger.find(released.job()).orElseThrow().job();
 
         assertThat(job.owner()).isEqualTo("ada");
-        Result shown = ledger.result(job).unpack(Result.class);
-        assertThat(ledger.endRecord(job).verdicts().unpack(JobOutline.class)).isEqualTo(JobOutline.of(shown));
+        Result shown = ledger.endings().result(job).unpack(Result.class);
+        assertThat(ledger.endings().endRecord(job).verdicts().unpack(JobOutline.class))
+                .isEqualTo(JobOutline.of(shown));
         ReleasedFiles.assertIsAsReleased(shown, released);
         assertThat(ModelReader.parse(ledger.spec(job).unpack().sources())
                         .model()

@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -13,10 +14,13 @@ import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import org.reachline.cli.exit.ExitCode;
 import org.reachline.tools.bench.Audit;
+import org.reachline.tools.bench.FaultPlan;
 import org.reachline.tools.bench.ModelBench;
 import org.reachline.tools.bench.NightBench;
+import org.reachline.tools.bench.NodeFault;
 import org.reachline.tools.bench.SavedAnswers;
 import org.reachline.tools.bench.Setup;
+import org.reachline.tools.bench.ShortJobBench;
 import org.reachline.tools.generate.family.LineClass;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -92,6 +96,28 @@ final class BenchCommand {
         }
     }
 
+    /** What happens to a node meanwhile. */
+    static final class Fault {
+        @Option(
+                names = "--fault",
+                paramLabel = "KIND",
+                description = "Do this to a node on this machine: slow, stutter, stop or kill.")
+        private @Nullable NodeFault kind;
+
+        @Option(names = "--fault-after", paramLabel = "SECONDS", description = "When. Default: 15.")
+        private int afterSeconds = 15;
+
+        @Option(
+                names = "--fault-node",
+                paramLabel = "NAME",
+                description = "To this node, or to the 'leader'. Default: the fullest other node.")
+        private @Nullable String node;
+
+        FaultPlan plan() {
+            return new FaultPlan(kind, Duration.ofSeconds(afterSeconds), node);
+        }
+    }
+
     @Command(name = "night", description = "Time a night of revisions, such as 'generate night' writes.")
     int night(
             @Parameters(index = "0", paramLabel = "DIR", description = "The night's folder.") Path night,
@@ -127,9 +153,22 @@ final class BenchCommand {
                             description = "Run each tool N times, in turn. Default: 1.")
                     int repeats,
             @Option(names = "--no-peer", description = "Leave LTSmin out.") boolean noPeer,
+            @Mixin Fault fault,
             @Mixin Common common)
-            throws IOException {
-        return exitCode(new ModelBench(model, common.setup(), common.savedAnswers(null), out()).run(repeats, !noPeer));
+            throws IOException, InterruptedException {
+        return exitCode(new ModelBench(model, common.setup(), common.savedAnswers(null), out())
+                .run(repeats, !noPeer, fault.plan()));
+    }
+
+    @Command(name = "short-jobs", description = "Time small jobs, one a second, behind a night of many owners.")
+    int shortJobs(
+            @Parameters(index = "0", paramLabel = "DIR", description = "The night's folder.") Path night,
+            @Option(names = "--jobs", paramLabel = "N", defaultValue = "60", description = "How many. Default: 60.")
+                    int jobs,
+            @Mixin Fault fault,
+            @Mixin Common common)
+            throws IOException, InterruptedException {
+        return exitCode(new ShortJobBench(night, common.setup(), out()).run(jobs, fault.plan()));
     }
 
     private PrintWriter out() {

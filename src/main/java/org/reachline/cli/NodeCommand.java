@@ -73,7 +73,7 @@ final class NodeCommand implements Callable<Integer> {
         boolean warms = warmsUp(listenHost, config.memoryBytes());
         try (Node node = Node.start(config);
                 var _ = warms ? WarmUp.start(data.resolve("warm-up"), config.memoryBytes(), node::idle) : null) {
-            Runtime.getRuntime().addShutdownHook(new Thread(node::announceStop, "farewell"));
+            Runtime.getRuntime().addShutdownHook(new Thread(node::handOver, "farewell"));
             ThreadFailures.beforeHalt(node::announceFailure);
             new LastAddress(data).remember(self);
             log.info(

@@ -26,7 +26,12 @@ public record ClusterStatus(
         leftovers = Objects.requireNonNullElse(leftovers, List.of());
     }
 
-    /** A node and its load. Short tasks may share a thread, which still counts as one. */
+    /**
+     * A node and its load. Short tasks may share a thread, which still counts as one.
+     *
+     * @param speedPercent of the median node's speed
+     * @param slow whether it is so slow that it gets only work that the others cannot hold
+     */
     public record NodeStatus(
             Peer peer,
             String release,
@@ -34,7 +39,9 @@ public record ClusterStatus(
             int busyThreads,
             long memoryBytes,
             long usedMemoryBytes,
-            long freeDiskBytes) {
+            long freeDiskBytes,
+            int speedPercent,
+            boolean slow) {
         public NodeStatus {
             busyThreads = Math.min(busyThreads, threads);
         }

@@ -4,6 +4,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -18,18 +21,29 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.reachline.check.Result;
 import org.reachline.cluster.ClusterFile;
+import org.reachline.cluster.ClusterStatus;
 import org.reachline.cluster.Submission;
 import org.reachline.cluster.protocol.JobSpec;
 import org.reachline.cluster.web.ClusterClient;
 import org.reachline.model.language.Sources;
 import org.reachline.model.task.CheckOptions;
+import org.reachline.platform.transport.Peer;
 import org.reachline.testing.ReservedPorts;
+import org.reachline.tools.bench.NodeFault;
 
 /** Node processes under the loads and faults of every day. */
 @Timeout(900)
 class ImperfectClusterTest {
     private static final int NODES = 4;
     private static final long HOUR_MILLIS = 3_600_000;
+
+    /** Four counters that take no notice of each other: a wide graph of a known size. */
+    private static final String LINES = """
+            module M { place todo = 99, made  transition make : todo -> made }
+            configuration C { instance a : M  instance b : M  instance c : M  instance d : M }
+            """;
+
+    private static final long LINES_STATES = 100_000_000;
 
     @TempDir
     Path folder;
@@ -64,6 +78,95 @@ class ImperfectClusterTest {
         assertThat(await(submit("guest", counter(3), CheckOptions.Method.AUTO)).states())
                 .isEqualTo(4);
         assertThat(backlog).allMatch(job -> client.result(job, Duration.ZERO) instanceof Result.Pending);
+    }
+
+    @Test
+    void aNodeThatBarelyRunsIsNamedLeavesItsGroupAndComesBack() throws Exception {
+        String job = startSearchOnSeveralNodes();
+        String sick = busyNodes().getLast();
+        try (var _ = NodeFault.STUTTER.begin(process(sick))) {
+            while (!slowNodes().contains(sick) || busyNodes().contains(sick)) {
+                Thread.sleep(200);
+            }
+            assertThat(Run.reachline(folder, "status", "--cluster", "cluster/cluster.json")
+                            .out())
+                    .containsPattern(sick + " .*SLOW at \\d+%");
+            while (!metrics().contains("reachline_slow_node_speed_ratio{node=\"" + sick + "\"}")) {
+                Thread.sleep(200);
+            }
+        }
+        while (slowNodes().contains(sick)) {
+            Thread.sleep(200);
+        }
+        assertLostNothing(job);
+    }
+
+    @Test
+    void aNodeThatIsStoppedHandsItsStatesOver() throws Exception {
+        String job = startSearchOnSeveralNodes();
+        ProcessHandle node = process(busyNodes().getLast());
+        node.destroy();
+        node.onExit().join();
+        assertLostNothing(job);
+    }
+
+    /** It takes no checkpoint by itself, so a search that lost a node would start again. */
+    private String startSearchOnSeveralNodes() throws Exception {
+        String job = submit("ann", LINES, CheckOptions.Method.EXPLORE);
+        while (client.status().nodes().stream()
+                        .filter(node -> node.usedMemoryBytes() > 0)
+                        .count()
+                < NODES - 1) {
+            assertThat(client.result(job, Duration.ZERO)).isInstanceOf(Result.Pending.class);
+            Thread.sleep(50);
+        }
+        return job;
+    }
+
+    private void assertLostNothing(String job) throws Exception {
+        assertThat(await(job).states()).isEqualTo(LINES_STATES);
+        assertThat(metrics().lines())
+                .filteredOn(line -> line.startsWith("reachline_attempts_failed_total"))
+                .isNotEmpty()
+                .allMatch(line -> line.endsWith(" 0.0"));
+    }
+
+    /** Leaves out the leader. */
+    private List<String> busyNodes() {
+        ClusterStatus status = client.status();
+        return status.nodes().stream()
+                .filter(node -> node.busyThreads() > 0)
+                .map(node -> node.peer().name())
+                .filter(name -> !name.equals(status.leader()))
+                .toList();
+    }
+
+    private List<String> slowNodes() {
+        return client.status().nodes().stream()
+                .filter(ClusterStatus.NodeStatus::slow)
+                .map(node -> node.peer().name())
+                .toList();
+    }
+
+    private String metrics() throws Exception {
+        ClusterFile cluster = ClusterFile.read(folder.resolve("cluster/cluster.json"));
+        String leader = client.status().leader();
+        Peer member = cluster.catalog().stream()
+                .filter(peer -> peer.name().equals(leader))
+                .findFirst()
+                .orElseThrow();
+        HttpRequest request = HttpRequest.newBuilder(ClusterClient.page(member).resolve("/metrics"))
+                .header("Accept", "text/plain")
+                .header("Authorization", "Bearer " + cluster.credentials().secret())
+                .build();
+        try (HttpClient http = HttpClient.newBuilder()
+                .version(HttpClient.Version.HTTP_1_1)
+                .proxy(HttpClient.Builder.NO_PROXY)
+                .build()) {
+            HttpResponse<String> response = http.send(request, HttpResponse.BodyHandlers.ofString());
+            assertThat(response.statusCode()).as(response.body()).isEqualTo(200);
+            return response.body();
+        }
     }
 
     private static String counter(int steps) {

@@ -50,7 +50,8 @@ public final class Identity {
     @Option(
             names = "--machine",
             paramLabel = "LABEL",
-            description = "Nodes with the same label fail together. Default: the host name.")
+            description =
+                    "Nodes with the same label fail together, as those of one machine or one rack do. Default: the host name.")
     private @Nullable String machine;
 
     /**

@@ -82,7 +82,7 @@ public final class StatusReport {
                     peer.machine(),
                     peer.host() + ":" + peer.port(),
                     node.release(),
-                    peer.name().equals(status.leader()) ? "leader" : role,
+                    withSlowness(peer.name().equals(status.leader()) ? "leader" : role, node),
                     node.busyThreads() + " of " + node.threads(),
                     Wording.number(node.usedMemoryBytes() >> 20) + " of " + Wording.number(node.memoryBytes() >> 20),
                     Wording.number(node.freeDiskBytes() >> 20));
@@ -94,6 +94,10 @@ public final class StatusReport {
         }
         silent.forEach(name -> table.add(name, "", "", "", "catalog, DOWN", "", "", ""));
         return table.lines();
+    }
+
+    private static String withSlowness(String role, ClusterStatus.NodeStatus node) {
+        return node.slow() ? (role.isEmpty() ? "" : role + ", ") + "SLOW at " + node.speedPercent() + "%" : role;
     }
 
     private static List<String> jobs(List<JobSummary> jobs) {

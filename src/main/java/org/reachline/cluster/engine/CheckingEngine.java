@@ -35,6 +35,7 @@ public final class CheckingEngine implements Engine, AutoCloseable {
     private final Planner planner;
     private final NodeExplorer explorer;
     private final DiskWatch disk;
+    private final SpeedMeter speed;
 
     // Small models have threads of their own, since reading a night's large ones can take a node a minute.
     private final JobThreads forSmallModels;
@@ -66,6 +67,7 @@ public final class CheckingEngine implements Engine, AutoCloseable {
                 new TaskSpaces(),
                 new WholeGraphs(new PartStore(store)));
         disk = new DiskWatch(folder, explorer::storedRuns, Ticker.systemTicker());
+        speed = SpeedMeter.start(threads, () -> !explores() && memory.usedBytes() == 0);
         forSmallModels = new JobThreads(threads);
         forLargeModels = new JobThreads(threads);
     }
@@ -122,7 +124,18 @@ public final class CheckingEngine implements Engine, AutoCloseable {
     }
 
     @Override
+    public double speed() {
+        return speed.speed();
+    }
+
+    @Override
+    public boolean explores() {
+        return explorer.busy();
+    }
+
+    @Override
     public void close() {
+        speed.close();
         forSmallModels.abandon();
         forLargeModels.abandon();
         disk.close();

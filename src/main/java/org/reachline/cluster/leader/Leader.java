@@ -40,6 +40,7 @@ public final class Leader {
     private final WorkerSessions sessions;
     private final ClientRequestHandler desk;
     private final TokenService tokens;
+    private final Metrics metrics;
     private long housekeepingAtMillis;
     private boolean changed;
 
@@ -71,7 +72,7 @@ public final class Leader {
         this.desk = new ClientRequestHandler(lead, catalog, scheduler, lost, leftovers, () -> changed = true);
         this.tokens = new TokenRequestHandler(ledgers.tokens(), catalog, environment);
         this.housekeepingAtMillis = environment.nowMillis();
-        Metrics.register(scheduler, meters);
+        this.metrics = Metrics.register(scheduler, meters);
     }
 
     public ClientRequestHandler desk() {
@@ -110,6 +111,7 @@ public final class Leader {
         long nowMillis = lead.environment().nowMillis();
         if (nowMillis >= housekeepingAtMillis) {
             housekeepingAtMillis = nowMillis + HOUSEKEEPING_MILLIS;
+            metrics.review();
             lead.jobs()
                     .forgetOldJobs(retention.review(lead.catalogMembers().get()).orElse(FOR_EVER));
             if (scheduler.settled()) {

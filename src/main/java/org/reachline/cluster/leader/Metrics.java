@@ -3,6 +3,8 @@ package org.reachline.cluster.leader;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.MultiGauge;
+import io.micrometer.core.instrument.Tags;
 import io.micrometer.core.instrument.Timer;
 import java.util.EnumSet;
 import java.util.List;
@@ -22,16 +24,32 @@ final class Metrics {
 
     private final Scheduler scheduler;
     private final MeterRegistry meters;
+    private final MultiGauge slowNodes;
 
     private Metrics(Scheduler scheduler, MeterRegistry meters) {
         this.scheduler = scheduler;
         this.meters = meters;
+        slowNodes = MultiGauge.builder(PREFIX + "slow.node.speed.ratio")
+                .description("The speed of each slow node, where that of the median node is 1")
+                .register(meters);
     }
 
-    static void register(Scheduler scheduler, MeterRegistry meters) {
+    static Metrics register(Scheduler scheduler, MeterRegistry meters) {
         Metrics metrics = new Metrics(scheduler, meters);
         metrics.addGauges();
         metrics.addCounters();
+        return metrics;
+    }
+
+    /** Brings up to date the series that come and go. */
+    void review() {
+        slowNodes.register(
+                scheduler.nodes().stream()
+                        .filter(NodeStatus::slow)
+                        .<MultiGauge.Row<?>>map(node ->
+                                MultiGauge.Row.of(Tags.of("node", node.peer().name()), node.speedPercent() / 100.0))
+                        .toList(),
+                true);
     }
 
     private void addGauges() {
@@ -50,6 +68,7 @@ final class Metrics {
                 "States that running tasks have stored",
                 () -> scheduler.progress().states());
         gauge("nodes", "Nodes that the leader hears", () -> scheduler.nodes().size());
+        gauge("nodes.slow", "Nodes that are too slow to be given work", sum(node -> node.slow() ? 1 : 0));
         gauge("threads", "Threads of all nodes", sum(NodeStatus::threads));
         gauge("threads.busy", "Threads that have a task", sum(NodeStatus::busyThreads));
         gauge("memory.limit.bytes", "Memory that nodes may use for states", sum(NodeStatus::memoryBytes));

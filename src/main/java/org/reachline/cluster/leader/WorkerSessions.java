@@ -109,9 +109,8 @@ final class WorkerSessions {
     /** Notes why a worker is about to be lost. */
     void receive(Packet.Farewell farewell) {
         WorkerSession session = byNumber.get(farewell.session());
-        if (session != null) {
+        if (session != null && scheduler.hear(session.peer().name(), farewell)) {
             LOG.info("Node {} {}", session.peer().name(), farewell.failed() ? "has broken down" : "is being stopped");
-            scheduler.hear(session.peer().name(), farewell);
         }
     }
 

@@ -2,6 +2,7 @@ package org.reachline.cluster.node;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import com.google.common.base.Stopwatch;
 import com.google.common.base.Throwables;
 import com.google.common.io.Closer;
 import com.google.common.util.concurrent.Uninterruptibles;
@@ -47,6 +48,11 @@ public final class Node implements AutoCloseable {
     private static final String CATALOG_FOLDER = "catalog";
     private static final long POLL_MILLIS = 1_000;
     private static final long FAREWELL_MILLIS = 300;
+
+    /** Most supervisors kill a process 30 s after they have asked it to stop, or later. */
+    private static final Duration HANDOVER = Duration.ofSeconds(25);
+
+    private static final Duration HANDOVER_POLL = Duration.ofMillis(100);
 
     private final Closer parts;
     private final CatalogMember catalog;
@@ -150,9 +156,20 @@ public final class Node implements AutoCloseable {
         return joined;
     }
 
-    /** Tells the leader that this process was told to end, so that its work is not blamed. It waits only briefly. */
-    public void announceStop() {
-        sayFarewell(false);
+    /**
+     * Tells the leader that this process was told to end, and waits while the leader moves its work to other nodes. It gives up
+     * after {@link #HANDOVER}, or when no leader is heard. The rest is then taken from checkpoints.
+     */
+    public void handOver() {
+        Stopwatch watch = Stopwatch.createStarted();
+        do {
+            // A new leader must hear it too.
+            sayFarewell(false);
+            Uninterruptibles.sleepUninterruptibly(HANDOVER_POLL);
+        } while (!closed
+                && !worker.idle()
+                && worker.hearsLeader()
+                && watch.elapsed().compareTo(HANDOVER) < 0);
     }
 
     /** Tells the leader that this process ends by a failure, unless its disk or network is the cause and not its work. */

@@ -294,7 +294,7 @@ final class Drivers {
         }
     }
 
-    /** Takes the jobs from a node whose disk hangs. */
+    /** Takes the jobs from a node that is to have none. */
     void relieve(WorkerHost host) {
         List.copyOf(host.driven).reversed().forEach(this::drop);
     }

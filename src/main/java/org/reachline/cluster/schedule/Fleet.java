@@ -53,6 +53,7 @@ final class Fleet {
     private List<WorkerHost> usable = List.of();
     private long usableUntilMillis = Long.MIN_VALUE;
 
+    private boolean slowNodesSetAside;
     private int expectedNodes;
     private long expectedUntilMillis = Long.MIN_VALUE;
 
@@ -169,9 +170,23 @@ final class Fleet {
         return Heartbeats.of(hosts.size()).quietMillis();
     }
 
-    /** Returns those that have been heard just now. */
+    /** Says whether the slow nodes are to have no work. Call it after each look at the speeds. */
+    void setAsideSlowNodes(boolean setAside) {
+        slowNodesSetAside = setAside;
+        if (!usable.stream().allMatch(this::welcomesWork)) {
+            usableUntilMillis = Long.MIN_VALUE;
+        }
+    }
+
+    boolean welcomesWork(WorkerHost host) {
+        return !host.leaving() && !(host.slow && slowNodesSetAside);
+    }
+
+    /** Returns those that have been heard just now, and may be given work. */
     List<WorkerHost> responsive(long nowMillis) {
-        return all().stream().filter(heardJustBefore(nowMillis)).toList();
+        return all().stream()
+                .filter(heardJustBefore(nowMillis).and(this::welcomesWork))
+                .toList();
     }
 
     /** Returns those that should get work, in a steady order. One that has left is never among them. */
@@ -179,7 +194,7 @@ final class Fleet {
         if (nowMillis >= usableUntilMillis) {
             usableUntilMillis = nowMillis + USABLE_FOR_MILLIS;
             usable = withDisk().stream()
-                    .filter(heardJustBefore(nowMillis).and(this::works))
+                    .filter(heardJustBefore(nowMillis).and(this::works).and(this::welcomesWork))
                     .sorted(Comparator.comparing(this::isMember))
                     .toList();
         }

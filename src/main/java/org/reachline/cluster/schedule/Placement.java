@@ -18,10 +18,17 @@ import org.jspecify.annotations.Nullable;
 
 /** Chooses the nodes of a group whose number of cores is given. */
 final class Placement {
-    /** The catalog's members come last, and before them the nodes that read models, since those are slow at times. */
+    /** Like processors differ by less than this factor in what they measure. */
+    private static final double LIKE_SPEEDS = 1.5;
+
+    /**
+     * Nodes of about one speed come together, the faster first. Among them the catalog's members come last, and before those the
+     * nodes that read models, since those are slow at times.
+     */
     private static final Comparator<WorkerHost> BEST_FIRST = Comparator.<WorkerHost>comparingInt(
                     host -> host.heldCores - host.cores())
             .thenComparing(WorkerHost::mostlyFull)
+            .thenComparingLong(host -> -Math.round(Math.log(host.relativeSpeed) / Math.log(LIKE_SPEEDS)))
             .thenComparing(host -> host.catalogMember)
             .thenComparingInt(host -> host.driven.size());
 

@@ -58,6 +58,9 @@ final class Run {
     /** Whether it has outstayed a trial in the {@link ExpressLane}. */
     boolean failedTrial;
 
+    /** Whether it has given up work to get off a slow node. */
+    boolean leftASlowNode;
+
     private @Nullable Sightings sightings;
 
     record Broken(List<WorkerHost> hosts, long ageMillis, long atMillis) {}

@@ -33,6 +33,7 @@ public final class Scheduler {
     private final Attempts attempts;
     private final CoreSharing sharing;
     private final ExpressLane express;
+    private final Evacuation evacuation;
     private final Takeover takeover;
     private final Orphans orphans = new Orphans();
 
@@ -47,6 +48,7 @@ public final class Scheduler {
         attempts = new Attempts(lead, fleet, runs, log);
         sharing = new CoreSharing(fleet, runs, attempts);
         express = new ExpressLane(fleet, attempts);
+        evacuation = new Evacuation(fleet, runs, attempts, drivers);
         takeover = new Takeover(now());
         lead.jobs()
                 .newest()
@@ -100,9 +102,12 @@ public final class Scheduler {
         attempts.lose(host, loss);
     }
 
-    /** Notes why a worker in session is about to leave. */
-    public void hear(String node, Packet.Farewell farewell) {
-        fleet.find(node).orElseThrow().farewell = Optional.of(farewell);
+    /** Notes why a worker in session is about to leave, and tells whether that is news. */
+    public boolean hear(String node, Packet.Farewell farewell) {
+        WorkerHost host = fleet.find(node).orElseThrow();
+        boolean news = !host.farewell.equals(Optional.of(farewell));
+        host.farewell = Optional.of(farewell);
+        return news;
     }
 
     /** Takes a frame's worth of news from a worker in session. */
@@ -137,6 +142,7 @@ public final class Scheduler {
             drivers.relieve(host);
             attempts.relieve(host);
         }
+        evacuation.review(now());
         orphans.review(drivers.driven() + drivers.undriven() > 0, now());
         drivers.review();
         if (!takingOver) {

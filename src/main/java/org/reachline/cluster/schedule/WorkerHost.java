@@ -29,13 +29,19 @@ final class WorkerHost {
     /** Those of them that are here as express jobs beyond the usual limit, and so take no seat from others. */
     final Set<ScheduledJob> onExtraSeats = new LinkedHashSet<>();
 
-    Vitals vitals = new Vitals(0, Long.MAX_VALUE, false, Map.of());
+    Vitals vitals = new Vitals(0, Long.MAX_VALUE, false, 0, Map.of());
     long heardMillis;
 
     /** The cores that attempts hold, which may be more than it has. */
     int heldCores;
 
     boolean catalogMember;
+
+    /** Its speed, where that of the median node is 1. */
+    double relativeSpeed = 1;
+
+    /** Whether it would hold up a group. */
+    boolean slow;
 
     /** What its process has said of its end. */
     Optional<Packet.Farewell> farewell = Optional.empty();
@@ -108,7 +114,7 @@ final class WorkerHost {
     /** Notes that an attempt has ended here. That frees its memory before the next heartbeat can say so. */
     void noteEnded() {
         if (attempts.isEmpty()) {
-            vitals = new Vitals(0, vitals.freeDiskBytes(), vitals.heapFull(), vitals.progress());
+            vitals = new Vitals(0, vitals.freeDiskBytes(), vitals.heapFull(), vitals.speed(), vitals.progress());
         }
     }
 
@@ -124,6 +130,15 @@ final class WorkerHost {
             return NodeLoss.Cause.FAILED;
         }
         return farewell.isPresent() ? NodeLoss.Cause.STOPPED : NodeLoss.Cause.UNKNOWN;
+    }
+
+    /** Whether its process has been told to end, and waits until it has handed its work over. */
+    boolean leaving() {
+        return farewell.filter(words -> !words.failed()).isPresent();
+    }
+
+    int speedPercent() {
+        return (int) Math.round(100 * relativeSpeed);
     }
 
     boolean hasDisk() {
@@ -146,6 +161,8 @@ final class WorkerHost {
                 heldCores + guests(),
                 memoryBytes(),
                 vitals.usedMemoryBytes(),
-                Math.max(0, vitals.freeDiskBytes()));
+                Math.max(0, vitals.freeDiskBytes()),
+                speedPercent(),
+                slow);
     }
 }

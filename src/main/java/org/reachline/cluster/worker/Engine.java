@@ -40,6 +40,12 @@ public interface Engine {
     /** Returns what {@link org.reachline.cluster.protocol.Vitals} calls so. */
     long freeDiskBytes();
 
+    /** Returns what {@link org.reachline.cluster.protocol.Vitals} calls so. */
+    double speed();
+
+    /** Tells whether this node has a part in any search, whoever coordinates it. Any thread may ask. */
+    boolean explores();
+
     /** A job being driven. Its ending fails if this node could not drive it, and another perhaps can. */
     record Driver(CompletableFuture<JobEnding> ending, Runnable cancel) {}
 

@@ -34,6 +34,7 @@ public final class NodeWorker {
     private final Map<Long, CoordinatedAttempt> attempts = new LinkedHashMap<>();
     private long holdingAtMillis = Long.MIN_VALUE;
     private volatile boolean holdsWork;
+    private volatile boolean hearsLeader;
 
     /** The seed differs at each start of the node. */
     public NodeWorker(
@@ -60,7 +61,12 @@ public final class NodeWorker {
 
     /** Whether the node neither drives, coordinates nor explores anything. Any thread may ask. */
     public boolean idle() {
-        return !holdsWork && engine.usedMemoryBytes() == 0;
+        return !holdsWork && !engine.explores() && engine.usedMemoryBytes() == 0;
+    }
+
+    /** Any thread may ask. */
+    public boolean hearsLeader() {
+        return hearsLeader;
     }
 
     /** Has the leader told, if there ever was one, why this process ends. Any thread may call it. */
@@ -95,6 +101,7 @@ public final class NodeWorker {
 
     /** Sends the new reports, or a heartbeat if one is due. */
     public void flush() {
+        hearsLeader = leader().isPresent();
         holdsWork = !jobs.isEmpty() || !attempts.isEmpty();
         if (environment.nowMillis() >= holdingAtMillis && leader().isPresent()) {
             holdingAtMillis = environment.nowMillis() + HOLDING_MILLIS;
@@ -151,6 +158,7 @@ public final class NodeWorker {
     private Vitals vitals() {
         Map<Long, Progress> progress = new TreeMap<>();
         attempts.forEach((number, attempt) -> progress.put(number, attempt.progress()));
-        return new Vitals(engine.usedMemoryBytes(), engine.freeDiskBytes(), environment.heapFull(), progress);
+        return new Vitals(
+                engine.usedMemoryBytes(), engine.freeDiskBytes(), environment.heapFull(), engine.speed(), progress);
     }
 }

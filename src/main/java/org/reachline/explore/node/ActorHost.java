@@ -87,6 +87,10 @@ public final class ActorHost {
         }
     }
 
+    boolean busy() {
+        return !running.isEmpty();
+    }
+
     public synchronized void abortAll() {
         running.forEach((run, attempt) -> abort(run, attempt.session.attempt()));
     }

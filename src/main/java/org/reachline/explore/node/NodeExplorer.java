@@ -92,6 +92,11 @@ public final class NodeExplorer implements Explorer {
         disk.execute(() -> folders.discard(run));
     }
 
+    /** Tells whether a coordinator or a worker is at work here. */
+    public boolean busy() {
+        return host.busy();
+    }
+
     /** Waits for the writes and deletions that a run's workers have left behind. */
     void awaitDisk(String run) {
         queue.drained(run).join();

@@ -37,13 +37,13 @@ public final class ModelBench {
     }
 
     /** Runs each tool {@code repeats} times and reports the median runs. */
-    public Audit run(int repeats, boolean withPeer) throws IOException {
+    public Audit run(int repeats, boolean withPeer, FaultPlan fault) throws IOException, InterruptedException {
         checkArgument(repeats > 0, "--repeats must be at least 1");
         Optional<Ltsmin> peer = withPeer ? findPeer() : Optional.empty();
         for (int repeat = 0; repeat < repeats; repeat++) {
             CheckRun run;
             try (Testbed testbed = Testbed.open(setup)) {
-                run = testbed.check(List.of(model), false);
+                run = fault.during(testbed, out, () -> testbed.check(List.of(model), false));
             }
             out.println("Reachline: " + run.usage().describe());
             switch (run.jobs().getFirst()) {
@@ -97,6 +97,9 @@ public final class ModelBench {
         BigInteger edges = answer.edges();
         if (edges != null && edges.signum() > 0) {
             figures.add(figure((double) median.job().work().bytesSent() / edges.doubleValue(), "bytes sent an edge"));
+        }
+        if (median.job().work().resumedStates() > 0) {
+            figures.add(median.job().work().resumedStates() + " resumed from a checkpoint");
         }
         if (!peerSeconds.isEmpty()) {
             Collections.sort(peerSeconds);

@@ -1,14 +1,20 @@
 package org.reachline.tools.bench;
 
+import static com.google.common.base.Preconditions.checkArgument;
+
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.lang.ProcessBuilder.Redirect;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Stream;
+import org.reachline.cluster.ClusterFile;
+import org.reachline.cluster.web.ClusterClient;
 import org.reachline.platform.store.Folders;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -58,7 +64,8 @@ final class Testbed implements AutoCloseable {
         }
         arguments.addAll(setup.checkOptions());
         models.forEach(model -> arguments.add(model.toAbsolutePath().toString()));
-        List<ProcessHandle> nodes = cluster.isPresent() ? visibleNodes(cluster.get()) : List.of();
+        List<ProcessHandle> nodes =
+                cluster.isPresent() ? List.copyOf(visibleNodes(cluster.get()).values()) : List.of();
         TimedRun run = TimedRun.of(command(arguments), nodes);
         if (run.output().size() != models.size()) {
             throw new IOException("check ended with exit code " + run.exitCode() + " after "
@@ -74,7 +81,18 @@ final class Testbed implements AutoCloseable {
         Runtime.getRuntime().removeShutdownHook(cleanUpAtExit);
     }
 
-    private Optional<Path> clusterFile() {
+    ClusterClient client() throws IOException {
+        return new ClusterClient(ClusterFile.read(clusterFile().orElseThrow()));
+    }
+
+    /** Returns the process of a node that {@code cluster up} has started on this machine. */
+    ProcessHandle process(String node) throws IOException {
+        ProcessHandle process = visibleNodes(clusterFile().orElseThrow()).get(node);
+        checkArgument(process != null, "%s is not a node that 'cluster up' runs on this machine", node);
+        return process;
+    }
+
+    Optional<Path> clusterFile() {
         return setup.nodes() > 0
                 ? Optional.of(scratch.resolve("cluster.json"))
                 : Optional.ofNullable(setup.clusterFile());
@@ -90,17 +108,20 @@ final class Testbed implements AutoCloseable {
     }
 
     /** Returns the cluster's processes if {@code cluster up} started it on this machine, and none otherwise. */
-    private List<ProcessHandle> visibleNodes(Path clusterFile) throws IOException {
+    private Map<String, ProcessHandle> visibleNodes(Path clusterFile) throws IOException {
         String data = String.valueOf(clusterFile.toAbsolutePath().getParent());
         TimedRun listing = TimedRun.of(
                 command(List.of("cluster", "ps", "--json", "--data", data)).redirectError(Redirect.DISCARD), List.of());
-        if (listing.exitCode() != 0) {
-            return List.of();
+        Map<String, ProcessHandle> nodes = new HashMap<>();
+        if (listing.exitCode() == 0) {
+            for (JsonNode node : ComparedAnswer.JSON.readTree(listing.text()).findParents("pid")) {
+                Optional.of(node.get("pid"))
+                        .filter(JsonNode::isNumber)
+                        .flatMap(pid -> ProcessHandle.of(pid.asLong()))
+                        .ifPresent(process -> nodes.put(node.get("name").asText(), process));
+            }
         }
-        return ComparedAnswer.JSON.readTree(listing.text()).findValues("pid").stream()
-                .filter(JsonNode::isNumber)
-                .flatMap(pid -> ProcessHandle.of(pid.asLong()).stream())
-                .toList();
+        return nodes;
     }
 
     private ProcessBuilder command(List<String> arguments) {

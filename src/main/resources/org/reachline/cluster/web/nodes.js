@@ -40,7 +40,7 @@ export function nodesView(root) {
       ]),
       ...nodes.map((node) => [
         rowHeading(node.peer.name),
-        role(node.peer.name),
+        node.slow ? alarm(slowness(role(node.peer.name), node)) : role(node.peer.name),
         ...place(node.peer),
         node.release,
         load(node.busy_threads, node.threads, number),
@@ -57,6 +57,10 @@ export function nodesView(root) {
 
 function alarm(words) {
   return element("span", { className: "badge deadlock" }, words);
+}
+
+function slowness(role, { speed_percent }) {
+  return `${role && `${role}, `}slow at ${speed_percent}%`;
 }
 
 function place({ machine, host, port }) {

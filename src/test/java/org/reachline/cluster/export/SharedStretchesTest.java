@@ -157,7 +157,7 @@ class SharedStretchesTest {
         };
         try (SharedStretches shared = new SharedStretches(patient, watched, "job", means(), notes::add)) {
             int threads = shared.invite(nodes.stream()
-                    .map(name -> new ClusterStatus.NodeStatus(MemoryNetwork.peer(name), "", 1, 0, 0, 0, 0))
+                    .map(name -> new ClusterStatus.NodeStatus(MemoryNetwork.peer(name), "", 1, 0, 0, 0, 0, 100, false))
                     .toList());
             List<IdRange> stretches = new IdRange(0, graph.states()).split(graph.states() / 40);
 

@@ -90,6 +90,16 @@ final class SimulatedEngine implements Engine {
         return life.node().diskHangs ? Vitals.DISK_HANGS : life.node().diskFull ? 0 : life.node().freeDiskBytes;
     }
 
+    @Override
+    public double speed() {
+        return life.node().measuredSpeed;
+    }
+
+    @Override
+    public boolean explores() {
+        return life.seated.keySet().stream().anyMatch(SimulatedAttempt::running);
+    }
+
     private CompletableFuture<JobEnding> pursue(JobSpec job, TaskRequests requests) {
         List<CompletableFuture<LeaderOrder.Reply>> replies = new ArrayList<>();
         for (SimulatedTask task : Cbor.read(job.unpack().sources().files().get("main"), SimulatedTask[].class)) {

@@ -30,6 +30,9 @@ final class SimulatedNode {
     long freeDiskBytes = Long.MAX_VALUE;
     double processorSpeed = 1;
 
+    /** What it tells the leader of its speed. */
+    double measuredSpeed = 1;
+
     /** The models that do not fit in its heap. */
     final Set<String> tooLarge = new HashSet<>();
 
@@ -81,6 +84,11 @@ final class SimulatedNode {
     /** Ends the process as a signal to stop does. */
     void stop() {
         killAfterFarewell(false);
+    }
+
+    /** Says that it is being stopped, and goes on. */
+    void announceStop() {
+        life.worker.sayFarewell(false, life::send);
     }
 
     /** Ends the process as the failure of one of its threads does. */

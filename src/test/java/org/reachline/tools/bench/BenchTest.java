@@ -8,6 +8,7 @@ import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -20,6 +21,7 @@ import org.reachline.tools.generate.Generator;
 import org.reachline.tools.generate.family.LineClass;
 
 final class BenchTest {
+    private static final FaultPlan NO_FAULT = new FaultPlan(null, Duration.ZERO, null);
     private static final Setup LOCAL = new Setup(
             List.of(
                     Path.of(System.getProperty("java.home"), "bin", "java").toString(),
@@ -101,15 +103,15 @@ final class BenchTest {
 
     @ParameterizedTest
     @CsvSource({"8, 9, true, false", "7, 9, true, true", "8, 10, true, true", "8, 9, false, true"})
-    void anAnswerIsWrongIfAnyFigureDiffers(int states, int edges, boolean deadlock, boolean wrong) throws IOException {
+    void anAnswerIsWrongIfAnyFigureDiffers(int states, int edges, boolean deadlock, boolean wrong) throws Exception {
         Path model = Files.writeString(folder.resolve("pusher.tnces"), Models.PUSHER);
         Path answers = Files.writeString(
                 folder.resolve("answers.jsonl"),
                 "{\"model\": \"pusher.tnces\", \"states\": %s, \"edges\": %s, \"deadlock\": %s}\n"
                         .formatted(states, edges, deadlock));
 
-        Audit audit =
-                new ModelBench(model, LOCAL, SavedAnswers.read(answers, false), new PrintWriter(output)).run(1, true);
+        Audit audit = new ModelBench(model, LOCAL, SavedAnswers.read(answers, false), new PrintWriter(output))
+                .run(1, true, NO_FAULT);
 
         assertThat(audit.foundWrong()).isEqualTo(wrong);
         assertThat(output.toString()).contains("reads only PNML");
@@ -117,10 +119,11 @@ final class BenchTest {
     }
 
     @Test
-    void aModelWithNoVerdictGetsNoFigures() throws IOException {
+    void aModelWithNoVerdictGetsNoFigures() throws Exception {
         Path model = Files.writeString(folder.resolve("bad.tnces"), "module {");
 
-        Audit audit = new ModelBench(model, LOCAL, SavedAnswers.none(), new PrintWriter(output)).run(1, false);
+        Audit audit =
+                new ModelBench(model, LOCAL, SavedAnswers.none(), new PrintWriter(output)).run(1, false, NO_FAULT);
 
         assertThat(audit.foundMissing()).isTrue();
         assertThat(lastLine()).isEqualTo("bad.tnces: answers: 0 right, 0 wrong, 0 unchecked, 1 missing");

@@ -1,0 +1,109 @@
+package org.reachline.cluster.schedule;
+
+import java.util.List;
+import org.reachline.model.task.Progress;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Finds the nodes that are slow, and moves the work off them and off those that are being stopped. Such nodes still answer, so a
+ * search loses nothing: it hands its states over in place, or goes on elsewhere from a checkpoint that it takes now.
+ */
+final class Evacuation {
+    private static final Logger LOG = LoggerFactory.getLogger(Evacuation.class);
+
+    /** A group gives a slow member down to a third of a fast one's states, so one below about that holds it up. */
+    private static final double SLOW_BELOW = 0.4;
+
+    private static final double WELL_FROM = 0.6;
+
+    private final Fleet fleet;
+    private final Runs runs;
+    private final Attempts attempts;
+    private final Drivers drivers;
+
+    Evacuation(Fleet fleet, Runs runs, Attempts attempts, Drivers drivers) {
+        this.fleet = fleet;
+        this.runs = runs;
+        this.attempts = attempts;
+        this.drivers = drivers;
+    }
+
+    void review(long nowMillis) {
+        compareSpeeds();
+        fleet.setAsideSlowNodes(fleet.all().stream().anyMatch(host -> host.slow) && wellNodesSuffice());
+        for (WorkerHost host : fleet.all()) {
+            if (!fleet.welcomesWork(host)) {
+                drivers.relieve(host);
+                List.copyOf(host.attempts.keySet()).forEach(attempt -> moveOff(host, attempt, nowMillis));
+            }
+        }
+    }
+
+    /** Nodes are compared with the median one, or with the faster of two, so at most half of them are ever slow. */
+    private void compareSpeeds() {
+        double[] speeds = fleet.all().stream()
+                .mapToDouble(host -> host.vitals.speed())
+                .filter(speed -> speed > 0)
+                .sorted()
+                .toArray();
+        for (WorkerHost host : fleet.all()) {
+            host.relativeSpeed = host.vitals.speed() > 0 ? host.vitals.speed() / speeds[speeds.length / 2] : 1;
+            boolean slow = host.relativeSpeed < (host.slow ? WELL_FROM : SLOW_BELOW);
+            if (slow && !host.slow) {
+                LOG.warn("Node {} is slow: {}% of the usual speed", host.peer().name(), host.speedPercent());
+            } else if (host.slow && !slow) {
+                LOG.info("Node {} is well again", host.peer().name());
+            }
+            host.slow = slow;
+        }
+    }
+
+    /** To run on a slow node is better than to wait, to go to disk or to fail. */
+    private boolean wellNodesSuffice() {
+        List<WorkerHost> well = fleet.largestGroup().stream()
+                .filter(host -> !host.slow && !host.leaving())
+                .toList();
+        int cores = WorkerHost.coresOf(well);
+        double bytes = Progress.MEMORY_FILL
+                * (double) well.stream().mapToLong(WorkerHost::memoryBytes).sum();
+        return !well.isEmpty()
+                && runs.all().stream()
+                        .allMatch(run -> run.spread() <= well.size()
+                                && run.retries.coresForMemory() <= cores
+                                && run.history.progress().memoryBytes() <= bytes);
+    }
+
+    private void moveOff(WorkerHost host, Attempt attempt, long nowMillis) {
+        if (attempt.suspended()) {
+            return;
+        }
+        Run run = attempt.run;
+        Progress.Phase phase = attempt.progress.phase();
+        boolean statesCanMove = phase != Progress.Phase.COUNTING && phase != Progress.Phase.JUDGING;
+        if (!host.equals(attempt.coordinator()) && statesCanMove && run.spread() == 0) {
+            List<AttemptSeat> others = attempt.seats().stream()
+                    .filter(seat -> !seat.host().equals(host))
+                    .toList();
+            List<WorkerHost> allowed = run.allowedAmong(fleet.usable(nowMillis), fleet, nowMillis);
+            attempts.resize(attempt, Placement.grown(run, others, attempt.cores(), allowed));
+        } else if (phase == Progress.Phase.SEARCHING && !attempt.guest) {
+            restart(attempt, true);
+        } else if (host.leaving() || !run.leftASlowNode) {
+            // Other phases lose their work. Nodes that are slow in turn must not keep a run from ending, so it does so
+            // once.
+            run.leftASlowNode |= !host.leaving();
+            restart(attempt, !attempt.guest && attempt.progress.states() > 0 && phase != Progress.Phase.TRACING);
+        }
+    }
+
+    /** Ends an attempt. Its run keeps its claim to as many cores. */
+    private void restart(Attempt attempt, boolean hasStatesToSave) {
+        attempt.run.history.interrupt();
+        if (hasStatesToSave) {
+            attempts.suspend(attempt);
+        } else {
+            attempts.stop(attempt, "stopped");
+        }
+    }
+}

@@ -1,0 +1,79 @@
+package org.reachline.tools.bench;
+
+import com.google.common.base.Throwables;
+import static com.google.common.base.Preconditions.checkArgument;
+
+import com.google.common.base.Stopwatch;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.FutureTask;
+import org.jspecify.annotations.Nullable;
+import org.reachline.cluster.ClusterStatus;
+import org.reachline.cluster.web.ClusterClient;
+
+/**
+ * A fault that strikes one node during a benchmark, and lasts until its end.
+ *
+ * @param fault null for none
+ * @param node a node's name, {@code leader}, or null for a busy node that does not lead
+ */
+public record FaultPlan(
+        @Nullable NodeFault fault, Duration after, @Nullable String node) {
+    private static final Duration POLL = Duration.ofMillis(100);
+
+    /** Does some work, and prints when the fault struck and when its node was named as slow, or had ended. */
+    <T> T during(Testbed testbed, PrintWriter out, Callable<T> work) throws IOException, InterruptedException {
+        checkArgument(fault == null || testbed.clusterFile().isPresent(), "--fault needs --nodes or --cluster");
+        FutureTask<T> task = new FutureTask<>(work);
+        Thread worker = Thread.ofPlatform().daemon().start(task);
+        if (fault != null && !worker.join(after)) {
+            try (ClusterClient client = testbed.client()) {
+                String victim = victimIn(client.status());
+                ProcessHandle process = testbed.process(victim);
+                try (var _ = fault.begin(process)) {
+                    Stopwatch watch = Stopwatch.createStarted();
+                    while (process.isAlive() && !isSlow(victim, client) && !worker.join(POLL)) {
+                        // The cluster has not yet done anything about it.
+                    }
+                    out.println("%s of %s: %s after %s"
+                            .formatted(
+                                    fault,
+                                    victim,
+                                    !process.isAlive() ? "ended" : task.isDone() ? "not noticed" : "named as slow",
+                                    watch));
+                    worker.join();
+                }
+            }
+        } else if (fault != null) {
+            out.println("The work ended before its fault was due.");
+        }
+        try {
+            return task.get();
+        } catch (ExecutionException failure) {
+            throw new IOException(Throwables.getRootCause(failure).getMessage(), failure);
+        }
+    }
+
+    private boolean isSlow(String victim, ClusterClient client) {
+        return (fault == NodeFault.SLOW || fault == NodeFault.STUTTER)
+                && client.status().nodes().stream()
+                        .anyMatch(one -> one.slow() && one.peer().name().equals(victim));
+    }
+
+    private String victimIn(ClusterStatus status) {
+        if (node != null) {
+            return node.equals("leader") ? status.leader() : node;
+        }
+        return status.nodes().stream()
+                .max(Comparator.<ClusterStatus.NodeStatus, Boolean>comparing(
+                                one -> !one.peer().name().equals(status.leader()))
+                        .thenComparingLong(ClusterStatus.NodeStatus::usedMemoryBytes))
+                .orElseThrow()
+                .peer()
+                .name();
+    }
+}

@@ -1,0 +1,108 @@
+package org.reachline.cluster.node;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.reachline.check.Status;
+import org.reachline.model.task.CheckOptions;
+
+/** Work leaves the nodes that are slow or being stopped. */
+class EvacuationTest {
+    private static final long HOUR_MILLIS = 3_600_000;
+
+    private final Simulation cluster = Simulation.settled(6);
+
+    @Test
+    void aSlowMemberLeavesInPlaceAndComesBack() {
+        SimulatedAttempt attempt = start(0, SimulatedTask.of(0, 1e9));
+        SimulatedNode slow = memberBeside(attempt);
+        setSpeed(slow, 0.2);
+        cluster.time.pass(5_000);
+        assertThat(attempt.group.members()).hasSize(5).doesNotContain(slow.life());
+
+        setSpeed(slow, 1);
+        cluster.time.pass(2_000);
+        cluster.submit("bob", options(0), List.of(SimulatedTask.composition(1, 10)));
+        cluster.finish(HOUR_MILLIS);
+        assertThat(cluster.attempts).hasSize(2);
+        assertThat(cluster.attempts.getLast().spec.members().getFirst().peer()).isEqualTo(slow.peer);
+    }
+
+    /** No checkpoint is due, so whatever the next attempt resumes from was saved for the move. */
+    @ParameterizedTest
+    @CsvSource({"0, true", "0, false", "3, true", "3, false"})
+    void aSearchLosesNothingWithItsCoordinator(int spread, boolean stopped) {
+        SimulatedAttempt attempt = start(spread, SimulatedTask.of(0, 2e8));
+        SimulatedNode coordinator =
+                cluster.node(attempt.spec.members().getFirst().peer());
+        long states = attempt.progress().states();
+        if (stopped) {
+            coordinator.announceStop();
+        } else {
+            setSpeed(coordinator, 0.2);
+        }
+        cluster.finish(HOUR_MILLIS);
+
+        assertThat(cluster.attempts).hasSize(2);
+        assertThat(cluster.attempts.getLast().resumedStates)
+                .isGreaterThanOrEqualTo(states)
+                .isPositive();
+        assertThat(cluster.attempts.getLast().spec.members())
+                .noneMatch(member -> member.peer().equals(coordinator.peer));
+    }
+
+    @Test
+    void aCompositionStartsAgainOnlyOnceForSlowNodes() {
+        start(0, SimulatedTask.composition(0, 100));
+        for (int turn = 0; turn < 3; turn++) {
+            SimulatedNode node = cluster.node(
+                    cluster.attempts.getLast().spec.members().getFirst().peer());
+            setSpeed(node, 0.2);
+            cluster.time.pass(10_000);
+            setSpeed(node, 1);
+        }
+        cluster.finish(HOUR_MILLIS);
+        assertThat(cluster.attempts).hasSize(2);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0, 115", "6, 1"})
+    void aTaskThatNeedsEveryNodeHasTheSlowOneToo(int spread, int bytesPerState) {
+        cluster.nodes.getLast().measuredSpeed = 0.2;
+        start(spread, SimulatedTask.of(0, 1.05e8).withBytesPerState(bytesPerState));
+        assertThat(cluster.time.runUntil(
+                        () -> cluster.attempts.getLast().group.members().size() == 6, HOUR_MILLIS))
+                .isTrue();
+        cluster.finish(HOUR_MILLIS);
+
+        assertThat(cluster.clients.getFirst().result().status()).isEqualTo(Status.COMPLETE);
+        assertThat(cluster.attempts).noneMatch(attempt -> attempt.spec.maySpill());
+    }
+
+    private SimulatedAttempt start(int spread, SimulatedTask task) {
+        cluster.submit("ann", options(spread), List.of(task));
+        cluster.time.pass(15_000);
+        return cluster.attempts.getLast();
+    }
+
+    private SimulatedNode memberBeside(SimulatedAttempt attempt) {
+        return cluster.nodes.stream()
+                .filter(node -> attempt.group.members().contains(node.life()))
+                .filter(node ->
+                        !node.peer.equals(attempt.spec.members().getFirst().peer()))
+                .findFirst()
+                .orElseThrow();
+    }
+
+    private static void setSpeed(SimulatedNode node, double speed) {
+        node.processorSpeed = speed;
+        node.measuredSpeed = speed;
+    }
+
+    private static CheckOptions options(int spread) {
+        return new CheckOptions(false, CheckOptions.Method.AUTO, spread, Long.MAX_VALUE, false, HOUR_MILLIS);
+    }
+}

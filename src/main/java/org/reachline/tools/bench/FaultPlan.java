@@ -1,9 +1,9 @@
 package org.reachline.tools.bench;
 
-import com.google.common.base.Throwables;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.base.Stopwatch;
+import com.google.common.base.Throwables;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.time.Duration;

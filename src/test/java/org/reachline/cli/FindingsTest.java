@@ -192,7 +192,8 @@ final class FindingsTest {
         assertThat(result.has("states")).isFalse();
         assertThat(result.get("counterexamples").findValuesAsText("kind")).containsExactly("deadlock", "invariant");
         assertThat(result.at("/counterexamples/1/trace").toString()).isEqualTo("[{\"wait\":1,\"fire\":[\"p.crush\"]}]");
-        assertThat(check(UNBOUNDED_PRESS).expect(3).err()).contains("Deadlock in C, after 1 step", "The same steps show: Invariant p.safe violated in C");
+        assertThat(check(UNBOUNDED_PRESS).expect(3).err())
+                .contains("Deadlock in C, after 1 step", "The same steps show: Invariant p.safe violated in C");
         assertThat(json(1, UNBOUNDED_PRESS, "--fail-fast").get("status").asText())
                 .isEqualTo("stopped");
     }

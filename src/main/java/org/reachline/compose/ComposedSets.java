@@ -1,5 +1,9 @@
 package org.reachline.compose;
 
+import org.reachline.property.ForwardSets;
+import org.jspecify.annotations.Nullable;
+import java.util.function.Supplier;
+import com.google.common.base.Suppliers;
 import static java.util.Objects.requireNonNull;
 
 import java.math.BigInteger;
@@ -32,13 +36,18 @@ import org.reachline.semantics.interpreter.Edge;
 import org.reachline.semantics.interpreter.Interpreter;
 
 /** A task's sets of reachable states as diagrams. They last as long as the task's forest. */
-final class ComposedSets implements ReachableSets {
+final class ComposedSets implements ForwardSets {
+    /** The filter for a formula can need a relation for each mix of its comparisons' values. */
+    private static final int MOST_PLACES_IN_A_FILTER = 64;
+
     final SymbolicTask task;
     final EdgePreimages preimages;
     final SetPaths paths;
 
     private final Forest forest;
     private final Map<Integer, TaskSet> sets = new HashMap<>();
+    private final Supplier<TaskSet> resting;
+    private final Supplier<Boolean> waitsTakeTime;
 
     ComposedSets(SymbolicTask task, Reachability reachability, CompositionTuning tuning) {
         this.task = task;
@@ -46,6 +55,8 @@ final class ComposedSets implements ReachableSets {
         preimages = new EdgePreimages(task, reachability);
         paths = new SetPaths(task, reachability, preimages, tuning);
         sets.put(ALL, preimages.states);
+        resting = Suppliers.memoize(() -> new TaskSet(task, this::resting));
+        waitsTakeTime = Suppliers.memoize(() -> InstantLoops.areHarmless(task, preimages, resting()));
     }
 
     @Override
@@ -117,6 +128,26 @@ final class ComposedSets implements ReachableSets {
     }
 
     @Override
+    public Optional<Waits> follow(int starts, @Nullable MoveFilter beginning, List<Formula> waiting, MoveFilter moves) {
+        if (waiting.stream().anyMatch(formula -> formula.places().count() > MOST_PLACES_IN_A_FILTER)
+                || !waitsTakeTime.get()) {
+            return Optional.empty();
+        }
+        try (WaitingMoves going = new WaitingMoves(task, preimages.moments, waiting, moves);
+                TaskSet begun = beginning == null
+                        ? new TaskSet(task, get(starts)::in)
+                        : taking(beginning, taken -> taken.stepTargets(get(starts)))) {
+            TaskSet first = new TaskSet(task, mode -> going.waiting(mode, begun.in(mode)));
+            return Optional.of(new WaitLayers(this, first, going, moves));
+        }
+    }
+
+    /** Returns the last moments of the states at rest. */
+    TaskSet resting() {
+        return resting.get();
+    }
+
+    @Override
     public LongestStays longestStays(int set, MoveFilter moves) {
         return new LongestLayers(this, get(set), moves);
     }
@@ -181,7 +212,7 @@ final class ComposedSets implements ReachableSets {
         };
     }
 
-    /** Returns the last moments of the states at rest. Without clocks, a moment is settled even if a step is due. */
+    /** Without clocks, a moment is settled even if a step is due. */
     private int resting(SymbolicConfiguration mode) {
         int settled = task.settled(mode, preimages.moments.in(mode));
         return forest.difference(

@@ -101,6 +101,13 @@ final class EdgePreimages implements AutoCloseable {
         return sources;
     }
 
+    /** Returns the states that a wait and then a step lead to. */
+    TaskSet stepTargets(TaskSet sources) {
+        try (TaskSet waited = waitingFrom(sources)) {
+            return new TaskSet(task, mode -> task.images.image(waited.in(mode), actions.step(mode)));
+        }
+    }
+
     TaskSet predecessors(TaskSet targets) {
         return statesWaitingInto(mode -> {
             int all = moments.in(mode);
@@ -145,7 +152,8 @@ final class EdgePreimages implements AutoCloseable {
 
     TaskSet everyPath(TaskSet through, TaskSet goal) {
         TaskSet found = new TaskSet(task, goal::in);
-        try (TaskSet candidates = waitingFrom(through)) {
+        try (TaskSet open = new TaskSet(task, mode -> forest.difference(through.in(mode), goal.in(mode)));
+                TaskSet candidates = waitingFrom(open)) {
             for (boolean grew = true; grew; ) {
                 try (TaskSet outside = new TaskSet(task, mode -> forest.difference(states.in(mode), found.in(mode)));
                         TaskSet escaping = waitingInto(mode -> actingInto(mode, candidates.in(mode), outside))) {

@@ -1,5 +1,6 @@
 package org.reachline.compose;
 
+import java.util.Optional;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -38,11 +39,14 @@ final class FilteredActions implements AutoCloseable {
                 ? mode.backward()
                 : saturations.computeIfAbsent(
                         mode.index(),
-                        _ -> new BackwardSaturation(
-                                task.forest,
-                                mode.dynamics().stepsByLevel().stream()
-                                        .map(level -> level.map(relation -> narrowed(relation, mode)))
-                                        .toList()));
+                        _ -> new BackwardSaturation(task.forest, stepsByLevel(mode)));
+    }
+
+    /** The filter only avoids some transitions and switches. */
+    List<Optional<Relation>> stepsByLevel(SymbolicConfiguration mode) {
+        return mode.dynamics().stepsByLevel().stream()
+                .map(level -> level.map(relation -> narrowed(relation, mode)))
+                .toList();
     }
 
     /** What a saturation finds is cached under its relations, so one with fewer steps needs a tick of its own. */
@@ -52,7 +56,7 @@ final class FilteredActions implements AutoCloseable {
                 _ -> LabelledPaths.without(mode.dynamics().tick(), filter.avoidedIn(mode.index()), relations));
     }
 
-    private boolean takesAllSteps(SymbolicConfiguration mode) {
+    boolean takesAllSteps(SymbolicConfiguration mode) {
         return filter.steps()
                 && filter.fired().isEmpty()
                 && filter.avoidedIn(mode.index()).isEmpty();

@@ -1,5 +1,8 @@
 package org.reachline.compose;
 
+import org.reachline.property.MoveFilter;
+import java.util.function.ToIntBiFunction;
+import java.util.BitSet;
 import com.google.common.collect.Lists;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -164,6 +167,31 @@ final class SymbolicTask {
                 forest.tidy();
             }
             return found.get();
+        }
+    }
+
+    /**
+     * Adds to a set what the switches of a filter lead to, until it grows no more. It may tidy the forest.
+     *
+     * @param arriving gives what to add for some states by which a configuration is entered, and must not tidy the forest
+     */
+    void spread(TaskSet set, MoveFilter moves, ToIntBiFunction<SymbolicConfiguration, Integer> arriving) {
+        BitSet grown = new BitSet();
+        modes.forEach(mode -> grown.set(mode.index(), set.in(mode) != Forest.EMPTY));
+        while (!grown.isEmpty()) {
+            for (int index = grown.nextSetBit(0); index >= 0; index = grown.nextSetBit(index + 1)) {
+                grown.clear(index);
+                for (SymbolicSwitch passage : leaving(modes.get(index))) {
+                    int entered = moves.takesSwitch(passage.index()) ? cross(passage, set.in(index)) : Forest.EMPTY;
+                    if (entered != Forest.EMPTY) {
+                        SymbolicConfiguration target = modes.get(passage.target());
+                        if (set.add(target, arriving.applyAsInt(target, entered))) {
+                            grown.set(target.index());
+                        }
+                    }
+                }
+                forest.tidy();
+            }
         }
     }
 

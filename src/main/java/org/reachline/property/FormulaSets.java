@@ -46,6 +46,11 @@ final class FormulaSets {
         return known;
     }
 
+    /** Gives a formula a set of the algebra in place of its own. An equal formula keeps its meaning. */
+    void assume(StateFormula formula, int set) {
+        satisfying.put(formula, set);
+    }
+
     private int evaluate(StateFormula formula) {
         return switch (formula) {
             case StateFormula.Marking marking -> algebra.intersection(states, algebra.where(marking));

@@ -1,5 +1,6 @@
 package org.reachline.property;
 
+import java.util.Optional;
 import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.base.Suppliers;
@@ -73,7 +74,17 @@ final class SharedCheck implements AutoCloseable {
     private Verdict decide(Claim claim, TraceBuilder trace) {
         if (shared instanceof Claim.LeadsTo sides && claim instanceof Claim.LeadsTo own) {
             if (responses == null) {
-                responses = new ResponseCheck(formulas(), sets, sides);
+                Claim.LeadsTo narrowed = sides;
+                try (ForwardResponse forward = ForwardResponse.of(formulas(), sets, sides).orElse(null)) {
+                    if (forward != null) {
+                        Optional<Verdict> proof = forward.proof(own);
+                        if (proof.isPresent()) {
+                            return proof.orElseThrow();
+                        }
+                        narrowed = forward.narrowed(own);
+                    }
+                }
+                responses = new ResponseCheck(formulas(), sets, narrowed);
             }
             return responses.judge(
                     new Claim.LeadsTo(sides.trigger(), sides.response(), own.least(), own.limit(), own.scope()), trace);

@@ -35,7 +35,7 @@ final class MergedRelations {
             return members.getFirst();
         }
         return unions.computeIfAbsent(members, _ -> {
-            meter.allocate((long) Integer.BYTES * members.size());
+            relations.charge((long) Integer.BYTES * members.size());
             return relations.of(value -> arcs(members, value, true));
         });
     }

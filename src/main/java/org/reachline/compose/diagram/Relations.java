@@ -1,5 +1,7 @@
 package org.reachline.compose.diagram;
 
+import java.util.stream.Stream;
+import java.util.Optional;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -56,6 +58,17 @@ public final class Relations implements AutoCloseable {
     /** Returns the relation that leaves the first value alone. */
     public Relation above(Relation below) {
         return below == Relation.IDENTITY ? below : of(value -> Arc.to(value, below));
+    }
+
+    /** Takes for each level the relation that starts there, and returns all their pairs over whole vectors. */
+    public Optional<Relation> fromTop(List<Optional<Relation>> byLevel) {
+        Optional<Relation> below = Optional.empty();
+        for (Optional<Relation> here : byLevel.reversed()) {
+            List<Relation> members = Stream.concat(here.stream(), below.map(this::above).stream())
+                    .toList();
+            below = members.isEmpty() ? Optional.empty() : Optional.of(union(members));
+        }
+        return below;
     }
 
     /** Returns all pairs of some relations of one level, none of which is the identity. */

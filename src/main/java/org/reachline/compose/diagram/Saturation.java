@@ -35,6 +35,11 @@ public final class Saturation {
         return closed.image(set, Relation.IDENTITY, SaturationScope.NONE, scope);
     }
 
+    /** Returns all that can be reached from the image of a set. */
+    public int closeImage(int set, Relation relation) {
+        return closed.image(set, relation, SaturationScope.NONE, scope);
+    }
+
     /** Returns the vectors of a set that none of the relations pairs with anything. */
     public int blocked(int set) {
         return blocked(set, 0);

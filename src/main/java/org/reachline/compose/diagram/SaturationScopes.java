@@ -13,6 +13,7 @@ final class SaturationScopes {
     private static final int BYTES_PER_SCOPE = 256;
 
     private final Forest forest;
+    private final Relations relations;
     private final MergedRelations merged;
     private final List<Optional<Relation>> byLevel;
     private final Map<Key, SaturationScope> scopes = new HashMap<>();
@@ -22,6 +23,7 @@ final class SaturationScopes {
     /** Takes for each level the relation that starts there, if there is one. */
     SaturationScopes(Forest forest, Relations relations, List<Optional<Relation>> byLevel) {
         this.forest = forest;
+        this.relations = relations;
         merged = new MergedRelations(forest.meter, relations);
         this.byLevel = byLevel;
     }
@@ -43,7 +45,7 @@ final class SaturationScopes {
 
     private SaturationScope make(Key key) {
         List<Relation> members = key.members();
-        forest.meter.allocate(BYTES_PER_SCOPE + (long) Integer.BYTES * members.size());
+        relations.charge(BYTES_PER_SCOPE + (long) Integer.BYTES * members.size());
         return new SaturationScope(
                 forest.cache.newOperations(1),
                 members,

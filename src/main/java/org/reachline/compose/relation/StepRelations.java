@@ -51,13 +51,7 @@ record StepRelations(List<Optional<Relation>> byLevel, Relation whole) {
     /** Takes for each level the relations that start there. No two may share a step. */
     static StepRelations of(List<List<Relation>> steps, Relations relations) {
         List<Optional<Relation>> byLevel = unite(steps, relations);
-        Optional<Relation> below = Optional.empty();
-        for (Optional<Relation> here : byLevel.reversed()) {
-            List<Relation> members = Stream.concat(here.stream(), below.map(relations::above).stream())
-                    .toList();
-            below = members.isEmpty() ? Optional.empty() : Optional.of(relations.union(members));
-        }
-        return new StepRelations(byLevel, below.map(relations::joined).orElseGet(() -> relations.union(List.of())));
+        return new StepRelations(byLevel, relations.fromTop(byLevel).map(relations::joined).orElseGet(() -> relations.union(List.of())));
     }
 
     private static List<Optional<Relation>> unite(List<List<Relation>> steps, Relations relations) {

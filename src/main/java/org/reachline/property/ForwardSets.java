@@ -1,0 +1,37 @@
+package org.reachline.property;
+
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+import org.reachline.model.Formula;
+
+/** Sets that can follow the waits for a response forwards, and so touch only the states that really wait. */
+public interface ForwardSets extends ReachableSets {
+    /**
+     * Follows all waits that begin in some states. Returns nothing if they are better judged backwards, as they must be where
+     * steps can go round in no time, or a line can do nothing but switch.
+     *
+     * @param beginning the steps from those states that begin a wait; null if the states themselves do
+     * @param waiting for each configuration, the markings that lack the response
+     * @param moves those that continue a wait
+     */
+    Optional<Waits> follow(int starts, @Nullable MoveFilter beginning, List<Formula> waiting, MoveFilter moves);
+
+    /** What became of some waits. Fairness is left aside. */
+    interface Waits extends AutoCloseable {
+        /** Whether one of them can come to rest, or take time without end. */
+        boolean mayLast();
+
+        /** Returns the longest time of any, if none may last. */
+        long longest();
+
+        /** Makes a small set of waiting states, within which one wait lasts, or else takes the longest time. */
+        void computeWorst(int set);
+
+        /** Makes a set of waiting states that has all those of the waits, if none may last. */
+        void computeAll(int set);
+
+        @Override
+        void close();
+    }
+}

@@ -1,11 +1,8 @@
 package org.reachline.compose;
 
-import org.reachline.property.ForwardSets;
-import org.jspecify.annotations.Nullable;
-import java.util.function.Supplier;
-import com.google.common.base.Suppliers;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.base.Suppliers;
 import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -17,7 +14,9 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.IntBinaryOperator;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.reachline.compose.diagram.Arc;
 import org.reachline.compose.diagram.Forest;
 import org.reachline.compose.diagram.Relation;
@@ -29,8 +28,8 @@ import org.reachline.model.State;
 import org.reachline.model.task.Goal;
 import org.reachline.model.task.Witness;
 import org.reachline.platform.concurrent.Interruption;
+import org.reachline.property.ForwardSets;
 import org.reachline.property.MoveFilter;
-import org.reachline.property.ReachableSets;
 import org.reachline.property.SetOperation;
 import org.reachline.semantics.interpreter.Edge;
 import org.reachline.semantics.interpreter.Interpreter;

@@ -1,9 +1,9 @@
 package org.reachline.compose;
 
-import java.util.Optional;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import org.reachline.compose.diagram.BackwardSaturation;
 import org.reachline.compose.diagram.LabelledPaths;
 import org.reachline.compose.diagram.Relation;
@@ -38,8 +38,7 @@ final class FilteredActions implements AutoCloseable {
         return takesAllSteps(mode)
                 ? mode.backward()
                 : saturations.computeIfAbsent(
-                        mode.index(),
-                        _ -> new BackwardSaturation(task.forest, stepsByLevel(mode)));
+                        mode.index(), _ -> new BackwardSaturation(task.forest, stepsByLevel(mode)));
     }
 
     /** The filter only avoids some transitions and switches. */

@@ -49,8 +49,8 @@ final class InstantLoops {
     private static boolean hasStepCycle(SymbolicTask task, EdgePreimages preimages) {
         List<List<Integer>> delayed =
                 task.model.configurations().stream().map(InstantLoops::delayed).toList();
-        try (FilteredActions actions =
-                        new FilteredActions(task, new MoveFilter(List.of(), delayed, true, Set.of(), MoveFilter.Delay.ANY));
+        try (FilteredActions actions = new FilteredActions(
+                        task, new MoveFilter(List.of(), delayed, true, Set.of(), MoveFilter.Delay.ANY));
                 TaskSet left = new TaskSet(task, preimages.moments::in)) {
             for (boolean shrank = true; shrank && !left.isEmpty(); ) {
                 try (TaskSet next = new TaskSet(task, mode -> task.images.image(left.in(mode), actions.step(mode)))) {

@@ -1,15 +1,14 @@
 package org.reachline.compose;
 
-import org.reachline.property.MoveFilter;
-import java.util.function.ToIntBiFunction;
-import java.util.BitSet;
 import com.google.common.collect.Lists;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.IntUnaryOperator;
 import java.util.function.Supplier;
+import java.util.function.ToIntBiFunction;
 import java.util.function.ToIntFunction;
 import org.reachline.compose.diagram.Arc;
 import org.reachline.compose.diagram.BackwardSaturation;
@@ -29,6 +28,7 @@ import org.reachline.model.Formula;
 import org.reachline.model.Model;
 import org.reachline.model.Switch;
 import org.reachline.model.task.Task;
+import org.reachline.property.MoveFilter;
 
 /** A task with all its configurations and switches as relations in one forest. Not thread-safe. */
 final class SymbolicTask {

@@ -86,8 +86,9 @@ final class WaitLayers implements ForwardSets.Waits {
                     retracer.retraceCycle(recurring);
                 } else {
                     TaskSet last = layers.getLast();
-                    retracer.retraceLast(mode ->
-                            rests ? forest.intersection(last.in(mode), sets.resting().in(mode)) : last.in(mode));
+                    retracer.retraceLast(mode -> rests
+                            ? forest.intersection(last.in(mode), sets.resting().in(mode))
+                            : last.in(mode));
                 }
             }
         }

@@ -47,7 +47,8 @@ final class WaitingMoves implements AutoCloseable {
 
     /** Returns all that some waiting moments lead to in exactly one unit of time. */
     TaskSet afterOneUnit(TaskSet starts) {
-        return closed(mode -> starts.in(mode) == Forest.EMPTY || !mode.dynamics().timed()
+        return closed(mode -> starts.in(mode) == Forest.EMPTY
+                        || !mode.dynamics().timed()
                 ? Forest.EMPTY
                 : saturation(mode).closeImage(starts.in(mode), mode.dynamics().tick()));
     }
@@ -55,15 +56,12 @@ final class WaitingMoves implements AutoCloseable {
     /** Takes sets that are closed under steps. */
     private TaskSet closed(ToIntFunction<SymbolicConfiguration> stepped) {
         TaskSet found = new TaskSet(task, mode -> waiting(mode, stepped.applyAsInt(mode)));
-        task.spread(
-                found,
-                actions.filter,
-                (mode, entered) -> {
-                    int fresh = forest.difference(waiting(mode, entered), found.in(mode));
-                    return fresh == Forest.EMPTY
-                            ? fresh
-                            : waiting(mode, saturation(mode).close(waiting(mode, entered)));
-                });
+        task.spread(found, actions.filter, (mode, entered) -> {
+            int fresh = forest.difference(waiting(mode, entered), found.in(mode));
+            return fresh == Forest.EMPTY
+                    ? fresh
+                    : waiting(mode, saturation(mode).close(waiting(mode, entered)));
+        });
         return found;
     }
 

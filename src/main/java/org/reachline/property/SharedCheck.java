@@ -1,10 +1,10 @@
 package org.reachline.property;
 
-import java.util.Optional;
 import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.base.Suppliers;
 import java.math.BigInteger;
+import java.util.Optional;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.reachline.model.Claim;
@@ -75,7 +75,8 @@ final class SharedCheck implements AutoCloseable {
         if (shared instanceof Claim.LeadsTo sides && claim instanceof Claim.LeadsTo own) {
             if (responses == null) {
                 Claim.LeadsTo narrowed = sides;
-                try (ForwardResponse forward = ForwardResponse.of(formulas(), sets, sides).orElse(null)) {
+                try (ForwardResponse forward =
+                        ForwardResponse.of(formulas(), sets, sides).orElse(null)) {
                     if (forward != null) {
                         Optional<Verdict> proof = forward.proof(own);
                         if (proof.isPresent()) {

@@ -51,7 +51,8 @@ record StepRelations(List<Optional<Relation>> byLevel, Relation whole) {
     /** Takes for each level the relations that start there. No two may share a step. */
     static StepRelations of(List<List<Relation>> steps, Relations relations) {
         List<Optional<Relation>> byLevel = unite(steps, relations);
-        return new StepRelations(byLevel, relations.fromTop(byLevel).map(relations::joined).orElseGet(() -> relations.union(List.of())));
+        return new StepRelations(
+                byLevel, relations.fromTop(byLevel).map(relations::joined).orElseGet(() -> relations.union(List.of())));
     }
 
     private static List<Optional<Relation>> unite(List<List<Relation>> steps, Relations relations) {

@@ -91,7 +91,7 @@ final class Avoidance {
      */
     private int trapped() {
         int wayOut = formulas.satisfying(response);
-        if (formulas.scope.isLocal()) {
+        if (!moves.barredSwitches().isEmpty()) {
             wayOut = algebra.union(wayOut, formulas.satisfying(wait.endingSwitchOpen(model)));
         }
         if (formulas.scope.isLocal() || formulas.scope.hasFairness()) {

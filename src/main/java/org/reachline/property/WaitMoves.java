@@ -27,7 +27,8 @@ record WaitMoves(
         MoveFilter moves = claim.scope().isLocal()
                 ? MoveFilter.stepsAnd(
                         model, index -> carries(model, model.switches().get(index), claim))
-                : MoveFilter.ALL;
+                : MoveFilter.stepsAnd(
+                        model, index -> model.switches().get(index).target() != Switch.OUTSIDE);
         MoveFilter beginning = claim.trigger() instanceof Fires trigger
                 ? MoveFilter.ALL.firing(trigger.onlyIn(claim.scope()::judges))
                 : null;

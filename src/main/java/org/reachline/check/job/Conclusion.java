@@ -19,7 +19,6 @@ import org.jspecify.annotations.Nullable;
 import org.reachline.check.PropertyResult;
 import org.reachline.check.Result;
 import org.reachline.check.Undecided;
-import org.reachline.model.Claim;
 import org.reachline.model.Property;
 import org.reachline.model.language.ParsedModel;
 import org.reachline.model.language.text.Allowance;
@@ -50,7 +49,11 @@ final class Conclusion {
     private final CrowdedPaths crowded;
     private final List<Witness> reported = new ArrayList<>();
     private final List<UndecidedProperty> doubts = new ArrayList<>();
-    private final @Nullable DroppedClaims dropped;
+    private final ExchangedClaims exchanged;
+    private boolean hasAsked;
+
+    /** It is null until the exchanges have ended, and stays so if they leave nothing open. */
+    private @Nullable DroppedClaims dropped;
 
     /** The answers cover the model's graph. An interruption ends its searches, and leaves their questions in doubt. */
     Conclusion(ParsedModel parsed, BuiltInProperties properties, TaskPlan agenda, List<PartAnswer> answers) {
@@ -62,12 +65,7 @@ final class Conclusion {
         faults = new OpenFaults(parsed, agenda.traces());
         lostEvents = new LostEvents(parsed, agenda, answers);
         crowded = new CrowdedPaths(agenda, answers);
-        List<Claim> claims = Lists.transform(parsed.properties(), Property::claim);
-        List<Verdict> known = agenda.isQuery() ? List.of() : agenda.verdicts(answers);
-        dropped = known.stream().anyMatch(DroppedClaims::isOpen)
-                ? new DroppedClaims(parsed.model(), claims, known)
-                : null;
-
+        exchanged = new ExchangedClaims(agenda, answers);
         PlannedEnds.Standstills standstills = properties.reported(
                 answers.stream().flatMap(PartAnswer::findings).toList(), agenda.withUnknownStandstills(answers));
         reported.addAll(standstills.witnesses());
@@ -101,14 +99,33 @@ final class Conclusion {
         }));
     }
 
-    List<FollowUps.Question> questions() {
+    /** Returns further questions, once each earlier one has been answered or given up. There are none when the result can be given. */
+    List<FollowUps.Question> nextQuestions() {
+        List<FollowUps.Question> first = hasAsked ? List.of() : firstQuestions();
+        hasAsked = true;
+        return Stream.concat(aboutClaims().stream(), first.stream()).toList();
+    }
+
+    private List<FollowUps.Question> aboutClaims() {
+        List<FollowUps.Question> round = exchanged.nextRound();
+        if (!round.isEmpty() || dropped != null || agenda.isQuery()) {
+            return round;
+        }
+        List<Verdict> known = agenda.verdicts(answers, exchanged.verdicts());
+        if (known.stream().noneMatch(DroppedClaims::isOpen)) {
+            return List.of();
+        }
+        dropped = new DroppedClaims(parsed.model(), Lists.transform(parsed.properties(), Property::claim), known);
+        return dropped.question().stream().toList();
+    }
+
+    private List<FollowUps.Question> firstQuestions() {
         List<Integer> entries = answers.stream()
                 .flatMap(answer -> answer.part().entries().stream())
                 .sorted()
                 .toList();
         return Streams.concat(
                         faults.questions(doubts, agenda.groups(), entries).stream(),
-                        Stream.ofNullable(dropped).flatMap(claims -> claims.question().stream()),
                         lostEvents.questions().stream(),
                         crowded.questions(reported).stream())
                 .toList();
@@ -129,12 +146,12 @@ final class Conclusion {
                 : "write 'allow " + property.title() + "'";
     }
 
-    /** Each of the {@link #questions} has been answered or given up. */
+    /** There are no {@link #nextQuestions}. */
     Result.Complete result(JobLabel label, Work work) {
         List<Witness> found = Streams.concat(
                         reported.stream(), faults.witnesses().stream(), crowded.findings().stream())
                 .toList();
-        List<Verdict> own = dropped == null ? agenda.verdicts(answers) : dropped.verdicts();
+        List<Verdict> own = dropped == null ? agenda.verdicts(answers, exchanged.verdicts()) : dropped.verdicts();
         Set<String> entered = answers.stream()
                 .flatMap(answer -> answer.shares().entrySet().stream())
                 .filter(share -> share.getValue().states().signum() > 0)
@@ -151,6 +168,7 @@ final class Conclusion {
                 String cause = requireNonNull(dropped)
                         .whyUnanswered(index)
                         .or(agenda::whyClaimsAreUndecided)
+                        .or(exchanged::whyUnanswered)
                         .orElseThrow();
                 undecided.add(new Undecided(
                         property.name(),

@@ -1,7 +1,6 @@
 package org.reachline.check.job;
 
 import com.google.common.base.Suppliers;
-import com.google.common.collect.Iterables;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Map;
@@ -25,6 +24,7 @@ import org.reachline.model.task.CheckOptions;
 import org.reachline.model.task.Progress;
 import org.reachline.model.task.Witness;
 import org.reachline.model.task.Work;
+import org.reachline.platform.concurrent.Interruption;
 
 /** Runs the tasks by which a job decides what its count has left open. Only the job's steps change it. */
 final class FollowUps {
@@ -36,8 +36,10 @@ final class FollowUps {
     private final TaskRunner runner;
     private final CheckOptions options;
     private final Executor steps;
-    private final Queue<Question> waiting;
+    private final Supplier<List<Question>> rounds;
+    private final Queue<Question> waiting = new ArrayDeque<>();
     private final Map<TaskRun, Question> underWay = new ConcurrentHashMap<>();
+    private boolean lastRoundOver;
     private volatile Work work = Work.NONE;
 
     /**
@@ -65,16 +67,20 @@ final class FollowUps {
         }
     }
 
-    /** {@code steps} runs an event as a step of the job. */
-    FollowUps(List<Question> questions, TaskRunner runner, CheckOptions options, Executor steps) {
+    /**
+     * @param rounds is asked for more whenever all questions have ended, until it has none
+     * @param steps runs an event as a step of the job
+     */
+    FollowUps(Supplier<List<Question>> rounds, TaskRunner runner, CheckOptions options, Executor steps) {
         this.runner = runner;
         this.options = options;
         this.steps = steps;
-        waiting = new ArrayDeque<>(questions);
+        this.rounds = rounds;
     }
 
     /** Starts the tasks that have room, and returns whether all have ended. */
     boolean advance() {
+        refill();
         while (!waiting.isEmpty() && underWay.size() < MOST_UNDER_WAY) {
             Question question = waiting.element();
             TaskRun run = runner.start(question.part().canonical().bytes(), options);
@@ -90,6 +96,13 @@ final class FollowUps {
             }
         }
         return underWay.isEmpty();
+    }
+
+    private void refill() {
+        if (waiting.isEmpty() && underWay.isEmpty() && !lastRoundOver) {
+            waiting.addAll(Interruption.shielded(rounds));
+            lastRoundOver = waiting.isEmpty();
+        }
     }
 
     /** Looks at a task's answer so far every second, until the task has ended. */
@@ -125,13 +138,19 @@ final class FollowUps {
         }
     }
 
-    /** Ends all that remain. */
+    /** Ends all that remain, and those that would follow. */
     void abandon(String cause) {
-        Iterables.concat(underWay.values(), waiting)
-                .forEach(question -> question.unanswered().accept(cause));
+        waiting.addAll(underWay.values());
+        cancel();
+        for (refill(); !waiting.isEmpty(); refill()) {
+            waiting.remove().unanswered().accept(cause);
+        }
+    }
+
+    /** Ends the tasks under way, and tells nobody. */
+    void cancel() {
         List<TaskRun> runs = List.copyOf(underWay.keySet());
         underWay.clear();
-        waiting.clear();
         runs.forEach(TaskRun::cancel);
     }
 

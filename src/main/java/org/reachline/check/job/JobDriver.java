@@ -351,7 +351,7 @@ final class JobDriver implements Job {
     private void conclude(List<PartAnswer> answers) {
         List.copyOf(underWay.keySet()).forEach(this::drop);
         conclusion = new Conclusion(parsed, properties, agenda, answers);
-        followUps = new FollowUps(conclusion.questions(), runner, options.forFollowUps(), this::step);
+        followUps = new FollowUps(conclusion::nextQuestions, runner, options.forFollowUps(), this::step);
         if (options.keepGraph()) {
             graphKept = runner.keepGraph(
                     parsed.model(),
@@ -394,7 +394,7 @@ final class JobDriver implements Job {
         Optional<TaskPlan> plain = Failures.isOutOfMemory(failure) ? agenda.withoutClaims() : Optional.empty();
         if (plain.isPresent()) {
             agenda = plain.orElseThrow();
-        } else if (soFar.isEmpty() && !(Failures.isOutOfMemory(failure) && agenda.dropLocalClaims(part))) {
+        } else if (soFar.isEmpty() && !(Failures.isOutOfMemory(failure) && agenda.dropOwnClaims(part))) {
             agenda.failed(part, cause, Failures.witnesses(failure));
         }
     }
@@ -457,7 +457,7 @@ final class JobDriver implements Job {
 
     private void finish(Result last) {
         if (followUps != null) {
-            followUps.abandon("the job has ended");
+            followUps.cancel();
         }
         List.copyOf(underWay.keySet()).forEach(this::drop);
         result.complete(cancelled ? label.cancelled() : last);

@@ -8,9 +8,11 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.reachline.check.exchange.TaskRegion;
 import org.reachline.model.Model;
 import org.reachline.model.Switch;
 import org.reachline.model.ordering.DisjointSets;
@@ -68,6 +70,17 @@ public final class KeepGroups {
     /** Returns some configurations of a group, and then those of the group that switches lead to from there. */
     List<Integer> closureWithinGroup(Set<Integer> starts) {
         return closure(starts, index -> !leavesGroup(index));
+    }
+
+    /** Returns what some entries of one group may reach within it. */
+    TaskRegion regionOf(Set<Integer> entries) {
+        List<Integer> configurations = closureWithinGroup(new TreeSet<>(entries));
+        List<Integer> switches = switchesFrom(configurations);
+        return new TaskRegion(
+                configurations.subList(0, entries.size()),
+                configurations,
+                switches,
+                switches.stream().filter(this::leavesGroup).toList());
     }
 
     /** Returns, for each group that may be entered, where it may be, if these switches are never taken. */

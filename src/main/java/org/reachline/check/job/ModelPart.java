@@ -104,6 +104,20 @@ record ModelPart(Set<Integer> entries, List<Integer> configurations, List<Intege
         return cut(model, groups, Set.of(entry), null, _ -> false, _ -> false, new PartClaims(model, claims));
     }
 
+    /** Returns the part of a task that is a model of its own. */
+    static ModelPart of(Task task) {
+        return new ModelPart(
+                Set.copyOf(task.entries()),
+                IntStream.range(0, task.model().configurations().size()).boxed().toList(),
+                IntStream.range(0, task.model().switches().size()).boxed().toList(),
+                CanonicalTask.withClaimsApart(task));
+    }
+
+    /** Returns the same part with other claims, which use its own indexes. */
+    ModelPart asking(List<Claim> claims) {
+        return new ModelPart(entries, configurations, switches, canonical.asking(claims));
+    }
+
     /** Returns the same model with other invariants in each configuration. */
     static Model withInvariants(Model model, IntFunction<List<Invariant>> invariants) {
         List<Configuration> nets = IntStream.range(0, model.configurations().size())

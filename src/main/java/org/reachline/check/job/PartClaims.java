@@ -1,28 +1,37 @@
 package org.reachline.check.job;
 
+import com.google.common.collect.Table;
+import com.google.common.collect.Tables;
 import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.reachline.check.exchange.ClaimExchange;
+import org.reachline.check.exchange.TaskQuestion;
+import org.reachline.check.exchange.TaskRegion;
 import org.reachline.model.Claim;
 import org.reachline.model.Model;
 import org.reachline.model.Move;
 import org.reachline.model.StateFormula;
 import org.reachline.model.task.Verdict;
 import org.reachline.model.task.Witness;
+import org.reachline.platform.concurrent.Interruption;
 import org.reachline.states.markings.PartialFormulas;
 
 /**
  * Puts a model's claims to its parts, and joins their verdicts. Immutable.
  *
- * <p>A local claim is put to the part with its configuration. Any other speaks of the whole graph, which is then one part. The
+ * <p>A local claim is put to the part with its configuration. A property of the whole graph is put to each part as the questions of
+ * its {@link ClaimExchange}, unless there is but one part. Any other claim makes the whole graph one part. The
  * exception is a lone count of the states with some markings, as a query asks for. It adds up over the same parts that a check
  * has, and so their kept graphs answer it.
  */
@@ -33,6 +42,30 @@ final class PartClaims {
     private final List<Claim> claims;
     private final boolean addsUp;
 
+    /** By the index of their claims. */
+    private final Map<Integer, ClaimExchange> exchanges = new LinkedHashMap<>();
+
+    /** For each part with one entry, the questions that it answers with its counts, each with the first claim that asks it. */
+    private final Table<Integer, TaskQuestion, Integer> firstQuestions =
+            Tables.newCustomTable(new HashMap<>(), LinkedHashMap::new);
+
+    /** Returns the claims of a job, which leave its model in parts if they can. */
+    static PartClaims ofJob(Model model, List<Claim> claims) {
+        PartClaims all = new PartClaims(model, claims);
+        if (all.needWholeGraph()
+                && claims.stream().allMatch(claim -> claim.scope().isLocal() || ClaimExchange.canJudge(claim))) {
+            KeepGroups groups = new KeepGroups(model, false);
+            List<TaskRegion> possible = groups.possibleEntries(new BitSet()).values().stream()
+                    .map(groups::regionOf)
+                    .toList();
+            if (possible.size() > 1) {
+                all.exchangeAmong(possible);
+            }
+        }
+        return all;
+    }
+
+    /** Each part gets the claims as they are. */
     PartClaims(Model model, List<Claim> claims) {
         this.model = model;
         this.claims = claims;
@@ -43,27 +76,87 @@ final class PartClaims {
                         .possibleEntries(new BitSet()).values().stream().allMatch(entries -> entries.size() == 1);
     }
 
-    boolean needWholeGraph() {
-        return !addsUp
-                && claims.stream().anyMatch(claim -> !claim.scope().isLocal() && !claim.equals(Claim.Holds.ALWAYS));
+    private void exchangeAmong(List<TaskRegion> possible) {
+        for (int index = 0; index < claims.size(); index++) {
+            if (isAboutWholeGraph(claims.get(index))) {
+                Interruption.poll();
+                ClaimExchange exchange = new ClaimExchange(model, claims.get(index), possible);
+                exchanges.put(index, exchange);
+                for (TaskQuestion question : exchange.firstQuestions()) {
+                    if (question.setting().isPlain()) {
+                        firstQuestions
+                                .row(question.setting().region().entries().getFirst())
+                                .putIfAbsent(question, index);
+                    }
+                }
+            }
+        }
     }
 
-    /** Returns the indexes of those for a part with some configurations. A part in which nothing can count is not asked. */
+    Model model() {
+        return model;
+    }
+
+    Map<Integer, ClaimExchange> exchanges() {
+        return exchanges;
+    }
+
+    boolean needWholeGraph() {
+        return !addsUp && exchanges.isEmpty() && claims.stream().anyMatch(PartClaims::isAboutWholeGraph);
+    }
+
+    private static boolean isAboutWholeGraph(Claim claim) {
+        return !claim.scope().isLocal() && !claim.equals(Claim.Holds.ALWAYS);
+    }
+
+    /** Returns, for each claim {@link #of} a part, the index of the model's claim that it serves. */
     List<Integer> indexesFor(List<Integer> configurations) {
+        return Stream.concat(asTheyAre(configurations).stream(), firstQuestions(configurations).values().stream())
+                .toList();
+    }
+
+    /** Returns the claims for a part with some configurations, of which an entry comes first. */
+    List<Claim> of(List<Integer> configurations) {
+        return Stream.concat(
+                        asTheyAre(configurations).stream()
+                                .map(index -> claims.get(index).select(configurations)),
+                        firstQuestions(configurations).keySet().stream().map(TaskQuestion::claim))
+                .toList();
+    }
+
+    /** Returns what a part has answered for the exchanges. */
+    Map<TaskQuestion, Verdict> firstAnswers(PartAnswer answer) {
+        List<Integer> configurations = answer.part().configurations();
+        Map<TaskQuestion, Verdict> answers = new HashMap<>();
+        int asked = asTheyAre(configurations).size();
+        for (TaskQuestion question : firstQuestions(configurations).keySet()) {
+            answers.put(question, verdict(answer, asked++));
+        }
+        return answers;
+    }
+
+    /** A part that has run out of memory is asked again without its claims. */
+    private static Verdict verdict(PartAnswer answer, int asked) {
+        return answer.verdicts().isEmpty()
+                ? Verdict.UNDECIDED
+                : answer.verdicts().get(asked);
+    }
+
+    private Map<TaskQuestion, Integer> firstQuestions(List<Integer> configurations) {
+        return firstQuestions.row(configurations.getFirst());
+    }
+
+    /** Returns the indexes of the claims that a part gets unchanged. A part in which nothing can count is not asked. */
+    private List<Integer> asTheyAre(List<Integer> configurations) {
         return IntStream.range(0, claims.size())
                 .filter(index -> {
                     Claim claim = claims.get(index);
                     return !claim.equals(Claim.Holds.ALWAYS)
+                            && !exchanges.containsKey(index)
                             && configurations.stream().anyMatch(claim.scope()::judges)
                             && !(addsUp && countsNothing(claim.select(configurations)));
                 })
                 .boxed()
-                .toList();
-    }
-
-    List<Claim> of(List<Integer> configurations) {
-        return indexesFor(configurations).stream()
-                .map(index -> claims.get(index).select(configurations))
                 .toList();
     }
 
@@ -72,12 +165,13 @@ final class PartClaims {
     }
 
     /**
-     * Takes answers that cover the model's graph, and what gives the routes to some of their entries. A claim that no part has is
-     * about no state, and holds.
+     * Takes answers that cover the model's graph, the verdicts of the exchanges, and what gives the routes to some entries. A claim that no
+     * part has is about no state, and holds.
      */
-    List<Verdict> join(List<PartAnswer> answers, Function<List<Integer>, Routes> routesTo) {
-        List<Integer> entries = answers.stream()
-                .flatMap(answer -> answer.verdicts().stream())
+    List<Verdict> join(
+            List<PartAnswer> answers, Map<Integer, Verdict> exchanged, Function<List<Integer>, Routes> routesTo) {
+        List<Integer> entries = Stream.concat(
+                        answers.stream().flatMap(answer -> answer.verdicts().stream()), exchanged.values().stream())
                 .flatMap(verdict -> Stream.ofNullable(verdict.trace()))
                 .map(Verdict.Trace::entry)
                 .filter(entry -> entry != Witness.UNKNOWN_ENTRY && entry != model.initial())
@@ -93,15 +187,15 @@ final class PartClaims {
         }
         List<Verdict> verdicts = new ArrayList<>(Collections.nCopies(claims.size(), HOLDS));
         for (PartAnswer answer : answers) {
-            List<Integer> indexes = indexesFor(answer.part().configurations());
+            List<Integer> indexes = asTheyAre(answer.part().configurations());
             for (int asked = 0; asked < indexes.size(); asked++) {
-                // A part that has run out of memory is asked again without its claims.
-                Verdict verdict = answer.verdicts().isEmpty()
-                        ? Verdict.UNDECIDED
-                        : answer.verdicts().get(asked);
-                verdicts.set(indexes.get(asked), fromInitialState(verdict, lastExits));
+                verdicts.set(indexes.get(asked), fromInitialState(verdict(answer, asked), lastExits));
             }
         }
+        exchanges
+                .keySet()
+                .forEach(index -> verdicts.set(
+                        index, fromInitialState(exchanged.getOrDefault(index, Verdict.UNDECIDED), lastExits)));
         return verdicts;
     }
 

@@ -67,8 +67,8 @@ final class TaskPlan {
     /** The tasks that seek no standstills, since they could not be answered while they did. */
     private final Set<Set<Integer>> withoutStandstills = new HashSet<>();
 
-    /** The tasks that judge no local properties, since they ran out of memory while they did. */
-    private final Set<Set<Integer>> withoutLocalClaims = new HashSet<>();
+    /** The tasks that judge no claims, since they ran out of memory while they did. */
+    private final Set<Set<Integer>> withoutOwnClaims = new HashSet<>();
 
     private final Set<Set<Integer>> narrowed = new HashSet<>();
     private final BitSet neverTaken = new BitSet();
@@ -99,7 +99,7 @@ final class TaskPlan {
         this.traces = traces;
         this.properties = properties;
         model = properties.watchedModel();
-        this.claims = new PartClaims(model, claims);
+        this.claims = PartClaims.ofJob(model, claims);
         groups = new KeepGroups(model, this.claims.needWholeGraph());
         interpreter = new Interpreter(model);
         standstills = new StandstillSearch(model, interpreter);
@@ -116,7 +116,7 @@ final class TaskPlan {
                 properties.seeksStandstill() && !withoutStandstills.contains(entries) ? this::isDeadEnd : null,
                 properties::seeksTimeLock,
                 _ -> false,
-                withoutLocalClaims.contains(entries) ? new PartClaims(model, List.of()) : claims);
+                withoutOwnClaims.contains(entries) ? new PartClaims(model, List.of()) : claims);
     }
 
     /** Returns a part in which some paths have no rivals. Other deadlocks and standstills get a way out, unless a wanted one needs them. */
@@ -184,14 +184,14 @@ final class TaskPlan {
                 : Optional.empty();
     }
 
-    /** Asks for a part again, without its local claims. Returns false if it had none. */
-    boolean dropLocalClaims(ModelPart part) {
-        return !claims.needWholeGraph() && !propertiesOf(part).isEmpty() && withoutLocalClaims.add(part.entries());
+    /** Asks for a part again, without its claims. Returns false if it had none. */
+    boolean dropOwnClaims(ModelPart part) {
+        return !claims.needWholeGraph() && !propertiesOf(part).isEmpty() && withoutOwnClaims.add(part.entries());
     }
 
     /** Returns the indexes of the model's own properties that a part judges. */
     List<Integer> propertiesOf(ModelPart part) {
-        return isQuery || withoutLocalClaims.contains(part.entries())
+        return isQuery || withoutOwnClaims.contains(part.entries())
                 ? List.of()
                 : claims.indexesFor(part.configurations());
     }
@@ -218,6 +218,10 @@ final class TaskPlan {
     /** Whether the job only counts the states of a formula. */
     boolean isQuery() {
         return isQuery;
+    }
+
+    PartClaims claims() {
+        return claims;
     }
 
     KeepGroups groups() {
@@ -256,11 +260,14 @@ final class TaskPlan {
         return new Counterexamples(new Witnesses(model, interpreter), properties, routes).of(findings, room);
     }
 
-    /** Returns a verdict for each claim, given the {@link #cover}. Some may be undecided. */
-    List<Verdict> verdicts(List<PartAnswer> cover) {
+    /** Returns a verdict for each claim, given the {@link #cover} and those of the exchanges. Some may be undecided. */
+    List<Verdict> verdicts(List<PartAnswer> cover, Map<Integer, Verdict> exchanged) {
         return withClaims == null
-                ? claims.join(cover, confirmations::routesTo)
-                : withClaims.cover().map(withClaims::verdicts).orElseGet(withClaims.claims::undecided);
+                ? claims.join(cover, exchanged, confirmations::routesTo)
+                : withClaims
+                        .cover()
+                        .map(own -> withClaims.verdicts(own, exchanged))
+                        .orElseGet(withClaims.claims::undecided);
     }
 
     /** Notes that a part's answer is not stored, and so will take a while. */

@@ -27,11 +27,13 @@ import org.reachline.platform.store.NumberWriter;
  * equal answers, however poor the labelling was.
  */
 public final class CanonicalTask {
+    private final Task task;
     private final Model model;
     private final TaskOrder order;
     private final byte[] bytes;
 
     private CanonicalTask(Task task, TaskOrder order) {
+        this.task = task;
         model = task.model();
         this.order = order;
         bytes = TaskWriter.write(task, order);
@@ -47,7 +49,15 @@ public final class CanonicalTask {
      * claim's bytes are the same whichever others it has beside it.
      */
     public static CanonicalTask withClaimsApart(Task task) {
-        TaskOrder plain = TaskGraph.order(task.withClaims(List.of()));
+        return apart(task, TaskGraph.order(task.withClaims(List.of())));
+    }
+
+    /** Returns the same task with other claims, which have no say in its order. */
+    public CanonicalTask asking(List<Claim> claims) {
+        return apart(task.withClaims(claims), order);
+    }
+
+    private static CanonicalTask apart(Task task, TaskOrder plain) {
         List<byte[]> claims =
                 task.claims().stream().map(claim -> bytesOf(claim, plain)).toList();
         Permutation sorted = Permutation.of(IntStream.range(0, claims.size())

@@ -10,8 +10,8 @@ import org.reachline.model.Model;
  *
  * @param seeksStandstill whether the answer must tell of a {@link Goal.Kind#STANDSTILL}
  * @param seeksTimeLock the same for a {@link Goal.Kind#TIME_LOCK}
- * @param claims each needs a {@link Verdict}; unless all are local, the task has one entry. It then has no switch that
- *     leads outside, unless it only counts the states with some markings, or asks for time locks and cycles.
+ * @param claims each needs a {@link Verdict}; unless all are local, the task has one entry. A switch that leads outside
+ *     is no edge for a formula, and ends the wait of a {@code leads to} without fault.
  */
 public record Task(
         Model model, List<Integer> entries, boolean seeksStandstill, boolean seeksTimeLock, List<Claim> claims) {

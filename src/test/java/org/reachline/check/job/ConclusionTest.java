@@ -145,7 +145,7 @@ final class ConclusionTest {
     void theTimeLimitLeavesTheCountsAndTheRestUndecided() {
         ScriptedRunner runner = new ScriptedRunner(0, PlainExplorer::explore);
         Conclusion conclusion = concluded(LATE_CYCLE);
-        FollowUps followUps = new FollowUps(conclusion.questions(), runner, EXPLORING, Runnable::run);
+        FollowUps followUps = new FollowUps(conclusion::nextQuestions, runner, EXPLORING, Runnable::run);
 
         assertThat(followUps.advance()).isFalse();
         followUps.abandon("the time limit has passed");

@@ -65,7 +65,7 @@ final class OverdueConclusionTest {
 
         Conclusion conclusion = Interruption.call(() -> true, () -> {
             Conclusion late = new Conclusion(parsed, properties, agenda, answers);
-            new FollowUps(late.questions(), runner, CheckOptions.DEFAULT, Runnable::run).abandon("it is too late");
+            new FollowUps(late::nextQuestions, runner, CheckOptions.DEFAULT, Runnable::run).abandon("it is too late");
             return late;
         });
         return conclusion.result(JobLabel.of("model", "job", Duration.ZERO), Work.NONE);

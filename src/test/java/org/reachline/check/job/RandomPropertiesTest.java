@@ -73,36 +73,39 @@ final class RandomPropertiesTest {
                         .result()
                         .join();
 
-                assertThat(result).as("seed %d", seed).isInstanceOf(Result.Complete.class);
-                List<PropertyResult> own = ((Result.Complete) result)
-                        .properties().stream()
-                                .filter(one -> Allowance.named(one.name())
-                                        .filter(name -> name != Allowance.FAIR_PATH_EXISTS)
-                                        .isEmpty())
-                                .toList();
-                assertThat(own)
-                        .as("seed %d", seed)
-                        .extracting(
-                                PropertyResult::title,
-                                PropertyResult::holds,
-                                PropertyResult::value,
-                                PropertyResult::least)
-                        .isEqualTo(expected(parsed, ((Result.Complete) result).entered()));
-                Playback playback = new Playback(parsed.model());
-                for (PropertyResult failed :
-                        own.stream().filter(property -> !property.holds()).toList()) {
-                    Playback.End end = playback.play(failed.counterexample(), _ -> {});
-                    assertThat(PropertyReplay.of(parsed, failed.counterexample(), end))
-                            .as("seed %d: %s", seed, failed)
-                            .isEqualTo(new PropertyReplay(null, true));
-                    found.add(failed.counterexample());
-                }
+                found.addAll(assertRight(parsed, result, seed));
             }
         }
         return found;
     }
 
-    private static ParsedModel withProperties(Task task) {
+    /** Returns the counterexamples. */
+    static List<Counterexample> assertRight(ParsedModel parsed, Result result, Object seed) {
+        List<Counterexample> found = new ArrayList<>();
+        assertThat(result).as("seed %s", seed).isInstanceOf(Result.Complete.class);
+        List<PropertyResult> own = ((Result.Complete) result)
+                .properties().stream()
+                        .filter(one -> Allowance.named(one.name())
+                                .filter(name -> name != Allowance.FAIR_PATH_EXISTS)
+                                .isEmpty())
+                        .toList();
+        assertThat(own)
+                .as("seed %s", seed)
+                .extracting(PropertyResult::title, PropertyResult::holds, PropertyResult::value, PropertyResult::least)
+                .isEqualTo(expected(parsed, ((Result.Complete) result).entered()));
+        Playback playback = new Playback(parsed.model());
+        for (PropertyResult failed :
+                own.stream().filter(property -> !property.holds()).toList()) {
+            Playback.End end = playback.play(failed.counterexample(), _ -> {});
+            assertThat(PropertyReplay.of(parsed, failed.counterexample(), end))
+                    .as("seed %s: %s", seed, failed)
+                    .isEqualTo(new PropertyReplay(null, true));
+            found.add(failed.counterexample());
+        }
+        return found;
+    }
+
+    static ParsedModel withProperties(Task task) {
         List<Property> properties = new ArrayList<>();
         for (Claim claim : task.claims()) {
             int judged = claim.scope().presence().indexOf(ClaimScope.Presence.JUDGED);

@@ -1,0 +1,63 @@
+package org.reachline.check.exchange;
+
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.reachline.model.Claim;
+import org.reachline.model.Model;
+import org.reachline.model.task.Verdict;
+
+/**
+ * Judges one claim about a model's whole graph from the answers of its tasks, and says what they must still be asked. It runs nothing
+ * itself. Not thread-safe.
+ */
+public final class ClaimExchange {
+    private final Model model;
+    private final Claim claim;
+    private final EntryTruths beforehand;
+    private final List<TaskQuestion> firstQuestions;
+
+    /**
+     * How far the answers so far go.
+     *
+     * @param verdict may be undecided, or lack its trace. That begins at some entry.
+     * @param open what to ask next. If it is empty, the verdict is final.
+     */
+    public record Standing(Verdict verdict, Set<TaskQuestion> open) {}
+
+    /** Takes a claim that it {@link #canJudge}, and the regions that may be entered. */
+    public ClaimExchange(Model model, Claim claim, List<TaskRegion> possible) {
+        this.model = model;
+        this.claim = claim;
+        beforehand = new EntryTruths(new Inquiry(model, possible, Map.of()), claim.scope(), null);
+        var _ = judge(beforehand);
+        firstQuestions = List.copyOf(beforehand.inquiry.open());
+    }
+
+    public static boolean canJudge(Claim claim) {
+        return !claim.scope().isLocal() && (claim instanceof Claim.Holds || claim instanceof Claim.LeadsTo);
+    }
+
+    /** Returns what will be asked if all goes well. A task answers these while it has its graph in memory. */
+    public List<TaskQuestion> firstQuestions() {
+        return firstQuestions;
+    }
+
+    /** Takes the regions that are entered, nearest first, and the answers so far. */
+    public Standing judge(List<TaskRegion> entered, Map<TaskQuestion, Verdict> known) {
+        Inquiry inquiry = new Inquiry(model, entered, known);
+        Verdict verdict = judge(new EntryTruths(inquiry, claim.scope(), beforehand));
+        if (!inquiry.needsWholeGraph()) {
+            return new Standing(verdict, inquiry.open());
+        }
+        TaskQuestion whole = new TaskQuestion(QuestionSetting.of(TaskRegion.of(model)), claim);
+        return new Standing(
+                known.getOrDefault(whole, Verdict.UNDECIDED), known.containsKey(whole) ? Set.of() : Set.of(whole));
+    }
+
+    private Verdict judge(EntryTruths truths) {
+        return claim instanceof Claim.LeadsTo leads
+                ? new ResponseExchange(leads, truths).judge()
+                : new FormulaExchange(truths).judge((Claim.Holds) claim);
+    }
+}

@@ -1,0 +1,105 @@
+package org.reachline.check.job;
+
+import static java.util.Objects.requireNonNullElse;
+
+import com.google.common.collect.LinkedHashMultimap;
+import com.google.common.collect.SetMultimap;
+import com.google.common.collect.Streams;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+import org.reachline.check.exchange.ClaimExchange;
+import org.reachline.check.exchange.QuestionSetting;
+import org.reachline.check.exchange.TaskQuestion;
+import org.reachline.check.exchange.TaskRegion;
+import org.reachline.model.Claim;
+import org.reachline.model.Model;
+import org.reachline.model.task.Verdict;
+
+/**
+ * Takes the claims about a counted model's whole graph to their verdicts, by rounds of further questions to its tasks. Mostly the
+ * tasks have answered all that is needed with their counts. Not thread-safe.
+ */
+final class ExchangedClaims {
+    private final Model model;
+
+    /** By the index of their claims. */
+    private final Map<Integer, ClaimExchange> open;
+
+    private final Map<Integer, Verdict> verdicts = new HashMap<>();
+
+    /** Nearest first. */
+    private final Map<TaskRegion, ModelPart> parts = new LinkedHashMap<>();
+
+    private final Map<TaskQuestion, Verdict> known = new HashMap<>();
+    private @Nullable String whyUnanswered;
+
+    /** The answers cover the model's graph. */
+    ExchangedClaims(TaskPlan agenda, List<PartAnswer> cover) {
+        PartClaims claims = agenda.claims();
+        model = claims.model();
+        open = new TreeMap<>(claims.exchanges());
+        if (open.isEmpty()) {
+            return;
+        }
+        List<Integer> entries = cover.stream()
+                .flatMap(answer -> answer.part().entries().stream())
+                .toList();
+        List<Integer> nearestFirst =
+                List.copyOf(agenda.routesTo(entries).lastExits().keySet());
+        // The initial entry is not among those, and so has the index -1.
+        cover.stream()
+                .sorted(Comparator.comparingInt(answer -> answer.part().entries().stream()
+                        .mapToInt(nearestFirst::indexOf)
+                        .min()
+                        .orElseThrow()))
+                .forEach(answer -> {
+                    parts.put(agenda.groups().regionOf(answer.part().entries()), answer.part());
+                    known.putAll(claims.firstAnswers(answer));
+                });
+    }
+
+    /** Returns the next round, once each question of the last has been answered or given up. There is none when all is done. */
+    List<FollowUps.Question> nextRound() {
+        SetMultimap<QuestionSetting, TaskQuestion> asked = LinkedHashMultimap.create();
+        List<TaskRegion> regions = List.copyOf(parts.keySet());
+        open.entrySet().removeIf(claim -> {
+            ClaimExchange.Standing standing = claim.getValue().judge(regions, known);
+            verdicts.put(claim.getKey(), standing.verdict());
+            standing.open().forEach(question -> asked.put(question.setting(), question));
+            return standing.open().isEmpty();
+        });
+        return asked.keySet().stream()
+                .map(setting -> put(setting, List.copyOf(asked.get(setting))))
+                .toList();
+    }
+
+    /** Returns the verdicts so far, by the index of their claims. A trace begins at some entry. */
+    Map<Integer, Verdict> verdicts() {
+        return verdicts;
+    }
+
+    Optional<String> whyUnanswered() {
+        return Optional.ofNullable(whyUnanswered);
+    }
+
+    private FollowUps.Question put(QuestionSetting setting, List<TaskQuestion> questions) {
+        List<Claim> claims = questions.stream().map(TaskQuestion::claim).toList();
+        ModelPart counted = setting.isPlain() ? parts.get(setting.region()) : null;
+        return new FollowUps.Question(
+                () -> counted == null ? ModelPart.of(setting.task(model, claims)) : counted.asking(claims),
+                answer -> Streams.forEachPair(
+                        questions.stream(),
+                        answer.verdicts().stream(),
+                        (question, verdict) -> known.put(question, counted == null ? setting.lift(verdict) : verdict)),
+                cause -> {
+                    whyUnanswered = requireNonNullElse(whyUnanswered, cause);
+                    questions.forEach(question -> known.putIfAbsent(question, Verdict.UNDECIDED));
+                });
+    }
+}

@@ -67,7 +67,8 @@ record FormulaPaths(EntryTruths truths) {
     private Verdict.Trace follow(TaskRegion first, List<Integer> firstEntries, Stream<Way> firstWays) {
         JoinedTrace trace = new JoinedTrace();
         Optional<Way> taken = take(first, firstEntries, firstWays, trace);
-        while (taken.isPresent() && taken.orElseThrow().beyond() instanceof Aim aim) {
+        while (taken.map(Way::beyond).isPresent()) {
+            Aim aim = taken.map(Way::beyond).orElseThrow();
             int exit = taken.orElseThrow().exit();
             int entry = targetOf(exit);
             trace.leaveBy(exit);

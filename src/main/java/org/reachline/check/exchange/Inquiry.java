@@ -1,6 +1,5 @@
 package org.reachline.check.exchange;
 
-import com.google.common.collect.Iterables;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -53,7 +52,10 @@ final class Inquiry {
     }
 
     TaskRegion regionOf(int entry) {
-        return Iterables.find(regions, region -> region.entries().contains(entry));
+        return regions.stream()
+                .filter(region -> region.entries().contains(entry))
+                .findFirst()
+                .orElseThrow();
     }
 
     Optional<Verdict> ask(TaskQuestion question) {

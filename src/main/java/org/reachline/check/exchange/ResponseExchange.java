@@ -169,7 +169,7 @@ final class ResponseExchange {
 
     private Verdict join(List<Verdict> verdicts) {
         Comparator<Verdict> byTime =
-                Comparator.comparing(verdict -> verdict.value().abs());
+                Comparator.comparing(verdict -> requireNonNull(verdict.value()).abs());
         BigInteger longest = verdicts.stream().anyMatch(verdict -> verdict.value() == null)
                 ? null
                 : verdicts.stream().max(byTime).map(Verdict::value).orElse(BigInteger.ZERO);

@@ -40,18 +40,6 @@ final class ExchangedClaimsTest {
     private static final int SEEDS = Integer.getInteger("reachline.seeds", 12);
     private static final int REVISIONS = 4;
 
-    private static final String RING = """
-            initial A
-            module Station(n) { place idle = 1, busy
-              transition start : idle[1, 2] -> busy  transition finish : busy[n, inf] -> idle }
-            configuration A { instance a : Station(2) }
-            configuration B { instance b : Station(%s) }
-            configuration C { instance c : Station(4) }
-            switch ab : A -> B when a.idle  switch bc : B -> C when b.idle  switch ca : C -> A when c.idle
-            property a_works : live a  property b_works : live b  property c_works : live c
-            property b_responds : b.busy leads to b.idle within 9
-            property hands_over : AG EF in A
-            """;
 
     @ParameterizedTest
     @EnumSource
@@ -124,7 +112,18 @@ final class ExchangedClaimsTest {
     }
 
     private static ParsedModel ring(int time) {
-        return ModelReader.parse(Models.sources(RING.formatted(time)));
+        return ModelReader.parse(Models.sources("""
+            initial A
+            module Station(n) { place idle = 1, busy
+              transition start : idle[1, 2] -> busy  transition finish : busy[n, inf] -> idle }
+            configuration A { instance a : Station(2) }
+            configuration B { instance b : Station(%s) }
+            configuration C { instance c : Station(4) }
+            switch ab : A -> B when a.idle  switch bc : B -> C when b.idle  switch ca : C -> A when c.idle
+            property a_works : live a  property b_works : live b  property c_works : live c
+            property b_responds : b.busy leads to b.idle within 9
+            property hands_over : AG EF in A
+            """.formatted(time)));
     }
 
     private static Task task(long seed, int revision) {

@@ -40,7 +40,6 @@ final class ExchangedClaimsTest {
     private static final int SEEDS = Integer.getInteger("reachline.seeds", 12);
     private static final int REVISIONS = 4;
 
-
     @ParameterizedTest
     @EnumSource
     void chainsOfEditsWithOneStoreHaveTheVerdictsOfTheListedGraph(CheckOptions.Method method, @TempDir Path data) {

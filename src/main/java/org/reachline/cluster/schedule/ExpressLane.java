@@ -5,6 +5,7 @@ import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Predicate;
 
 /**
@@ -21,6 +22,8 @@ final class ExpressLane {
 
     /** Ends the trial of a task that gets too little of its core to show what it is. */
     private static final long LONGEST_TRIAL_MILLIS = 8_000;
+
+    private static final long SHORTEST_TRIAL_MILLIS = 1_000;
 
     /** A job lets the guests of newer jobs have this part of the cores, and then waits. */
     private static final int CORES_PER_GUEST = 4;
@@ -43,18 +46,15 @@ final class ExpressLane {
                 .sorted(Comparator.comparingLong(ScheduledJob::sequence).reversed())
                 .toList();
         int cores = WorkerHost.coresOf(usable);
-        int room = cores + 1 - guests().size();
+
         int ahead = 0;
         for (ScheduledJob job : jobs) {
             if (job.awaited.stream().anyMatch(run -> run.confirmed && isLong(run))) {
                 job.owner.closeExpressLane();
             } else if (job.awaited.stream().anyMatch(run -> run.attempt != null && run.attempt.guest)) {
                 ahead++;
-            } else if (room > 0
-                    && ahead < Math.ceilDiv(cores, CORES_PER_GUEST)
-                    && startOne(job, mayStart, usable, nowMillis)) {
+            } else if (ahead < Math.ceilDiv(cores, CORES_PER_GUEST) && startOne(job, mayStart, usable, nowMillis)) {
                 ahead++;
-                room--;
             }
         }
     }
@@ -64,8 +64,7 @@ final class ExpressLane {
         for (Attempt guest : guests()) {
             if (guest.progress.cpuMillis() > TRIAL_WORK_MILLIS
                     || nowMillis - guest.startedMillis > LONGEST_TRIAL_MILLIS) {
-                guest.run.failedTrial = true;
-                attempts.stop(guest, "stopped after its trial");
+                endTrial(guest);
             }
         }
     }
@@ -74,13 +73,32 @@ final class ExpressLane {
         for (Run run : job.awaited) {
             if (run.confirmed && run.attempt == null && fitsOneCore(run, nowMillis) && mayStart.test(run)) {
                 List<WorkerHost> allowed = run.allowedAmong(usable, fleet, nowMillis);
-                if (!allowed.isEmpty()) {
+                if (!allowed.isEmpty() && makeRoomFor(job, WorkerHost.coresOf(usable), nowMillis)) {
                     attempts.startAsGuest(run, quietest(allowed), usable);
                     return true;
                 }
             }
         }
         return false;
+    }
+
+    /** The lane holds a guest for each core and one more. When it is full, that of the oldest job gives way to a newer job. */
+    private boolean makeRoomFor(ScheduledJob job, int cores, long nowMillis) {
+        List<Attempt> guests = guests();
+        if (guests.size() <= cores) {
+            return true;
+        }
+        Optional<Attempt> oldest = guests.stream()
+                .filter(guest -> guest.payer.sequence() < job.sequence()
+                        && nowMillis - guest.startedMillis >= SHORTEST_TRIAL_MILLIS)
+                .min(Comparator.comparingLong(guest -> guest.payer.sequence()));
+        oldest.ifPresent(this::endTrial);
+        return oldest.isPresent();
+    }
+
+    private void endTrial(Attempt guest) {
+        guest.run.failedTrial = true;
+        attempts.stop(guest, "stopped after its trial");
     }
 
     private static WorkerHost quietest(List<WorkerHost> hosts) {

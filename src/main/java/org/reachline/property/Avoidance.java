@@ -5,7 +5,10 @@ import java.util.stream.IntStream;
 import org.reachline.model.Model;
 import org.reachline.model.StateFormula;
 
-/** Finds the states from which the response of a {@code leads to} need not come, and shows how. Its sets are made when first needed. */
+/**
+ * Finds the states from which the response of a {@code leads to} need not come, and shows how. It looks only
+ * at a cone around the waits of one trigger. Its sets are made when first needed.
+ */
 final class Avoidance {
     private static final int UNKNOWN = -1;
 
@@ -18,15 +21,18 @@ final class Avoidance {
     private final MoveFilter moves;
     private final boolean hasSwitches;
 
-    /** The states in which the response is still to come. */
+    /** No wait leaves it. */
+    final int cone;
+
+    /** Its states in which the response is still to come, and the others. */
     final int waiting;
 
-    /** Those from which a path waits for ever or until it is at rest, be it unfair or only switching in no time. */
-    final int onSomePath;
+    final int answered;
 
+    private int onSomePath = UNKNOWN;
     private int onCountingPath = UNKNOWN;
 
-    Avoidance(FormulaSets formulas, ReachableSets sets, StateFormula response, WaitMoves wait) {
+    Avoidance(FormulaSets formulas, ReachableSets sets, Trigger trigger, StateFormula response, WaitMoves wait) {
         this.formulas = formulas;
         this.sets = sets;
         this.response = response;
@@ -35,19 +41,30 @@ final class Avoidance {
         algebra = formulas.algebra;
         moves = wait.moves();
         hasSwitches = IntStream.range(0, model.switches().size()).anyMatch(moves::takesSwitch);
-        boolean awaitsStep = response instanceof StateFormula.Fires;
-        int answered = awaitsStep ? formulas.complement(formulas.states) : formulas.satisfying(response);
-        waiting = awaitsStep ? formulas.states : formulas.complement(answered);
-        onSomePath = formulas.complement(algebra.everyPath(formulas.complement(algebra.atRest()), answered, moves));
+        int unanswered = response instanceof StateFormula.Fires
+                ? formulas.states
+                : formulas.complement(formulas.satisfying(response));
+        cone = trigger.cone(unanswered);
+        waiting = algebra.intersection(cone, unanswered);
+        answered = algebra.difference(cone, waiting);
+    }
+
+    /** Returns the states from which a path waits for ever or until it is at rest, be it unfair or only switching in no time. */
+    int onSomePath() {
+        if (onSomePath == UNKNOWN) {
+            onSomePath = algebra.difference(
+                    cone, algebra.everyPath(algebra.difference(cone, algebra.atRest()), answered, moves));
+        }
+        return onSomePath;
     }
 
     /** Returns those states from which a path that counts waits for ever, or until it is at rest. */
     int onCountingPath() {
         if (onCountingPath == UNKNOWN) {
             if (formulas.scope.hasFairness()) {
-                onCountingPath = fairCycles().lasting(onSomePath, ends());
+                onCountingPath = fairCycles().lasting(onSomePath(), ends());
             } else {
-                onCountingPath = hasSwitches ? withoutIdleSwitching() : onSomePath;
+                onCountingPath = hasSwitches ? withoutIdleSwitching() : onSomePath();
             }
         }
         return onCountingPath;
@@ -74,7 +91,12 @@ final class Avoidance {
     }
 
     private Cycles fairCycles() {
-        return formulas.fairCycles(moves, hasSwitches ? MoveFilter.Delay.BEFORE_SWITCHES : MoveFilter.Delay.ANY);
+        return new Cycles(
+                algebra,
+                cone,
+                moves,
+                hasSwitches ? MoveFilter.Delay.BEFORE_SWITCHES : MoveFilter.Delay.ANY,
+                formulas.scope);
     }
 
     private int ends() {
@@ -98,7 +120,7 @@ final class Avoidance {
             int stepping = algebra.predecessors(formulas.states, MoveFilter.stepsOf(model));
             wayOut = algebra.union(wayOut, algebra.union(stepping, algebra.atRest()));
         }
-        return formulas.complement(algebra.somePath(formulas.states, wayOut, moves));
+        return algebra.difference(waiting, algebra.somePath(waiting, algebra.intersection(cone, wayOut), moves));
     }
 
     /**
@@ -110,14 +132,14 @@ final class Avoidance {
      */
     private int withoutIdleSwitching() {
         int ends = ends();
-        OptionalInt row = sets instanceof ProgressSets ? IdleSwitches.longestRow(model) : OptionalInt.empty();
+        OptionalInt row = sets instanceof ExploredSets ? IdleSwitches.longestRow(model) : OptionalInt.empty();
         SetAlgebra holder = algebra.scratch();
         try {
-            for (int left = onSomePath, round = 0; ; round++) {
+            for (int left = onSomePath(), round = 0; ; round++) {
                 int known = left;
                 if (row.isPresent() && round > row.orElseThrow()) {
                     return algebra.define(set ->
-                            ((ProgressSets) sets).computeProgressing(set, known, ends, moves, row.orElseThrow()));
+                            ((ExploredSets) sets).computeProgressing(set, known, ends, moves, row.orElseThrow()));
                 }
                 SetAlgebra previous = holder;
                 holder = algebra.scratch();

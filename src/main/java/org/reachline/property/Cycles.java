@@ -28,7 +28,7 @@ final class Cycles {
     private record Demand(int states, MoveFilter moves) {}
 
     /**
-     * @param states a set that the moves do not leave
+     * @param states holds all states that the moves lead to from the sets that it is given
      * @param delay each cycle needs a move that has it
      */
     Cycles(SetAlgebra algebra, int states, MoveFilter moves, MoveFilter.Delay delay, ClaimScope scope) {

@@ -61,8 +61,8 @@ final class FormulaSets {
                 int common = states;
                 for (StateFormula operand : and.operands()) {
                     common = operand instanceof StateFormula.Not(StateFormula excluded)
-                            ? algebra.difference(common, satisfying(excluded))
-                            : algebra.intersection(common, satisfying(operand));
+                            ? algebra.difference(common, satisfyingAmong(common, excluded))
+                            : algebra.intersection(common, satisfyingAmong(common, operand));
                 }
                 yield common;
             }
@@ -71,6 +71,19 @@ final class FormulaSets {
                 algebra.somePath(satisfying(until.through()), satisfying(until.goal()), moves);
             case StateFormula.AllUntil until -> allUntil(until);
         };
+    }
+
+    /** Returns a set that has the same of some states as the formula's. A search with a guard needs only the cone of those. */
+    private int satisfyingAmong(int asked, StateFormula formula) {
+        if (asked == states
+                || !(formula instanceof StateFormula.ExistsUntil until)
+                || until.through().equals(StateFormula.truth())) {
+            return satisfying(formula);
+        }
+        int goal = satisfying(until.goal());
+        int through = satisfying(until.through());
+        int cone = algebra.cone(asked, null, algebra.difference(through, goal), moves);
+        return algebra.somePath(algebra.intersection(cone, through), algebra.intersection(cone, goal), moves);
     }
 
     /** Fairness only leaves paths out, so it is looked at only where some path fails. */

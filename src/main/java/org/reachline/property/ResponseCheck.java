@@ -44,14 +44,18 @@ final class ResponseCheck implements AutoCloseable {
         algebra = formulas.algebra;
         WaitMoves wait = WaitMoves.of(formulas.model, shared);
         moves = wait.moves();
-        avoidance = new Avoidance(formulas, sets, shared.response(), wait);
         try (Trigger anywhere = new Trigger(formulas, shared)) {
-            anyMayAvoid = anywhere.beginsIn(avoidance.onSomePath);
-            anyWaits = anyMayAvoid || anywhere.beginsIn(avoidance.waiting);
+            avoidance = new Avoidance(formulas, sets, anywhere, shared.response(), wait);
+            anyWaits = anywhere.beginsIn(avoidance.waiting);
+            if (anyWaits && sets instanceof ExploredSets explored) {
+                latest = BoundedWaits.find(explored, formulas, avoidance, wait);
+            }
+            boolean allEnd = !anyWaits || latest != null;
+            anyMayAvoid = !allEnd && anywhere.beginsIn(avoidance.onSomePath());
             if (!anyMayAvoid) {
-                unbounded = avoidance.onSomePath;
+                unbounded = allEnd ? algebra.complement(ReachableSets.ALL) : avoidance.onSomePath();
             } else if (formulas.scope.hasFairness()) {
-                unbounded = delayingCycles().lasting(avoidance.onSomePath, algebra.atRest());
+                unbounded = delayingCycles().lasting(avoidance.onSomePath(), algebra.atRest());
             } else {
                 unbounded = avoidance.onCountingPath();
             }
@@ -100,7 +104,7 @@ final class ResponseCheck implements AutoCloseable {
 
     private Cycles delayingCycles() {
         return new Cycles(
-                algebra, formulas.states, moves, MoveFilter.Delay.BEFORE_ALL, formulas.scope.withoutFairness());
+                algebra, avoidance.cone, moves, MoveFilter.Delay.BEFORE_ALL, formulas.scope.withoutFairness());
     }
 
     private void showNoBound(Trigger trigger, TraceBuilder trace) {
@@ -137,7 +141,8 @@ final class ResponseCheck implements AutoCloseable {
         if (trigger.isAnsweredAtOnce()) {
             return 0;
         }
-        if (!trigger.beginsIn(algebra.somePath(formulas.states, formulas.satisfying(shared.response()), moves))) {
+        int answering = algebra.intersection(avoidance.cone, formulas.satisfying(shared.response()));
+        if (!trigger.beginsIn(algebra.somePath(avoidance.waiting, answering, moves))) {
             return TOO_LONG;
         }
         long time = 1

@@ -81,6 +81,13 @@ final class SetAlgebra implements AutoCloseable {
         return of(new SetOperation.EveryPath(through, goal, moves));
     }
 
+    /** See {@link ExploredSets#computeCone}. Other sets give all states. */
+    int cone(int from, @Nullable MoveFilter first, int through, MoveFilter moves) {
+        return sets instanceof ExploredSets explored
+                ? define(set -> explored.computeCone(set, from, first, through, moves))
+                : ReachableSets.ALL;
+    }
+
     int of(SetOperation operation) {
         return made.computeIfAbsent(operation, _ -> define(set -> sets.compute(set, operation)));
     }

@@ -37,6 +37,12 @@ final class Trigger implements AutoCloseable {
         return wait.beginning() == null ? among : maker.predecessors(among, wait.beginning());
     }
 
+    /** Returns a set of the formulas' algebra with all states that its waits pass, and those in which they are answered. */
+    int cone(int waiting) {
+        return formulas.algebra.intersection(
+                formulas.states, formulas.algebra.cone(states, wait.beginning(), waiting, wait.moves()));
+    }
+
     /** Begins a trace with a path on which a wait {@link #beginsIn} a set. */
     void show(int set, TraceBuilder trace) {
         trace.reach(sources(set));

@@ -5,20 +5,22 @@ import org.reachline.model.language.ModelReader;
 import org.reachline.model.language.ParsedModel;
 import org.reachline.model.task.Task;
 
-/** Seeded lines whose response takes many steps, and which can change modes in no time meanwhile. */
+/** Seeded lines whose response takes many steps, and which can change modes in no time meanwhile. Some may fumble for ever at first. */
 public final class LongResponses {
     private static final List<String> WINDOWS = List.of("", "[1, inf]", "[1, inf]", "[0, 1]", "[1, 2]");
     private static final List<String> GUARDS =
             List.of("", "", "", "when o.todo < 3", "when o.todo > 9", "when not t.ready");
 
-    private LongResponses() {}
+    private static final String FUMBLE = "anytime transition fumble : 16 * todo -> 16 * todo";
+
+private LongResponses() {}
 
     public static Task task(long seed) {
         Dice dice = new Dice(seed);
         String keep = dice.of(List.of("all", "all", "o"));
         String text = """
                 module Order { place todo = 16, done  transition make : todo%s -> done
-                  transition next : 16 * done[1, inf] -> 16 * todo }
+                  transition next : 16 * done[1, inf] -> 16 * todo %s }
                 module Tool(time) { place ready = 1, used  transition use : ready[time, inf] -> used }
                 configuration A { instance o : Order  instance t : Tool(1) }
                 configuration B { instance o : Order  instance t : Tool(1) }
@@ -30,7 +32,7 @@ public final class LongResponses {
                 switch ca : C -> A %s keep o, t
                 property p : o.todo > %d leads to not o.todo
                 """.formatted(
-                        dice.of(WINDOWS), dice.of(GUARDS), keep, dice.of(GUARDS), dice.of(GUARDS), dice.between(0, 15));
+                        dice.of(WINDOWS), seed % 2 == 0 ? "" : FUMBLE, dice.of(GUARDS), keep, dice.of(GUARDS), dice.of(GUARDS), dice.between(0, 15));
         ParsedModel parsed = ModelReader.parse(Models.sources(text));
         return new Task(
                 parsed.model(),

@@ -14,10 +14,10 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.Queue;
-import java.util.function.IntConsumer;
 import java.util.function.IntToLongFunction;
 import java.util.function.IntUnaryOperator;
 import java.util.function.LongBinaryOperator;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.reachline.explore.shard.BackwardShards;
@@ -26,7 +26,6 @@ import org.reachline.explore.shard.ShardMap;
 import org.reachline.explore.shard.Shards;
 import org.reachline.explore.shard.WorkLimits;
 import org.reachline.explore.tables.MarkingStore;
-import org.reachline.explore.tables.StoreCursor;
 import org.reachline.model.State;
 import org.reachline.model.canonical.FormulaBytes;
 import org.reachline.platform.memory.MemoryAccount;
@@ -46,8 +45,8 @@ public final class BackwardClockSets implements BackwardShards {
     /** Work is counted in words of new nodes. A marking and a move cost about this much besides. */
     private static final int WORK_PER_STEP = 8;
 
-    /** Most markings of a sweep need no new nodes, and so no collection. Up to this many of those are taken at once. */
-    private static final int MARKINGS_PER_STEP = 16;
+    /** A step of a sweep costs about as much as so many markings or moves of a pass. */
+    private static final int SWEEP_STEP = 8;
 
     private static final int MOST_STATES_OF_AN_ANSWER = 1_000;
 
@@ -59,9 +58,9 @@ public final class BackwardClockSets implements BackwardShards {
     private final MemoryAccount memory;
     private final WorkLimits portions;
     private final LocalOperations local;
-    private final Int2ObjectMap<int[]> sets = new Int2ObjectOpenHashMap<>();
+    private final Int2ObjectMap<IntColumn> sets = new Int2ObjectOpenHashMap<>();
     private final IntSet timedSets = new IntOpenHashSet();
-    private final Queue<Sweep> sweeps = new ArrayDeque<>();
+    private final Sweeps sweeps;
     private final List<SetOrder.Answer> answers = new ArrayList<>();
     private final ClockSets.Roots roots = this::update;
     private final MarkingLinker linker;
@@ -76,10 +75,6 @@ public final class BackwardClockSets implements BackwardShards {
     private boolean passing;
 
     private boolean inRounds;
-    private int swept;
-
-    /** {@code step} takes the next marking that is to be swept, and returns the one after those that it has dealt with. */
-    private record Sweep(IntUnaryOperator step, Runnable end) {}
 
     private BackwardClockSets(
             Shards counted, BackwardPass.Ground ground, short[] owners, int self, WorkLimits portions) {
@@ -90,6 +85,7 @@ public final class BackwardClockSets implements BackwardShards {
         markings = ground.markings();
         memory = ground.memory();
         diagrams = graph.sets().diagrams();
+        sweeps = new Sweeps(markings, diagrams);
         local = new LocalOperations(ground, this::setOf);
         mail = new BackwardMail(ground, self, portions.batchBytes());
         linker = new MarkingLinker(ground, owners, mail);
@@ -105,13 +101,19 @@ public final class BackwardClockSets implements BackwardShards {
             int self,
             WorkLimits portions) {
         MarkingGraph markings = new MarkingGraph(graph.codec(), memory);
-        for (StoreCursor cursor = new StoreCursor(store); cursor.advance(); ) {
-            markings.addOwn(cursor.markings, cursor.at, cursor.visited);
-        }
+        markings.addOwn(store);
+        short[] owners = map.owners();
+        boolean ownsAll = IntStream.range(0, owners.length).allMatch(shard -> owners[shard] == self);
         MovePreimages preimages = graph.newPreimages();
         BackwardPass.Ground ground = new BackwardPass.Ground(
-                graph, markings, preimages, new MoveLabels(graph, preimages, memory), graph.newMoves(), memory);
-        return new BackwardClockSets(counted, ground, map.owners(), self, portions);
+                graph,
+                markings,
+                preimages,
+                new MoveLabels(graph, preimages, memory),
+                graph.newMoves(),
+                ownsAll,
+                memory);
+        return new BackwardClockSets(counted, ground, owners, self, portions);
     }
 
     @Override
@@ -128,15 +130,21 @@ public final class BackwardClockSets implements BackwardShards {
 
     private void plan(SetOrder order) {
         switch (order) {
-            case SetOrder.Link _ -> sweeps.add(new Sweep(linker::link, () -> {}));
+            case SetOrder.Link _ -> sweeps.inSteps(linker::link);
             case SetOrder.Compute(int set, SetOperation operation) -> compute(set, operation);
             case SetOrder.Select(int set, byte[] formulas) ->
                 compute(set, new SetOperation.Marking(FormulaBytes.read(formulas)));
-            case SetOrder.Release(int set) -> then(() -> memory.free(sets.remove(set)));
-            case SetOrder.Stays(int set, int within, MoveFilter moves, boolean longest) -> {
+            case SetOrder.Release(int set) -> sweeps.then(() -> sets.remove(set).free());
+            case SetOrder.Stays(int set, int within, int ends, MoveFilter moves, SetOrder.Stays.Kind kind) -> {
                 timedSets.add(set);
-                begin(set, new StayPass(ground, setOf(within), moves, longest));
+                begin(set, new StayPass(ground, setOf(within), setOf(ends), moves, kind));
             }
+            case SetOrder.Cone cone ->
+                begin(
+                        cone.set(),
+                        new ConePass(ground, setOf(cone.from()), cone.first(), setOf(cone.through()), cone.moves()));
+            case SetOrder.Stepping(int set, int within, MoveFilter moves) ->
+                begin(set, new StepRowPass(ground, setOf(within), moves));
             case SetOrder.Progressing(int set, int within, int ends, MoveFilter moves, int row) ->
                 begin(set, new ProgressPass(ground, setOf(within), setOf(ends), moves, row));
             case SetOrder.Lasting(int set, int stays, long time) -> {
@@ -145,10 +153,20 @@ public final class BackwardClockSets implements BackwardShards {
             }
             case SetOrder.Seek(State start, int through, int goal, MoveFilter moves) ->
                 begin(ReachableSets.ALL, new PathPass(ground, start, setOf(through), setOf(goal), moves));
-            case SetOrder.Walk(State from) -> then(() -> walk(from));
+            case SetOrder.Walk(State from) -> sweeps.then(() -> walk(from));
             case SetOrder.Count(int set) -> {
                 IntUnaryOperator states = setOf(set);
                 reduce(marking -> diagrams.size(states.applyAsInt(marking)), Math::addExact);
+            }
+            case SetOrder.Uncovered(int set, int stays) -> {
+                IntUnaryOperator states = setOf(set);
+                IntUnaryOperator timed = setOf(stays);
+                reduce(
+                        marking -> diagrams.backward().difference(states.applyAsInt(marking), timed.applyAsInt(marking))
+                                        == EMPTY
+                                ? 0
+                                : 1,
+                        Math::max);
             }
             case SetOrder.Longest(int stays, int subset) -> {
                 IntUnaryOperator timed = setOf(stays);
@@ -156,9 +174,10 @@ public final class BackwardClockSets implements BackwardShards {
                 reduce(marking -> longestTime(timed.applyAsInt(marking), states.applyAsInt(marking)), Math::max);
             }
             case SetOrder.CutTimes _ ->
-                then(() -> answers.add(SetOrder.Answer.of(diagrams.backward().hasCutTimes() ? 1 : 0)));
+                sweeps.then(
+                        () -> answers.add(SetOrder.Answer.of(diagrams.backward().hasCutTimes() ? 1 : 0)));
             case SetOrder.LookUp(int set, List<State> states) ->
-                then(() -> answers.add(SetOrder.Answer.of(
+                sweeps.then(() -> answers.add(SetOrder.Answer.of(
                         states.stream().mapToLong(state -> lookUp(set, state)).toArray())));
         }
     }
@@ -181,51 +200,34 @@ public final class BackwardClockSets implements BackwardShards {
 
     /** The set need not be made until the function is first asked. */
     private IntUnaryOperator setOf(int set) {
-        return set == ReachableSets.ALL
-                ? marking -> markings.visited.cells[marking]
-                : marking -> sets.get(set)[marking];
-    }
-
-    private void sweep(IntConsumer action, Runnable end) {
-        sweeps.add(new Sweep(
-                first -> {
-                    long work = diagrams.work();
-                    int limit = Math.min(markings.ownCount(), first + MARKINGS_PER_STEP);
-                    int marking = first;
-                    do {
-                        action.accept(marking++);
-                    } while (marking < limit && diagrams.work() == work);
-                    return marking;
-                },
-                end));
-    }
-
-    private void then(Runnable action) {
-        sweeps.add(new Sweep(_ -> markings.ownCount(), action));
+        IntColumn column = set == ReachableSets.ALL ? markings.visited : sets.get(set);
+        return marking -> column.cells[marking];
     }
 
     private void fill(int set, IntUnaryOperator states) {
-        then(() -> sets.put(set, memory.newInts(markings.ownCount())));
-        sweep(marking -> sets.get(set)[marking] = diagrams.intern(states.applyAsInt(marking)), () -> {});
+        IntColumn column = new IntColumn(memory);
+        sets.put(set, column);
+        sweeps.then(() -> column.allocate(markings.ownCount()));
+        sweeps.forEach(marking -> column.cells[marking] = diagrams.intern(states.applyAsInt(marking)));
     }
 
     private void reduce(IntToLongFunction numberOf, LongBinaryOperator combine) {
         long[] total = {0};
-        sweep(
-                marking -> total[0] = combine.applyAsLong(total[0], numberOf.applyAsLong(marking)),
-                () -> answers.add(SetOrder.Answer.of(total)));
+        sweeps.forEach(marking -> total[0] = combine.applyAsLong(total[0], numberOf.applyAsLong(marking)));
+        sweeps.then(() -> answers.add(SetOrder.Answer.of(total)));
     }
 
     /** Another owner may begin first, so the pass takes in news from now on. */
     private void begin(int set, BackwardPass next) {
-        mail.beginPass();
+        mail.beginPass(next);
         pass = next;
         passSet = set;
         if (inRounds) {
             next.beginRound();
         }
         passing = true;
-        sweep(next::begin, () -> {});
+        sweeps.repeat(next::prepare);
+        sweeps.forEach(next::begin);
     }
 
     private void endPass() {
@@ -235,7 +237,7 @@ public final class BackwardClockSets implements BackwardShards {
             if (!(last instanceof PathPass)) {
                 fill(passSet, last::result);
             }
-            then(() -> ending.remove().free());
+            sweeps.then(() -> ending.remove().free());
             pass = null;
         }
     }
@@ -278,30 +280,22 @@ public final class BackwardClockSets implements BackwardShards {
         long start = diagrams.work();
         for (long steps = 0; hasWork() && steps * WORK_PER_STEP + diagrams.work() - start < portions.work(); ) {
             graph.sets().collectIfDue(markings.count(), roots);
-            steps += sweeps.isEmpty() ? advancePass(requireNonNull(pass)) : advanceSweep();
+            if (sweeps.size() == 0) {
+                steps += advancePass(requireNonNull(pass));
+            } else {
+                sweeps.advance();
+                steps += SWEEP_STEP;
+            }
         }
         return any;
     }
 
     private boolean hasWork() {
-        return !sweeps.isEmpty() || (passing && requireNonNull(pass).canAdvance());
+        return sweeps.size() > 0 || (passing && requireNonNull(pass).canAdvance());
     }
 
     private int pendingInPass() {
         return passing ? requireNonNull(pass).pendingCount() : 0;
-    }
-
-    private int advanceSweep() {
-        int first = swept;
-        if (first < markings.ownCount()) {
-            swept = sweeps.element().step().applyAsInt(first);
-        }
-        if (swept < markings.ownCount()) {
-            return swept - first;
-        }
-        swept = 0;
-        sweeps.remove().end().run();
-        return 1;
     }
 
     private int advancePass(BackwardPass running) {
@@ -326,8 +320,8 @@ public final class BackwardClockSets implements BackwardShards {
 
     private void update(IntUnaryOperator keep) {
         ground.preimages().forgetSets();
-        for (int[] column : Iterables.concat(List.of(markings.visited.cells), sets.values())) {
-            Arrays.setAll(column, marking -> keep.applyAsInt(column[marking]));
+        for (IntColumn column : Iterables.concat(List.of(markings.visited), sets.values())) {
+            Arrays.setAll(column.cells, marking -> keep.applyAsInt(column.cells[marking]));
         }
         ending.forEach(earlier -> earlier.update(keep));
         Stream.of(pass, mail).filter(Objects::nonNull).forEach(holder -> holder.update(keep));

@@ -15,7 +15,7 @@ import org.reachline.states.symbolic.StateSets;
 
 /**
  * The batches of an owner that searches backwards. They are written as those of the forward search, but in place of a
- * marking's words, a subscription has those, its sender and its copy, and news have their copy, and their layer with whether they are {@link
+ * marking's words, a subscription or a cone's message has those, its sender and its copy, and news have their copy, and their layer with whether they are {@link
  * MovePreimages#EVERYTHING}. One thread uses it at a time.
  */
 final class BackwardMail implements BackwardPass.Mail, ClockSets.Roots {
@@ -49,20 +49,21 @@ final class BackwardMail implements BackwardPass.Mail, ClockSets.Roots {
     }
 
     /** Turns to the news of another pass, at a consistent cut. */
-    void beginPass() {
+    void beginPass(BackwardPass pass) {
         outbox.assign(self);
-        open(MarkingGraph.PAIR);
+        open(MarkingGraph.PAIR + (pass instanceof ConePass ? markings.words : 0));
     }
 
     SetOutbox outbox() {
         return outbox;
     }
 
-    void subscribe(int owner, int copy) {
+    @Override
+    public void name(int copy) {
         System.arraycopy(markings.markings(), copy * markings.words, record, 0, markings.words);
         record[markings.words] = self;
         record[markings.words + 1] = copy;
-        outbox.add(owner, record, 0, EMPTY, EMPTY);
+        outbox.add(markings.ownerOf(copy), record, 0, EMPTY, EMPTY);
     }
 
     @Override
@@ -83,6 +84,8 @@ final class BackwardMail implements BackwardPass.Mail, ClockSets.Roots {
                 if (pass == null) {
                     markings.addSubscriber(
                             markings.numberOf(cells, at), cells[at + markings.words], cells[at + markings.words + 1]);
+                } else if (pass instanceof ConePass cone) {
+                    cone.reach(markings.numberOf(cells, at));
                 } else {
                     pass.receive(
                             cells[at],

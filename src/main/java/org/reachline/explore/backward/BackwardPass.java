@@ -9,6 +9,7 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.IntUnaryOperator;
+import org.jspecify.annotations.Nullable;
 import org.reachline.platform.memory.MemoryAccount;
 import org.reachline.property.MoveFilter;
 import org.reachline.states.clocks.BackwardSets;
@@ -32,14 +33,14 @@ abstract class BackwardPass implements ClockSets.Roots {
     final BackwardSets backward;
 
     private final MoveLabels labels;
-    private final BitSet barred;
+    final BitSet barred;
     private final LabelledSets sets;
     private final MemoryAccount memory;
     private final List<int[]> columns = new ArrayList<>();
     private final int[] pending;
 
     // The own markings, and the copies, that have pending states.
-    private final IntRing own;
+    private final Turns own;
     private final IntRing copies;
 
     /** How many own markings may still have their turn in this round, or -1 if that is yet to be fixed. */
@@ -52,23 +53,31 @@ abstract class BackwardPass implements ClockSets.Roots {
             MovePreimages preimages,
             MoveLabels labels,
             Moves moves,
+            boolean ownsAll,
             MemoryAccount memory) {
         MoveFilter steps() {
             return MoveFilter.stepsOf(graph.codec().nets().task().model());
         }
     }
 
-    /**
-     * Takes interned news for a copy that another owner has. The summary is an interned set that the subscriber needs
-     * besides, and the layer says which, if a pass has several.
-     */
-    @FunctionalInterface
+    /** What a pass sends to other owners. */
     interface Mail {
+        /**
+         * Takes interned news for a copy that another owner has. The summary is an interned set that the subscriber needs
+         * besides, and the layer is a number whose meaning is up to the pass.
+         */
         void send(int owner, int copy, int layer, int summary, int news);
+
+        /** Names a copy's marking to its owner. */
+        void name(int copy);
     }
 
-    /** It follows only the moves that a filter takes. */
-    BackwardPass(Ground ground, MoveFilter filter) {
+    /**
+     * It follows only the moves that a filter takes.
+     *
+     * @param passable the states that its paths pass, if it is worth a search to give them their turns {@link TargetsFirst}
+     */
+    BackwardPass(Ground ground, MoveFilter filter, @Nullable IntUnaryOperator passable) {
         labels = ground.labels();
         barred = labels.barredBy(filter);
         markings = ground.markings();
@@ -78,18 +87,27 @@ abstract class BackwardPass implements ClockSets.Roots {
         backward = diagrams.backward();
         memory = ground.memory();
         pending = newColumn();
-        own = new IntRing(memory.newInts(markings.ownCount()));
-        copies = new IntRing(memory.newInts((long) markings.count() - markings.ownCount()));
+        own = passable != null && ground.ownsAll()
+                ? new TargetsFirst(markings, marking -> passable.applyAsInt(marking) != EMPTY, this::takes, memory)
+                : new IntRing(markings.ownCount(), memory);
+        copies = new IntRing(markings.count() - markings.ownCount(), memory);
+    }
+
+    /** Does a small part of the work that comes before {@link #begin}, and returns whether more is left. */
+    final boolean prepare() {
+        return own.prepare();
     }
 
     /** Is called for each own marking before any has its turn. */
     abstract void begin(int marking);
 
     /** Takes the pending states of an own marking, and returns the news, interned. */
-    abstract int accept(int marking, int states);
+    int accept(int marking, int states) {
+        return states;
+    }
 
     /** Follows the news of a target back along a move. */
-    abstract void follow(int source, int effect, int target, int news);
+    void follow(int source, int effect, int target, int news) {}
 
     /** Returns the set of an own marking, once the pass is over. */
     abstract int result(int marking);
@@ -143,14 +161,19 @@ abstract class BackwardPass implements ClockSets.Roots {
         return copies.size() > 0 || (own.size() > 0 && turnsLeft != 0);
     }
 
-    /** Gives the next marking with pending states its turn, and returns how many moves enter it. */
+    /** Gives the next marking with pending states its turn, and returns how many moves it has looked at. */
     final int advance(Mail mail) {
         if (copies.size() == 0 && turnsLeft != Integer.MAX_VALUE) {
             turnsLeft = (turnsLeft < 0 ? own.size() : turnsLeft) - 1;
         }
         int marking = (copies.size() > 0 ? copies : own).remove();
-        int news = pending[marking];
+        int states = pending[marking];
         pending[marking] = EMPTY;
+        return takeTurn(marking, states, mail);
+    }
+
+    int takeTurn(int marking, int states, Mail mail) {
+        int news = states;
         if (marking < markings.ownCount()) {
             news = accept(marking, news);
             MarkingGraph.Lists subscribers = markings.subscribers();
@@ -193,7 +216,7 @@ abstract class BackwardPass implements ClockSets.Roots {
 
     void free() {
         columns.forEach(memory::free);
-        memory.free(own.cells);
-        memory.free(copies.cells);
+        own.free();
+        copies.free();
     }
 }

@@ -19,6 +19,12 @@ final class IntColumn {
         cells[size++] = value;
     }
 
+    /** Fills an empty list with zeros. */
+    void allocate(long length) {
+        cells = memory.newInts(length);
+        size = cells.length;
+    }
+
     void free() {
         memory.free(cells);
         cells = new int[0];

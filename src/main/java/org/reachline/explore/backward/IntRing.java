@@ -1,26 +1,38 @@
 package org.reachline.explore.backward;
 
+import org.reachline.platform.memory.MemoryAccount;
+
 /** Ints, first in and first out, in an array that always has room for them. One thread uses it at a time. */
-final class IntRing {
-    final int[] cells;
+final class IntRing implements Turns {
+    private final MemoryAccount memory;
+    private final int[] cells;
     private int head;
     private int size;
 
-    IntRing(int[] cells) {
-        this.cells = cells;
+    IntRing(int room, MemoryAccount memory) {
+        this.memory = memory;
+        cells = memory.newInts(room);
     }
 
-    int size() {
+    @Override
+    public int size() {
         return size;
     }
 
-    void add(int value) {
+    @Override
+    public void add(int value) {
         int room = cells.length - head;
         cells[size < room ? head + size : size - room] = value;
         size++;
     }
 
-    int remove() {
+    @Override
+    public void free() {
+        memory.free(cells);
+    }
+
+    @Override
+    public int remove() {
         int value = cells[head];
         head = head + 1 == cells.length ? 0 : head + 1;
         size--;

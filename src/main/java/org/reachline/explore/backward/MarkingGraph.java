@@ -1,6 +1,9 @@
 package org.reachline.explore.backward;
 
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
+import org.reachline.explore.tables.MarkingStore;
+import org.reachline.explore.tables.StoreCursor;
 import org.reachline.model.State;
 import org.reachline.platform.memory.MemoryAccount;
 import org.reachline.states.symbolic.KeyTable;
@@ -32,6 +35,7 @@ final class MarkingGraph {
     /** The set of each own marking. */
     final IntColumn visited;
 
+    private final IntColumn ownersOfCopies;
     private final IntColumn shapes;
     private final IntColumn firstLeaving;
     private final IntColumn leaving;
@@ -50,6 +54,7 @@ final class MarkingGraph {
         this.memory = memory;
         markings = new IntColumn(memory);
         visited = new IntColumn(memory);
+        ownersOfCopies = new IntColumn(memory);
         shapes = new IntColumn(memory);
         firstLeaving = new IntColumn(memory);
         leaving = new IntColumn(memory);
@@ -72,19 +77,46 @@ final class MarkingGraph {
         return markings.cells;
     }
 
-    /** It comes before all copies. */
-    void addOwn(int[] source, int at, int set) {
-        add(source, at);
-        visited.add(set);
+    /** Adds all own markings, before any copy. Those of a configuration lie together, since most sets and searches are about a few. */
+    void addOwn(MarkingStore store) {
+        int[] next = new int[codec.nets().size() + 1];
+        for (StoreCursor cursor = new StoreCursor(store); cursor.advance(); ) {
+            next[codec.configurationOf(cursor.markings, cursor.at) + 1]++;
+        }
+        Arrays.parallelPrefix(next, Integer::sum);
+        int count = next[next.length - 1];
+        visited.allocate(count);
+        markings.allocate((long) count * words);
+        for (StoreCursor cursor = new StoreCursor(store); cursor.advance(); ) {
+            int marking = next[codec.configurationOf(cursor.markings, cursor.at)]++;
+            System.arraycopy(cursor.markings, cursor.at, markings.cells, marking * words, words);
+            visited.cells[marking] = cursor.visited;
+        }
+        for (int marking = 0; marking < count; marking++) {
+            number(markings.cells, marking * words);
+        }
     }
 
-    /** Adds a marking that it lacks, and returns its number. */
-    int add(int[] source, int at) {
+    /** Adds another owner's marking that it lacks, and returns its number. */
+    int addCopy(int[] source, int at, int owner) {
         for (int word = 0; word < words; word++) {
             markings.add(source[at + word]);
         }
-        numbers.add(numbers.find(source, at), source, at, count() + 1);
+        ownersOfCopies.add(owner);
+        number(source, at);
         return count() - 1;
+    }
+
+    private void number(int[] source, int at) {
+        numbers.add(numbers.find(source, at), source, at, count() + 1);
+    }
+
+    int ownerOf(int copy) {
+        return ownersOfCopies.cells[copy - ownCount()];
+    }
+
+    int configurationOf(int marking) {
+        return codec.configurationOf(markings.cells, marking * words);
     }
 
     /** Returns the number of the marking whose words begin at {@code at}, or {@link #ABSENT}. */

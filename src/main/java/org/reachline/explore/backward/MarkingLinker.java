@@ -65,10 +65,10 @@ final class MarkingLinker {
         int at = move * markings.words;
         int target = markings.numberOf(moves.targets, at);
         if (target == MarkingGraph.ABSENT) {
-            target = markings.add(moves.targets, at);
             int shard =
                     ShardFunction.shardOf(moves.clockHashes[move], graph.codec().hash(moves.targets, at));
-            mail.subscribe(owners[shard], target);
+            target = markings.addCopy(moves.targets, at, owners[shard]);
+            mail.name(target);
         }
         return target;
     }

@@ -52,7 +52,7 @@ final class PathPass extends SomePathPass {
     private long mostHeldBytes;
 
     PathPass(Ground ground, State start, IntUnaryOperator through, IntUnaryOperator goal, MoveFilter filter) {
-        super(ground, through, goal, filter);
+        super(ground, through, goal, filter, true);
         this.filter = filter;
         labels = ground.labels();
         this.goal = goal;

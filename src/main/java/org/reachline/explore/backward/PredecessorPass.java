@@ -11,7 +11,7 @@ final class PredecessorPass extends BackwardPass {
     private final int[] left = newColumn();
 
     PredecessorPass(Ground ground, IntUnaryOperator targets, MoveFilter moves) {
-        super(ground, moves);
+        super(ground, moves, null);
         this.targets = targets;
         delays = moves.delay();
     }

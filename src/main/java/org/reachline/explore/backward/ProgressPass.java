@@ -25,7 +25,7 @@ final class ProgressPass extends BackwardPass {
 
     /** {@code row} is the most switches in a row that count. */
     ProgressPass(Ground ground, IntUnaryOperator within, IntUnaryOperator ends, MoveFilter moves, int row) {
-        super(ground, moves);
+        super(ground, moves, within);
         this.within = within;
         this.ends = ends;
         layers = new int[row + 1][];

@@ -15,7 +15,13 @@ class SomePathPass extends BackwardPass {
     private final IntUnaryOperator goal;
 
     SomePathPass(Ground ground, IntUnaryOperator through, IntUnaryOperator goal, MoveFilter moves) {
-        super(ground, moves);
+        this(ground, through, goal, moves, false);
+    }
+
+    /** Paths are short only if markings have their turns in the order of arrival. */
+    SomePathPass(
+            Ground ground, IntUnaryOperator through, IntUnaryOperator goal, MoveFilter moves, boolean needsShortPaths) {
+        super(ground, moves, needsShortPaths ? null : through);
         this.through = through;
         this.goal = goal;
     }

@@ -3,6 +3,7 @@ package org.reachline.explore.backward;
 import static org.reachline.states.clocks.Sets.EMPTY;
 
 import java.util.function.IntUnaryOperator;
+import org.reachline.explore.shard.SetOrder;
 import org.reachline.property.MoveFilter;
 import org.reachline.property.ReachableSets;
 import org.reachline.states.clocks.ClockSets;
@@ -13,7 +14,15 @@ import org.reachline.states.clocks.WaitEffect;
  * for a state is news. For the shortest stays, the time is what a stay leaves of {@link ReachableSets#LONGEST_STAY}.
  */
 final class StayPass extends BackwardPass {
+    /** Stays without a bound would grow for ever. A search that may meet them gives up after this many turns for each marking. */
+    private static final int MOST_TURNS_PER_MARKING = 64;
+
+    /** An owner with few markings may have more than its share of the turns. */
+    private static final int SPARE_TURNS = 1_024;
+
     private final IntUnaryOperator within;
+    private final IntUnaryOperator ends;
+    private final boolean bounded;
     private final WaitEffect waits;
 
     /** The time of a stay that has ended. */
@@ -21,9 +30,15 @@ final class StayPass extends BackwardPass {
 
     private final int[] stays = newColumn();
 
-    /** See {@link ReachableSets#longestStays}. */
-    StayPass(Ground ground, IntUnaryOperator within, MoveFilter moves, boolean longest) {
-        super(ground, moves);
+    private long turnsAllowed = SPARE_TURNS;
+
+    /** See {@link SetOrder.Stays}. */
+    StayPass(
+            Ground ground, IntUnaryOperator within, IntUnaryOperator ends, MoveFilter moves, SetOrder.Stays.Kind kind) {
+        super(ground, moves, within);
+        boolean longest = kind != SetOrder.Stays.Kind.SHORTEST;
+        bounded = kind != SetOrder.Stays.Kind.PERHAPS_ENDLESS;
+        this.ends = ends;
         this.within = within;
         waits = longest ? WaitEffect.ADDS : WaitEffect.SUBTRACTS;
         ended = longest ? 0 : ReachableSets.LONGEST_STAY;
@@ -32,8 +47,9 @@ final class StayPass extends BackwardPass {
     @Override
     void begin(int marking) {
         int inside = within.applyAsInt(marking);
-        int outside = backward.difference(markings.visited.cells[marking], inside);
-        offer(marking, outside == EMPTY ? EMPTY : preimages.withTime(outside, ended));
+        int ending = ends.applyAsInt(marking);
+        turnsAllowed += inside != EMPTY ? MOST_TURNS_PER_MARKING : ending != EMPTY ? 1 : 0;
+        offer(marking, ending == EMPTY ? EMPTY : preimages.withTime(ending, ended));
         MarkingGraph.Lists leaving = markings.leaving();
         for (int at = leaving.first()[marking];
                 inside != EMPTY && at < leaving.first()[marking + 1];
@@ -49,6 +65,10 @@ final class StayPass extends BackwardPass {
 
     @Override
     int accept(int marking, int states) {
+        turnsAllowed--;
+        if (hasGivenUp()) {
+            return EMPTY;
+        }
         long added = diagrams.addNew(stays[marking], states);
         stays[marking] = ClockSets.unionOf(added);
         return diagrams.intern(backward.intersection(states, preimages.lasting(ClockSets.newOf(added), 0)));
@@ -61,6 +81,10 @@ final class StayPass extends BackwardPass {
 
     @Override
     int result(int marking) {
-        return stays[marking];
+        return hasGivenUp() ? EMPTY : stays[marking];
+    }
+
+    private boolean hasGivenUp() {
+        return !bounded && turnsAllowed < 0;
     }
 }

@@ -9,6 +9,7 @@ import java.util.Optional;
 import java.util.function.Function;
 import java.util.function.LongBinaryOperator;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.reachline.explore.shard.SetOrder;
 import org.reachline.model.Formula;
 import org.reachline.model.Model;
@@ -16,8 +17,8 @@ import org.reachline.model.Move;
 import org.reachline.model.State;
 import org.reachline.model.canonical.FormulaBytes;
 import org.reachline.model.task.Witness;
+import org.reachline.property.ExploredSets;
 import org.reachline.property.MoveFilter;
-import org.reachline.property.ProgressSets;
 import org.reachline.property.SetOperation;
 import org.reachline.semantics.interpreter.Interpreter;
 
@@ -25,7 +26,7 @@ import org.reachline.semantics.interpreter.Interpreter;
  * Sets of states that lie with their owners. Only counts and single states ever reach the coordinator. Orders that need no
  * answer wait for the next one that does, and share its wave.
  */
-final class OwnedSets implements ProgressSets {
+final class OwnedSets implements ExploredSets {
     /** Owners that are short of memory find a path piece by piece, each with a search of its own. The verdict waits for them all. */
     private static final int MOST_SEARCHES = 1_000;
 
@@ -36,8 +37,8 @@ final class OwnedSets implements ProgressSets {
     private boolean linked;
     private int mostSearches = MOST_SEARCHES;
 
-    /** Stays are sets too. They count downward, and so keep clear of the caller's numbers. */
-    private int lastStays;
+    /** Its own sets, such as stays, count downward, and so keep clear of the caller's numbers. */
+    private int lastOwnSet;
 
     /** {@code owners} blocks until some orders are done, and returns the answers. */
     OwnedSets(Model model, Function<List<SetOrder>, List<SetOrder.Answer>> owners) {
@@ -57,6 +58,16 @@ final class OwnedSets implements ProgressSets {
     @Override
     public void computeProgressing(int set, int within, int ends, MoveFilter moves, int row) {
         tell(new SetOrder.Progressing(set, within, ends, moves, row));
+    }
+
+    @Override
+    public void computeCone(int set, int from, @Nullable MoveFilter first, int through, MoveFilter moves) {
+        tell(new SetOrder.Cone(set, from, first, through, moves));
+    }
+
+    @Override
+    public void computeStepping(int set, int within, MoveFilter moves) {
+        tell(new SetOrder.Stepping(set, within, moves));
     }
 
     @Override
@@ -83,7 +94,7 @@ final class OwnedSets implements ProgressSets {
         long firings = 0;
         State end = start;
         for (int search = 0; search < mostSearches; search++) {
-            ask(new SetOrder.Seek(end, through, goal, filter));
+            tell(new SetOrder.Seek(end, through, goal, filter));
             for (List<State> further = statesAfter(end); !further.isEmpty(); further = statesAfter(end)) {
                 for (State next : further) {
                     int configuration = end.configuration();
@@ -115,21 +126,43 @@ final class OwnedSets implements ProgressSets {
 
     @Override
     public LongestStays longestStays(int within, MoveFilter moves) {
-        return new OwnedStays(within, moves, true);
+        int cone = --lastOwnSet;
+        computeCone(cone, within, null, within, moves);
+        LongestStays stays = staysAmong(cone, within, moves, SetOrder.Stays.Kind.LONGEST);
+        release(cone);
+        return stays;
     }
 
     @Override
     public Stays shortestStays(int within, MoveFilter moves) {
-        return new OwnedStays(within, moves, false);
+        return staysAmong(ALL, within, moves, SetOrder.Stays.Kind.SHORTEST);
+    }
+
+    private OwnedStays staysAmong(int states, int within, MoveFilter moves, SetOrder.Stays.Kind kind) {
+        int outside = --lastOwnSet;
+        compute(outside, new SetOperation.Difference(states, within));
+        OwnedStays stays = new OwnedStays(within, outside, moves, kind);
+        release(outside);
+        return stays;
+    }
+
+    @Override
+    public @Nullable LongestStays tryLongestStays(int within, int ends, MoveFilter moves) {
+        OwnedStays found = new OwnedStays(within, ends, moves, SetOrder.Stays.Kind.PERHAPS_ENDLESS);
+        if (numbers(new SetOrder.Uncovered(within, found.stays), Math::max)[0] == 0) {
+            return found;
+        }
+        found.close();
+        return null;
     }
 
     private final class OwnedStays implements LongestStays {
-        private final int stays = --lastStays;
+        private final int stays = --lastOwnSet;
         private final boolean longest;
 
-        OwnedStays(int within, MoveFilter moves, boolean longest) {
-            this.longest = longest;
-            tell(new SetOrder.Stays(stays, within, moves, longest));
+        OwnedStays(int within, int ends, MoveFilter moves, SetOrder.Stays.Kind kind) {
+            longest = kind != SetOrder.Stays.Kind.SHORTEST;
+            tell(new SetOrder.Stays(stays, within, ends, moves, kind));
         }
 
         @Override
@@ -165,6 +198,10 @@ final class OwnedSets implements ProgressSets {
     }
 
     private void tell(SetOrder order) {
+        if (order.needsLinks() && !linked) {
+            linked = true;
+            ask(new SetOrder.Link());
+        }
         if (order.needsBatches()) {
             ask(order);
         } else {
@@ -173,10 +210,6 @@ final class OwnedSets implements ProgressSets {
     }
 
     private List<SetOrder.Answer> ask(SetOrder order) {
-        if (order.needsBatches() && !linked) {
-            linked = true;
-            ask(new SetOrder.Link());
-        }
         waiting.add(order);
         List<SetOrder> orders = List.copyOf(waiting);
         waiting.clear();

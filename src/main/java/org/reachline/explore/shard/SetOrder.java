@@ -2,6 +2,7 @@ package org.reachline.explore.shard;
 
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.reachline.model.State;
 import org.reachline.property.MoveFilter;
 import org.reachline.property.SetOperation;
@@ -21,12 +22,21 @@ public sealed interface SetOrder {
                         || compute.operation() instanceof SetOperation.EndlessSteps
                         || compute.operation() instanceof SetOperation.SomePath
                         || compute.operation() instanceof SetOperation.EveryPath;
-            case Link _, Stays _, Progressing _, Seek _ -> true;
+            case Link _, Cone _, Stepping _, Stays _, Progressing _, Seek _ -> true;
             default -> false;
         };
     }
 
-    /** Finds the predecessors of each marking. It comes once, before any other order that needs batches. */
+    /** Whether it reads the lists that a {@link Link} makes. */
+    default boolean needsLinks() {
+        return needsBatches()
+                || (this instanceof Compute compute
+                        && (compute.operation() instanceof SetOperation.Fires
+                                || compute.operation() instanceof SetOperation.AtRest
+                                || compute.operation() instanceof SetOperation.Frozen));
+    }
+
+    /** Lists the moves of each marking. It comes once, before any other order that needs links. */
     record Link() implements SetOrder {}
 
     record Compute(int set, SetOperation operation) implements SetOrder {}
@@ -37,12 +47,25 @@ public sealed interface SetOrder {
     record Release(int set) implements SetOrder {}
 
     /**
-     * Makes a set of all states, each with the time of its longest stay {@code within} another, or with what its shortest stay
-     * leaves of {@link org.reachline.property.ReachableSets#LONGEST_STAY}.
+     * Makes a set of the {@code ends}, and the states that lead to them {@code within} another set. Each has the time of its longest
+     * stay, or what its shortest stay leaves of {@link org.reachline.property.ReachableSets#LONGEST_STAY}.
      */
-    record Stays(int set, int within, MoveFilter moves, boolean longest) implements SetOrder {}
+    record Stays(int set, int within, int ends, MoveFilter moves, Kind kind) implements SetOrder {
+        public enum Kind {
+            SHORTEST,
+            LONGEST,
+            /** The longest stays, which may have no bound. An owner that gives up leaves its part of the set empty. */
+            PERHAPS_ENDLESS
+        }
+    }
 
-    /** See {@link org.reachline.property.ProgressSets#computeProgressing}. */
+    /** See {@link org.reachline.property.ExploredSets#computeCone}. */
+    record Cone(int set, int from, @Nullable MoveFilter first, int through, MoveFilter moves) implements SetOrder {}
+
+    /** See {@link org.reachline.property.ExploredSets#computeStepping}. */
+    record Stepping(int set, int within, MoveFilter moves) implements SetOrder {}
+
+    /** See {@link org.reachline.property.ExploredSets#computeProgressing}. */
     record Progressing(int set, int within, int ends, MoveFilter moves, int row) implements SetOrder {}
 
     /** Makes the set of the states whose time is at least this. */
@@ -59,6 +82,9 @@ public sealed interface SetOrder {
 
     /** Asks for the number of a set's states. */
     record Count(int set) implements SetOrder {}
+
+    /** Asks for 1 if some state of a set has no time among some stays. */
+    record Uncovered(int set, int stays) implements SetOrder {}
 
     /** Asks for the longest stay from any state of a subset. */
     record Longest(int stays, int subset) implements SetOrder {}

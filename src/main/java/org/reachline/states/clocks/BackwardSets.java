@@ -42,7 +42,7 @@ public final class BackwardSets {
         return intersections.select(set, other, true);
     }
 
-    /** Neither set is timed. */
+    /** Only the other set may be timed. */
     public int difference(int set, int other) {
         return intersections.select(set, other, false);
     }

@@ -1,0 +1,67 @@
+package org.reachline.explore.backward;
+
+import java.util.ArrayDeque;
+import java.util.Queue;
+import java.util.function.BooleanSupplier;
+import java.util.function.IntConsumer;
+import java.util.function.IntUnaryOperator;
+import org.reachline.states.clocks.ClockSets;
+
+/** Work that goes through an owner's markings once, in the order in which it was planned. One thread uses it at a time. */
+final class Sweeps {
+    /** Most markings need no new nodes, and so no collection. Up to this many of those are taken at once. */
+    static final int MARKINGS_PER_STEP = 64;
+
+    private final MarkingGraph markings;
+    private final ClockSets diagrams;
+    private final Queue<Sweep> planned = new ArrayDeque<>();
+    private int swept;
+
+    private record Sweep(IntUnaryOperator step, Runnable end) {}
+
+    Sweeps(MarkingGraph markings, ClockSets diagrams) {
+        this.markings = markings;
+        this.diagrams = diagrams;
+    }
+
+    int size() {
+        return planned.size();
+    }
+
+    /** {@code step} takes the next marking that is to be swept, and returns the one after those that it has dealt with. */
+    void inSteps(IntUnaryOperator step) {
+        planned.add(new Sweep(step, () -> {}));
+    }
+
+    void forEach(IntConsumer action) {
+        inSteps(first -> {
+            long work = diagrams.work();
+            int limit = Math.min(markings.ownCount(), first + MARKINGS_PER_STEP);
+            int marking = first;
+            do {
+                action.accept(marking++);
+            } while (marking < limit && diagrams.work() == work);
+            return marking;
+        });
+    }
+
+    /** Repeats a small piece of work for as long as it returns that more is left. */
+    void repeat(BooleanSupplier piece) {
+        inSteps(first -> piece.getAsBoolean() ? first : markings.ownCount());
+    }
+
+    void then(Runnable action) {
+        planned.add(new Sweep(_ -> markings.ownCount(), action));
+    }
+
+    /** Takes one step of the first sweep. */
+    void advance() {
+        if (swept < markings.ownCount()) {
+            swept = planned.element().step().applyAsInt(swept);
+        }
+        if (swept >= markings.ownCount()) {
+            swept = 0;
+            planned.remove().end().run();
+        }
+    }
+}

@@ -1,0 +1,50 @@
+package org.reachline.property;
+
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.reachline.model.Model;
+import org.reachline.model.StateFormula;
+import org.reachline.model.Transition;
+
+/**
+ * Shows with one search on clocks that every wait for a response ends, and finds how long it can take.
+ *
+ * <p>A path that counts and waits for ever ends at rest, or takes steps for ever in no time, or is trapped among switches, or takes
+ * ever more time. The first two are ruled out beforehand, and the search for the longest stays meets the other two. To switch back and
+ * forth adds no time, so it needs no care.
+ */
+final class BoundedWaits {
+    private BoundedWaits() {}
+
+    /** Returns null if it cannot show that. Some wait may then be endless, and need not be. */
+    static @Nullable WaitTimes find(ExploredSets sets, FormulaSets formulas, Avoidance avoidance, WaitMoves wait) {
+        SetAlgebra algebra = formulas.algebra;
+        int waiting = avoidance.waiting;
+        MoveFilter inNoTime = wait.moves().avoiding(delayedTransitions(formulas.model));
+        if (algebra.meet(waiting, algebra.atRest())
+                || !algebra.isEmpty(algebra.define(set -> sets.computeStepping(set, waiting, inNoTime)))) {
+            return null;
+        }
+        int ends = avoidance.answered;
+        if (!wait.moves().barredSwitches().isEmpty()) {
+            ends = algebra.union(
+                    ends, algebra.intersection(waiting, algebra.where(wait.endingSwitchOpen(formulas.model))));
+        }
+        ReachableSets.LongestStays stays = sets.tryLongestStays(waiting, ends, wait.moves());
+        return stays == null ? null : new WaitTimes(sets, stays, true, waiting, wait.moves());
+    }
+
+    /** Each of these resets a clock that was above 0. Only time raises a clock, so they lie on no cycle that takes none. */
+    private static StateFormula.Fires delayedTransitions(Model model) {
+        return new StateFormula.Fires(model.configurations().stream()
+                .map(net -> IntStream.range(0, net.transitions().size())
+                        .filter(index -> isDelayed(net.transitions().get(index)))
+                        .boxed()
+                        .toList())
+                .toList());
+    }
+
+    private static boolean isDelayed(Transition transition) {
+        return transition.takes().stream().anyMatch(take -> take.earliest() > 0);
+    }
+}

@@ -1,0 +1,34 @@
+package org.reachline.property;
+
+import org.jspecify.annotations.Nullable;
+
+/** Sets that list the moves between their markings, and so have some quicker searches. */
+public interface ExploredSets extends ReachableSets {
+    /**
+     * Makes a <i>cone</i>: a set that holds {@code from}, and each state that one of some moves leads to from a state that is both
+     * in the cone and in {@code through}. It is found without clocks, so it is cheap, and may be larger than it need be.
+     *
+     * @param first if not null, the cone holds the states that these moves lead to from {@code from}, in place of that set
+     */
+    void computeCone(int set, int from, @Nullable MoveFilter first, int through, MoveFilter moves);
+
+    /**
+     * Makes a part of a set that holds all its states from which some moves can go on within it, with steps again and again. It is
+     * found without clocks, so it is cheap, and may be larger than it need be.
+     */
+    void computeStepping(int set, int within, MoveFilter moves);
+
+    /**
+     * Makes the largest part of a set in which each state leads, by at most {@code row} switches within it, to one of the
+     * ends, or to a state with a step or a switch after a wait into the part. Only the moves of a filter count.
+     */
+    void computeProgressing(int set, int within, int ends, MoveFilter moves, int row);
+
+    /**
+     * Tries to find the {@link #longestStays} in a set of which nothing is known. A stay may also end in one of {@code ends}, which
+     * include the states outside the set that the moves lead to. Returns null if the stay from some state cannot end or has no
+     * bound, and may do so if the search takes long.
+     */
+    @Nullable
+    LongestStays tryLongestStays(int within, int ends, MoveFilter moves);
+}

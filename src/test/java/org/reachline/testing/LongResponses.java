@@ -13,7 +13,7 @@ public final class LongResponses {
 
     private static final String FUMBLE = "anytime transition fumble : 16 * todo -> 16 * todo";
 
-private LongResponses() {}
+    private LongResponses() {}
 
     public static Task task(long seed) {
         Dice dice = new Dice(seed);
@@ -32,7 +32,13 @@ private LongResponses() {}
                 switch ca : C -> A %s keep o, t
                 property p : o.todo > %d leads to not o.todo
                 """.formatted(
-                        dice.of(WINDOWS), seed % 2 == 0 ? "" : FUMBLE, dice.of(GUARDS), keep, dice.of(GUARDS), dice.of(GUARDS), dice.between(0, 15));
+                        dice.of(WINDOWS),
+                        seed % 2 == 0 ? "" : FUMBLE,
+                        dice.of(GUARDS),
+                        keep,
+                        dice.of(GUARDS),
+                        dice.of(GUARDS),
+                        dice.between(0, 15));
         ParsedModel parsed = ModelReader.parse(Models.sources(text));
         return new Task(
                 parsed.model(),

@@ -52,7 +52,8 @@ final class Coverage {
         SOUGHT_TIME_LOCKS,
         WALKED_A_PATH,
         FOLLOWED_IDLE_SWITCHES_AT_ONCE,
-STAYED_IN_A_CONE_ON_SEVERAL_NODES }
+        STAYED_IN_A_CONE_ON_SEVERAL_NODES
+    }
 
     final Set<Feature> reached = EnumSet.noneOf(Feature.class);
 
@@ -153,9 +154,11 @@ STAYED_IN_A_CONE_ON_SEVERAL_NODES }
                     SearchParty.nodesOf(counted.owners()).size() > 1);
             note(Feature.JUDGED_AGAIN, judging.size() > 1);
         } else if (order instanceof WaveOrder.OnSets(List<SetOrder> orders)) {
-            note(Feature.STAYED_IN_A_CONE_ON_SEVERAL_NODES, reached.contains(Feature.JUDGED_ON_SEVERAL_NODES)
- && orders.getLast() instanceof SetOrder.Uncovered);
-note(Feature.WALKED_A_PATH, orders.getLast() instanceof SetOrder.Walk);
+            note(
+                    Feature.STAYED_IN_A_CONE_ON_SEVERAL_NODES,
+                    reached.contains(Feature.JUDGED_ON_SEVERAL_NODES)
+                            && orders.getLast() instanceof SetOrder.Uncovered);
+            note(Feature.WALKED_A_PATH, orders.getLast() instanceof SetOrder.Walk);
             note(Feature.FOLLOWED_IDLE_SWITCHES_AT_ONCE, orders.getLast() instanceof SetOrder.Progressing);
             note(
                     Feature.SOUGHT_TIME_LOCKS,

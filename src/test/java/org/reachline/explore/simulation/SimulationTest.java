@@ -196,8 +196,10 @@ class SimulationTest {
                         .mapToObj(seed -> failureOf(seed, () -> simulate(seed, LongResponses.task(seed), 0), reached))
                         .flatMap(Optional::stream))
                 .isEmpty();
-        assertThat(reached.count(Coverage.Feature.FOLLOWED_IDLE_SWITCHES_AT_ONCE)).isPositive();
-assertThat(reached.count(Coverage.Feature.STAYED_IN_A_CONE_ON_SEVERAL_NODES)).isPositive();
+        assertThat(reached.count(Coverage.Feature.FOLLOWED_IDLE_SWITCHES_AT_ONCE))
+                .isPositive();
+        assertThat(reached.count(Coverage.Feature.STAYED_IN_A_CONE_ON_SEVERAL_NODES))
+                .isPositive();
     }
 
     /** Simulated messages are slow, and a trace needs some for each move. So there are only a few claims. */

@@ -12,6 +12,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.reachline.check.Result;
 import org.reachline.platform.store.Folders;
+import org.reachline.testing.Models;
 import org.reachline.testing.ReservedPorts;
 
 /** A kept graph on node processes, some of which are killed. */
@@ -69,6 +70,20 @@ class ClusterExportTest {
         assertThat(Run.of("status", "--cluster", cluster, "--json").expect(0).out())
                 .as("the model was not explored again")
                 .contains("\"ended_jobs\":1");
+        Path small = Files.writeString(folder.resolve("pusher.tnces"), Models.PUSHER);
+        assertThat(Run.of(
+                                "export",
+                                small,
+                                "--cluster",
+                                cluster,
+                                "--no-reuse",
+                                "--data",
+                                folder.resolve("client"),
+                                "-o",
+                                folder.resolve("pusher.aut"))
+                        .expect(0)
+                        .err())
+                .contains("8 states, 9 edges");
     }
 
     private void kill(int node) throws IOException {

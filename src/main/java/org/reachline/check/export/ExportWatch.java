@@ -14,7 +14,7 @@ import org.reachline.platform.failure.NoVerdictException;
 /** Says how much room an export needs, refuses one that the disk cannot hold, and counts what has been written. Thread-safe. */
 public final class ExportWatch {
     /** The size is a guess, so an export is refused only if the disk has less than this part of it. */
-    private static final double LEAST_ROOM = 0.75;
+    private static final double LEAST_ROOM = 0.5;
 
     private final Consumer<String> notes;
     private final AtomicLong written = new AtomicLong();

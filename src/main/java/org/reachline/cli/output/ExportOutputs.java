@@ -96,7 +96,7 @@ public final class ExportOutputs implements AutoCloseable {
         OptionalLong edges = result.edges() == null
                 ? OptionalLong.empty()
                 : OptionalLong.of(result.edges().longValueExact());
-        TextExport texts = new TextExport(graph, Marks.of(result), means.threads(), watch);
+        TextExport texts = new TextExport(graph, Marks.of(result), means.walkers(), watch);
         String summary = text == null
                 ? writeFolder(new GraphStretches(graph), result.job(), edges, means, cluster, watch)
                 : counts(
@@ -130,7 +130,7 @@ public final class ExportOutputs implements AutoCloseable {
             ExportWatch watch)
             throws IOException {
         if (cluster.isEmpty() || part.idsAmong(own.states()).size() < LEAST_SHARED_STATES) {
-            return writeFolder(own, edges, means.threads(), watch);
+            return writeFolder(own, edges, means.walkers(), watch);
         }
         try (SharedStretches shared = new SharedStretches(own, cluster.orElseThrow()::ask, job, means, watch::note)) {
             int threads = shared.invite(OptionalWork.attempt(

@@ -64,7 +64,7 @@ final class LoadedGraph implements AutoCloseable {
         this.digest = digest;
         this.means = means;
         threads = Executors.newFixedThreadPool(
-                means.threads(),
+                means.walkers(),
                 Thread.ofPlatform()
                         .daemon()
                         .name("export-", 0)

@@ -82,7 +82,7 @@ public final class SharedStretches implements StretchWriter, AutoCloseable {
         this.job = job;
         this.notes = notes;
         scratchFolder = means.scratchFolder();
-        threads = means.threads();
+        threads = means.walkers();
         free.addAll(Collections.nCopies(threads, Optional.empty()));
     }
 

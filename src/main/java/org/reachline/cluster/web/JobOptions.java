@@ -53,7 +53,7 @@ public record JobOptions(
                 checkpointSeconds == null ? defaults.checkpointMillis() : millis(checkpointSeconds),
                 timeLimitSeconds == null ? 0 : millis(timeLimitSeconds),
                 Objects.requireNonNullElse(keepGraph, defaults.keepGraph()));
-        checkArgument(options.reuse() || !options.keepGraph(), "keeping the graph needs reuse");
+
         if (options.method() == CheckOptions.Method.COMPOSE) {
             checkArgument(options.reuse(), "the method compose needs reuse");
             checkArgument(options.spread() == 0, "the method compose cannot be spread");

@@ -4,11 +4,11 @@ import org.reachline.platform.concurrent.Interruption;
 
 /** Shows a visitor a few stretches from all over a graph, so that it can tell what the whole would take. */
 public final class GraphSample implements GraphVisitor {
-    private static final int STRETCHES = 64;
-    private static final int STATES_OF_A_STRETCH = 2_048;
+    private static final int STRETCHES = 32;
+    private static final int STATES_OF_A_STRETCH = 8_192;
 
     /** One state can have billions. */
-    private static final int MOST_EDGES_OF_A_STRETCH = 1 << 15;
+    private static final int MOST_EDGES_OF_A_STRETCH = 1 << 16;
 
     private final GraphVisitor visitor;
     private long states;

@@ -39,6 +39,9 @@ public final class NumberedGraph implements AutoCloseable {
     /** With its share of the nodes, and of those that {@link org.reachline.states.symbolic.SortedLevels} adds. */
     private static final int BYTES_PER_BRANCH = 40;
 
+    /** A part is held in several forms on its way into the files. */
+    private static final int HEAP_PER_SCRATCH_BYTE = 3;
+
     final Nets nets;
     final RankedSets sets;
 
@@ -49,8 +52,21 @@ public final class NumberedGraph implements AutoCloseable {
     private final long states;
     private final long initialRank;
 
-    /** What building the files may use. */
-    public record Means(Path scratchFolder, int threads, MemoryPool memory) {}
+    /** What work on a graph may use. */
+    public record Means(Path scratchFolder, int threads, MemoryPool memory) {
+        /** A thread that walks the graph holds a row group of two files, and the steps that it knows. */
+        private static final long BYTES_PER_WALKER = 32 << 20;
+
+        /** Returns how many of the threads the memory suffices for, at least one, if each needs so much. */
+        int threadsFor(long bytesEach) {
+            return Math.clamp(memory.surelyGrantedBytes() / bytesEach, 1, threads);
+        }
+
+        /** Returns how many threads may walk the graph and write what they find. */
+        public int walkers() {
+            return threadsFor(BYTES_PER_WALKER);
+        }
+    }
 
     private record Reading(GraphManifest.Section section, MarkingKeys keys, PartName part) {}
 
@@ -88,7 +104,11 @@ public final class NumberedGraph implements AutoCloseable {
             ListMultimap<Integer, MarkingRun> runs = Multimaps.index(
                     Parallel.map(
                             readings,
-                            means.threads(),
+                            means.threadsFor(HEAP_PER_SCRATCH_BYTE
+                                    * manifest.parts().stream()
+                                            .mapToLong(NumberedGraph::scratchBytes)
+                                            .max()
+                                            .orElse(1)),
                             next -> writer.write(source.load(next.part()), next.section(), next.keys())),
                     MarkingRun::configuration);
             sets = new RankedSets(setFile.map(arena));
@@ -116,10 +136,7 @@ public final class NumberedGraph implements AutoCloseable {
 
     /** Returns about the most room that the temporary files of a graph take. */
     public static long scratchBytes(GraphManifest manifest) {
-        return manifest.parts().stream()
-                .mapToLong(part -> (long) BYTES_PER_BRANCH * part.branches()
-                        + 2L * Long.BYTES * MarkingTable.strideOf(new MarkingKeys(part.widths())) * part.markings())
-                .sum();
+        return manifest.parts().stream().mapToLong(NumberedGraph::scratchBytes).sum();
     }
 
     public Model model() {
@@ -163,6 +180,11 @@ public final class NumberedGraph implements AutoCloseable {
         long row = table.keys.pack(nets.declared(configuration).marking(), key) ? table.find(key, 0) : -1;
         checkState(row >= 0, MoveTarget.NOT_CLOSED);
         return table.firstRank(row);
+    }
+
+    private static long scratchBytes(PartName part) {
+        return (long) BYTES_PER_BRANCH * part.branches()
+                + 2L * Long.BYTES * MarkingTable.strideOf(new MarkingKeys(part.widths())) * part.markings();
     }
 
     /** Returns keys in the model's order of places, with room for all markings of a section. */

@@ -9,6 +9,7 @@ import java.util.List;
 import org.apache.parquet.column.ColumnDescriptor;
 import org.apache.parquet.schema.MessageType;
 import org.apache.parquet.schema.MessageTypeParser;
+import org.jspecify.annotations.Nullable;
 import org.reachline.states.numbered.EdgeAction;
 
 /**
@@ -27,31 +28,40 @@ final class EdgeRows {
     private final Long2IntOpenHashMap indexes = new Long2IntOpenHashMap();
     private final List<EdgeAction> actions = new ArrayList<>();
 
-    // These are by rows, in the order of their coming.
-    private long[] sources = {};
-    private long[] targets = {};
-    private long[] waited = {};
-    private int[] taken = {};
+    /** By the actions' indexes. */
+    private final List<Bucket> buckets = new ArrayList<>();
+
+    private @Nullable EdgeAction lastAction;
+    private Bucket lastBucket = new Bucket();
     private int rows;
     private long written;
+
+    /** The row group's edges with one step: the source, the target and the wait of each. */
+    private static final class Bucket {
+        static final int WORDS_PER_EDGE = 3;
+
+        long[] words = {};
+        int length;
+    }
 
     EdgeRows(String graph, OutputStream output) throws IOException {
         file = new ParquetFile(SCHEMA, graph, output);
         indexes.defaultReturnValue(-1);
     }
 
+    @SuppressWarnings("ReferenceEquality") // It only saves a look-up.
     void add(long source, long wait, EdgeAction action, long target) {
-        if (rows == taken.length) {
-            int capacity = Math.max(Byte.MAX_VALUE + 1, 4 * rows);
-            sources = Arrays.copyOf(sources, capacity);
-            targets = Arrays.copyOf(targets, capacity);
-            waited = Arrays.copyOf(waited, capacity);
-            taken = Arrays.copyOf(taken, capacity);
+        if (action != lastAction) {
+            lastBucket = bucketOf(action);
+            lastAction = action;
         }
-        sources[rows] = source;
-        targets[rows] = target;
-        waited[rows] = wait;
-        taken[rows] = indexOf(action);
+        Bucket bucket = lastBucket;
+        if (bucket.length == bucket.words.length) {
+            bucket.words = Arrays.copyOf(bucket.words, 2 * bucket.length + Bucket.WORDS_PER_EDGE);
+        }
+        bucket.words[bucket.length++] = source;
+        bucket.words[bucket.length++] = target;
+        bucket.words[bucket.length++] = wait;
         if (++rows == MOST_ROWS) {
             writeRowGroup();
         }
@@ -73,46 +83,44 @@ final class EdgeRows {
         file.finish();
     }
 
-    private int indexOf(EdgeAction action) {
+    @SuppressWarnings("ReferenceEquality") // Likewise.
+    private Bucket bucketOf(EdgeAction action) {
         int index = indexes.get(action.id());
         if (index < 0) {
             index = actions.size();
             indexes.put(action.id(), index);
             actions.add(action);
+            buckets.add(new Bucket());
         } else if (actions.get(index) != action) {
             StepRows.requireSame(actions.set(index, action), action);
         }
-        return index;
+        return buckets.get(index);
     }
 
     private void writeRowGroup() {
-        int[] order = orderBySteps();
-        file.writeRowGroup(rows, store -> {
-            IdColumn.write(columns.get(0), rows, row -> sources[order[row]], store);
-            IdColumn.write(columns.get(1), rows, row -> targets[order[row]], store);
-            for (int row = 0; row < rows; row++) {
-                waits.set(row, waited[order[row]]);
-                steps.set(row, actions.get(taken[order[row]]).id());
+        IdColumn sources = new IdColumn(columns.get(0));
+        IdColumn targets = new IdColumn(columns.get(1));
+        for (int index = 0, row = 0; index < buckets.size(); index++) {
+            Bucket bucket = buckets.get(index);
+            steps.set(row, actions.get(index).id());
+            for (int at = 0; at < bucket.length; at += Bucket.WORDS_PER_EDGE) {
+                sources.add(bucket.words[at]);
+                targets.add(bucket.words[at + 1]);
+                waits.set(row++, bucket.words[at + 2]);
             }
+            // A step that was common in an earlier group does not keep its room.
+            if (bucket.length < bucket.words.length / 4) {
+                bucket.words = new long[0];
+            }
+            bucket.length = 0;
+        }
+        file.writeRowGroup(rows, store -> {
+            sources.write(rows, store);
+            targets.write(rows, store);
             waits.write(rows, store);
             steps.write(rows, store);
         });
         written += rows;
         rows = 0;
-    }
-
-    private int[] orderBySteps() {
-        int[] next = new int[actions.size() + 1];
-        for (int row = 0; row < rows; row++) {
-            next[taken[row] + 1]++;
-        }
-        for (int index = 1; index < next.length; index++) {
-            next[index] += next[index - 1];
-        }
-        int[] order = new int[rows];
-        for (int row = 0; row < rows; row++) {
-            order[next[taken[row]]++] = row;
-        }
-        return order;
     }
 }

@@ -88,7 +88,11 @@ final class StateRows {
 
     private void writeRowGroup() {
         file.writeRowGroup(rows, store -> {
-            IdColumn.write(ids, rows, row -> firstId + row, store);
+            IdColumn values = new IdColumn(ids);
+            for (int row = 0; row < rows; row++) {
+                values.add(firstId + row);
+            }
+            values.write(rows, store);
             for (int column = StateColumns.CONFIGURATION; column < columns.length; column++) {
                 columns[column].write(rows, store);
             }

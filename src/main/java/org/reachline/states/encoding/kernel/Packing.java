@@ -2,6 +2,7 @@ package org.reachline.states.encoding.kernel;
 
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.reachline.model.State;
 import org.reachline.semantics.step.Nets;
 import org.reachline.states.graph.StateBuffer;
@@ -13,6 +14,9 @@ public final class Packing {
     private final List<BitLayout> layouts;
     private final int bits;
 
+    /** The declared marking of each configuration. */
+    private final int[][] declared;
+
     public Packing(Nets nets, StatePrefix frame, List<? extends BitLayout> layouts) {
         this.nets = nets;
         this.frame = frame;
@@ -22,6 +26,9 @@ public final class Packing {
             endBit = Math.max(endBit, layout.endBit());
         }
         bits = endBit;
+        declared = IntStream.range(0, nets.size())
+                .mapToObj(configuration -> nets.declared(configuration).marking())
+                .toArray(int[][]::new);
     }
 
     public Nets nets() {
@@ -60,7 +67,9 @@ public final class Packing {
 
     public State unpack(long[] states, int index) {
         int start = index * words();
-        State state = nets.declared(frame.configurationOf(states[start]));
+        int configuration = frame.configurationOf(states[start]);
+        int[] tokens = declared[configuration].clone();
+        State state = new State(configuration, tokens, new long[tokens.length]);
         layout(state.configuration()).unpack(states, start, state);
         return state;
     }

@@ -61,7 +61,7 @@ public final class ScratchFile implements AutoCloseable {
     /** Adds words to a file that holds only words, and returns the index of the first. */
     public long append(LongArrayList words) {
         ByteBuffer bytes = ByteBuffer.allocate(Math.multiplyExact(words.size(), Long.BYTES))
-                .order(ByteOrder.LITTLE_ENDIAN);
+                .order(ByteOrder.nativeOrder());
         bytes.asLongBuffer().put(words.elements(), 0, words.size());
         return append(bytes) / Long.BYTES;
     }

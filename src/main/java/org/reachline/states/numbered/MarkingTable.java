@@ -1,7 +1,7 @@
 package org.reachline.states.numbered;
 
 import java.lang.foreign.MemorySegment;
-import org.reachline.platform.memory.RawMemory;
+import java.lang.foreign.ValueLayout;
 import org.reachline.states.part.MarkingKeys;
 
 /**
@@ -17,7 +17,7 @@ final class MarkingTable {
 
     final long endRank;
 
-    private final long address;
+    private final MemorySegment words;
     private final int keyWords;
     private final int stride;
     private final long rows;
@@ -26,7 +26,7 @@ final class MarkingTable {
         this.configuration = configuration;
         this.keys = keys;
         this.timedPlaces = timedPlaces;
-        address = words.address();
+        this.words = words;
         this.endRank = endRank;
         keyWords = keys.words();
         stride = strideOf(keys);
@@ -88,6 +88,6 @@ final class MarkingTable {
     }
 
     private long word(long row, int word) {
-        return RawMemory.get(address + (row * stride + word) * Long.BYTES);
+        return words.getAtIndex(ValueLayout.JAVA_LONG, row * stride + word);
     }
 }

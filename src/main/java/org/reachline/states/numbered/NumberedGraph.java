@@ -26,7 +26,7 @@ import org.reachline.states.part.PartName;
 
 /**
  * The states of a model's kept graph, with ids from 0 and without gaps. It lies in temporary files, and so may be larger than the memory.
- * Thread-safe, but its files are read unchecked, so it must be closed only once nobody reads it.
+ * Thread-safe, but it is closed only once nobody reads it.
  *
  * <p>States are <i>ranked</i> by their configuration, then by their tokens, place by place, and then by their clocks, in the order that the parts give.
  * A state's id is its rank less that of the initial state, where the first rank follows the last. So ids do not depend on who found
@@ -111,7 +111,7 @@ public final class NumberedGraph implements AutoCloseable {
                                             .orElse(1)),
                             next -> writer.write(source.load(next.part()), next.section(), next.keys())),
                     MarkingRun::configuration);
-            sets = new RankedSets(setFile.map(arena).address());
+            sets = new RankedSets(setFile.map(arena));
             MemorySegment runWords = runFile.map(merging);
             long rank = 0;
             for (int index = 0; index < keys.size(); index++) {

@@ -3,9 +3,10 @@ package org.reachline.states.numbered;
 import static java.util.Objects.requireNonNull;
 
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
 import java.util.Arrays;
 import java.util.IdentityHashMap;
-import org.reachline.platform.memory.RawMemory;
 import org.reachline.states.part.PartDiagrams;
 
 /**
@@ -20,7 +21,7 @@ import org.reachline.states.part.PartDiagrams;
  *   <li>A set is the distance to its root above that to its layout.
  * </ul>
  */
-record RankedSets(long address) {
+record RankedSets(MemorySegment words) {
     private static final int HEADER_WORDS = 2;
 
     /** Returns the words of a part's sets. The last of them stand for the sets, in their order. */
@@ -94,9 +95,8 @@ record RankedSets(long address) {
             for (int count = branches(node); count > 1; count -= count >> 1) {
                 branch += low(node, branch + (count >> 1)) <= value ? count >> 1 : 0;
             }
-            long head = word(node + HEADER_WORDS + 2L * branch);
-            long child = node - (int) head;
-            long offset = value - (head >>> Integer.SIZE);
+            long child = child(node, branch);
+            long offset = value - low(node, branch);
             long within = before(node, branch) + offset * size(child);
             if (offset < 0 || within >= before(node, branch + 1)) {
                 return -1;
@@ -108,6 +108,6 @@ record RankedSets(long address) {
     }
 
     private long word(long index) {
-        return RawMemory.get(address + index * Long.BYTES);
+        return words.getAtIndex(ValueLayout.JAVA_LONG, index);
     }
 }

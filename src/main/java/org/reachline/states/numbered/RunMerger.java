@@ -5,9 +5,9 @@ import static com.google.common.base.Preconditions.checkState;
 import it.unimi.dsi.fastutil.ints.IntHeapPriorityQueue;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
 import java.util.List;
 import org.reachline.platform.concurrent.Interruption;
-import org.reachline.platform.memory.RawMemory;
 import org.reachline.platform.store.ScratchFile;
 import org.reachline.states.part.MarkingKeys;
 
@@ -15,7 +15,7 @@ import org.reachline.states.part.MarkingKeys;
 final class RunMerger {
     private static final int WORDS_AT_ONCE = 1 << 15;
 
-    private final long address;
+    private final MemorySegment words;
     private final int keyWords;
     private final int stride;
     private final long[] next;
@@ -27,7 +27,7 @@ final class RunMerger {
     private final IntHeapPriorityQueue queue = new IntHeapPriorityQueue(this::compare);
 
     RunMerger(MemorySegment words, List<MarkingRun> runs, MarkingKeys keys) {
-        address = words.address();
+        this.words = words;
         keyWords = keys.words();
         stride = MarkingTable.strideOf(keys);
         next = runs.stream().mapToLong(MarkingRun::start).toArray();
@@ -80,6 +80,6 @@ final class RunMerger {
     }
 
     private long word(long index) {
-        return RawMemory.get(address + index * Long.BYTES);
+        return words.getAtIndex(ValueLayout.JAVA_LONG, index);
     }
 }

@@ -1,11 +1,11 @@
-package org.reachline.platform.memory;
+package org.reachline.explore.untimed.table;
 
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.nio.ByteOrder;
 
 /** Unchecked little-endian access to native memory. Callers keep their addresses inside what they allocated. */
-public final class RawMemory {
+final class RawMemory {
     @SuppressWarnings("restricted") // A constant segment spares each probe the bounds and liveness checks.
     private static final MemorySegment ALL = MemorySegment.NULL.reinterpret(Long.MAX_VALUE);
 
@@ -13,21 +13,21 @@ public final class RawMemory {
 
     private RawMemory() {}
 
-    public static long get(long address) {
+    static long get(long address) {
         return ALL.get(WORD, address);
     }
 
-    public static void set(long address, long value) {
+    static void set(long address, long value) {
         ALL.set(WORD, address, value);
     }
 
     /** Copies bytes between ranges that may overlap. */
-    public static void move(long from, long to, long bytes) {
+    static void move(long from, long to, long bytes) {
         MemorySegment.copy(ALL, from, ALL, to, bytes);
     }
 
     /** Returns a mask of the lowest 1 to 64 bits. */
-    public static long lowBits(int bits) {
+    static long lowBits(int bits) {
         return -1L >>> (Long.SIZE - bits);
     }
 }

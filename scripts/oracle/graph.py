@@ -1,0 +1,90 @@
+"""Lists the state graph of a model, state by state."""
+
+from __future__ import annotations
+
+from typing import NamedTuple
+
+from .model import Model, Switch
+from .net import Net, State, Step
+
+STATE_LIMIT = 400
+
+
+class TooLarge(Exception):
+    pass
+
+
+class Edge(NamedTuple):
+    source: int
+    target: int
+    # Each moment at which it may be taken: one for a step, and one or more for a switch.
+    waits: tuple[int, ...]
+    step: Step = Step()
+    switch: Switch | None = None
+
+
+class Graph:
+    """States are known by their number, and the initial one has 0."""
+
+    def __init__(self, model: Model) -> None:
+        self.model = model
+        self.nets = {name: Net(model, name) for name in model.configurations}
+        self.states: list[State] = []
+        self.numbers: dict[State, int] = {}
+        self.edges: list[list[Edge]] = []
+        self.at_rest: set[int] = set()
+        self.urgent: set[int] = set()
+        # The states in which time can pass, or all clocks have stopped.
+        self.unhurried: set[int] = set()
+        first = next(iter(self.nets.values()))
+        self.number(State(first.name, tuple(first.declared.values()), (0,) * len(first.declared)))
+        while len(self.edges) < len(self.states):
+            self.edges.append(self.expand(len(self.edges)))
+
+    def net(self, number: int) -> Net:
+        return self.nets[self.states[number].configuration]
+
+    def number(self, state: State) -> int:
+        if state not in self.numbers:
+            if len(self.states) == STATE_LIMIT:
+                raise TooLarge
+            self.numbers[state] = len(self.states)
+            self.states.append(state)
+        return self.numbers[state]
+
+    def expand(self, source: int) -> list[Edge]:
+        net, moments = self.net(source), [self.states[source]]
+        switches = [rule for rule in self.model.switches if rule.source == net.name]
+        switches = [rule for rule in switches if net.holds(rule.when, moments[0])]
+        if any(rule.urgent for rule in switches):
+            self.urgent.add(source)
+        while source not in self.urgent and not any(net.is_due(path, moments[-1]) for path in net.spontaneous):
+            if net.tick(moments[-1]) == moments[-1]:
+                self.at_rest.add(source)
+                break
+            moments.append(net.tick(moments[-1]))
+        if len(moments) > 1 or net.tick(moments[0]) == moments[0]:
+            self.unhurried.add(source)
+        edges = []
+        for wait, state in enumerate(moments):
+            for step in sorted(net.steps(state), key=sorted):
+                edges.append(Edge(source, self.number(net.fire(step, state)), (wait,), step))
+        for rule in switches:
+            targets = [self.number(self.enter(rule, state)) for state in moments]
+            for target in dict.fromkeys(targets):
+                waits = tuple(wait for wait, reached in enumerate(targets) if reached == target)
+                edges.append(Edge(source, target, waits, switch=rule))
+        return edges
+
+    def kept(self, rule: Switch) -> dict[str, bool]:
+        """Returns the places that a switch keeps, each with whether it keeps the clock too."""
+        source, target = self.nets[rule.source], self.nets[rule.target]
+        same = [name for name, part in source.top.instances.items() if target.top.instances.get(name) == part]
+        tops = {place: place.partition(".")[0] for place in source.declared}
+        return {place: top in same for place, top in tops.items() if top in (same if rule.keep_all else rule.keep)}
+
+    def enter(self, rule: Switch, state: State) -> State:
+        index, target, kept = self.nets[rule.source].index, self.nets[rule.target], self.kept(rule)
+        tokens = [state.tokens[index[place]] if place in kept else count for place, count in target.declared.items()]
+        clocks = [state.clocks[index[place]] if kept.get(place) else 0 for place in target.declared]
+        return State(rule.target, tuple(tokens), tuple(clocks))

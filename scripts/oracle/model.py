@@ -1,0 +1,136 @@
+"""A model as plain data. Names and paths are written as in the model's text."""
+
+from __future__ import annotations
+
+from dataclasses import dataclass, field
+from typing import Iterator
+
+# An operator and its operands, such as ("and", p, q), ("AG", p) or ("EU", p, q). The atoms are
+# ("name", PATH), ("compare", PATHS, SIGN, NUMBER), ("in", CONFIGURATION) and ("deadlock",).
+Formula = tuple
+
+
+@dataclass
+class Arc:
+    place: str
+    weight: int = 1
+    earliest: int = 0
+    latest: int | None = None
+    # Whether the module's parameter is added to both ends of the interval.
+    delayed: bool = False
+
+
+@dataclass
+class Transition:
+    name: str
+    takes: list[Arc]
+    puts: list[Arc]
+    guard: Formula | None = None
+    on: list[str] = field(default_factory=list)
+    on_all: bool = False
+    anytime: bool = False
+
+
+@dataclass
+class Property:
+    """`live PATH` if `first` is ("live", PATH), `first leads to response` if it has a response, and else CTL."""
+
+    name: str
+    first: Formula
+    response: Formula | None = None
+    after: int | None = None
+    within: int | None = None
+
+
+@dataclass
+class Instance:
+    module: str
+    delay: int
+
+
+@dataclass
+class Block:
+    """A module or a configuration. Each module has one parameter, `delay`."""
+
+    event_inputs: list[str] = field(default_factory=list)
+    required: list[str] = field(default_factory=list)
+    condition_inputs: list[str] = field(default_factory=list)
+    event_outputs: dict[str, list[str]] = field(default_factory=dict)
+    condition_outputs: dict[str, Formula] = field(default_factory=dict)
+    places: dict[str, int] = field(default_factory=dict)
+    transitions: list[Transition] = field(default_factory=list)
+    instances: dict[str, Instance] = field(default_factory=dict)
+    connections: list[tuple[str, str]] = field(default_factory=list)
+    invariants: dict[str, Formula] = field(default_factory=dict)
+    properties: list[Property] = field(default_factory=list)
+    # Pairs of "fair" or "rare", and a transition's path.
+    fairness: list[tuple[str, str]] = field(default_factory=list)
+    extends: str | None = None
+    removed_properties: list[str] = field(default_factory=list)
+
+
+@dataclass
+class Switch:
+    source: str
+    target: str
+    when: Formula | None = None
+    urgent: bool = False
+    keep: list[str] = field(default_factory=list)
+    keep_all: bool = False
+
+
+@dataclass
+class Model:
+    """The first configuration is the initial one."""
+
+    concurrent: bool = False
+    earliest: bool = False
+    modules: dict[str, Block] = field(default_factory=dict)
+    configurations: dict[str, Block] = field(default_factory=dict)
+    switches: list[Switch] = field(default_factory=list)
+    properties: list[Property] = field(default_factory=list)
+    fairness: list[tuple[str, str]] = field(default_factory=list)
+    # Pairs of a local property's full name and a configuration.
+    allowed: list[tuple[str, str]] = field(default_factory=list)
+
+    def configuration(self, name: str) -> Block:
+        """Returns a configuration with all that it inherits."""
+        own = self.configurations[name]
+        if own.extends is None:
+            return own
+        base = self.configuration(own.extends)
+        gone = own.removed_properties + [claim.name for claim in own.properties]
+        return Block(
+            instances={**base.instances, **own.instances},
+            connections=base.connections + own.connections,
+            invariants={**base.invariants, **own.invariants},
+            properties=[claim for claim in base.properties if claim.name not in gone] + own.properties,
+        )
+
+    def walk(self, block: Block, prefix: str = "", delay: int = 0) -> Iterator[tuple[str, Block, int]]:
+        """Yields a block and each instance below it, with what its paths start with, and its argument."""
+        yield prefix, block, delay
+        for name, instance in block.instances.items():
+            yield from self.walk(self.modules[instance.module], f"{prefix}{name}.", instance.delay)
+
+
+def paths(formula: Formula | None) -> set[str]:
+    """Returns the paths that a formula names."""
+    if formula is None or formula[0] == "in":
+        return set()
+    if formula[0] in ("name", "live"):
+        return {formula[1]}
+    if formula[0] == "compare":
+        return set(formula[1])
+    return set().union(*map(paths, formula[1:]))
+
+
+def prefixed(prefix: str, formula: Formula | None) -> Formula | None:
+    """Returns a formula of an instance as it reads from the top level."""
+    if formula is None:
+        return None
+    if formula[0] in ("name", "live"):
+        return formula[0], prefix + formula[1]
+    if formula[0] == "compare":
+        return "compare", tuple(prefix + path for path in formula[1]), *formula[2:]
+    return formula[0], *(prefixed(prefix, operand) for operand in formula[1:])

@@ -85,6 +85,7 @@ packages as they were called at the time; [twelve-packages.md](twelve-packages.m
 
 - [Scheduling a night](scheduling.md)
 - [Sharing cores](sharing-cores.md)
+- [Short jobs, sick nodes and cheap stops](short-jobs-and-sick-nodes.md)
 - [Sizing groups](sizing-groups.md)
 - [Taking in a night](taking-in-a-night.md)
 - [Nights on many nodes of one machine](many-nodes-on-one-machine.md)

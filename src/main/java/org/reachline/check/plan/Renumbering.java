@@ -11,6 +11,7 @@ import org.reachline.model.Move;
 import org.reachline.model.canonical.CanonicalNumbering;
 import org.reachline.model.task.Goal;
 import org.reachline.model.task.Share;
+import org.reachline.model.task.Verdict;
 import org.reachline.model.task.Witness;
 
 /** Turns the indexes of one task into those of another with the same canonical form. Immutable. */
@@ -73,6 +74,10 @@ final class Renumbering {
                         configurations[witness.entry()],
                         moves(source, witness.entry(), witness.moves()),
                         witness.path());
+    }
+
+    Verdict verdict(Model source, Verdict verdict) {
+        return verdict.mapTrace(this::configuration, (entry, moves) -> moves(source, entry, moves));
     }
 
     /** The moves start in a configuration, and stay within the task. */

@@ -1,6 +1,5 @@
 package org.reachline.check.plan;
 
-import com.google.common.base.Suppliers;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Multimaps;
@@ -11,15 +10,13 @@ import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.locks.Lock;
-import java.util.function.Supplier;
 import org.reachline.model.Claim;
-import org.reachline.model.Model;
-import org.reachline.model.canonical.CanonicalTask;
 import org.reachline.model.task.Task;
 import org.reachline.model.task.Verdict;
 import org.reachline.model.task.Witness;
@@ -41,7 +38,7 @@ final class StoredVerdicts {
     /**
      * A verdict, in the indexes of the dynamics' canonical form.
      *
-     * @param question see {@link TaskDynamics#question}
+     * @param question see {@link VerdictKey}
      * @param least with {@code limit}, the bounds that the verdict is about
      */
     record Entry(byte[] question, long least, long limit, Verdict verdict) {
@@ -75,31 +72,29 @@ final class StoredVerdicts {
         TaskDynamics dynamics = TaskDynamics.of(task);
         ListMultimap<ByteBuffer, Entry> known =
                 Multimaps.index(read(dynamics), entry -> ByteBuffer.wrap(entry.question()));
-        Supplier<Model> canonical =
-                Suppliers.memoize(() -> CanonicalTask.decode(dynamics.bytes()).model());
-        Renumbering back = new Renumbering(dynamics.numbering().identity(), dynamics.numbering());
+        if (known.isEmpty()) {
+            return Collections.nCopies(task.claims().size(), Verdict.UNDECIDED);
+        }
         return task.claims().stream()
-                .map(claim -> known.get(ByteBuffer.wrap(dynamics.question(claim))).stream()
-                        .flatMap(entry -> entry.verdictOn(claim).stream())
-                        .findFirst()
-                        .orElse(Verdict.UNDECIDED)
-                        .mapTrace(back::configuration, (entry, moves) -> back.moves(canonical.get(), entry, moves)))
+                .map(claim -> {
+                    VerdictKey key = VerdictKey.of(task, dynamics, claim);
+                    return known.get(ByteBuffer.wrap(key.question())).stream()
+                            .flatMap(entry -> entry.verdictOn(claim).stream())
+                            .findFirst()
+                            .map(key.fromStore())
+                            .orElse(Verdict.UNDECIDED);
+                })
                 .toList();
     }
 
     /** Takes a verdict for each of a task's claims, and keeps those that no other run could improve on. */
     void add(Task task, List<Verdict> verdicts) {
         TaskDynamics dynamics = TaskDynamics.of(task);
-        Renumbering forth =
-                new Renumbering(dynamics.numbering(), dynamics.numbering().identity());
         List<Entry> entries = new ArrayList<>();
         Streams.forEachPair(task.claims().stream(), verdicts.stream(), (claim, verdict) -> {
             if (isFinal(verdict)) {
-                entries.add(Entry.of(
-                        dynamics.question(claim),
-                        claim,
-                        verdict.mapTrace(
-                                forth::configuration, (entry, moves) -> forth.moves(task.model(), entry, moves))));
+                VerdictKey key = VerdictKey.of(task, dynamics, claim);
+                entries.add(Entry.of(key.question(), claim, key.toStore().apply(verdict)));
             }
         });
         Lock lock = adding.get(Arrays.hashCode(dynamics.bytes()));

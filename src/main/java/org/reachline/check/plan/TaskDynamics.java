@@ -51,16 +51,13 @@ record TaskDynamics(CanonicalTask canonical, CanonicalNumbering numbering, State
     }
 
     /**
-     * Returns a claim in this form's order and without its bounds, so that equal bytes mean the same search. Any switch that leaves
+     * Returns a claim in this form's order, so that equal bytes mean the same search. Any switch that leaves
      * the task ends a wait, so a {@code leads to} also depends on where those are open.
      */
-    byte[] question(Claim claim) {
-        if (!(claim instanceof Claim.LeadsTo leads)) {
-            return canonical.bytesOf(claim);
-        }
-        Claim unbounded = new Claim.LeadsTo(
-                leads.trigger(), leads.response(), Math.min(leads.least(), 0), Claim.LeadsTo.NO_LIMIT, leads.scope());
-        return Bytes.concat(canonical.bytesOf(unbounded), canonical.bytesOf(new Claim.Count(exits)));
+    byte[] bytesOf(Claim claim) {
+        return claim instanceof Claim.LeadsTo
+                ? Bytes.concat(canonical.bytesOf(claim), canonical.bytesOf(new Claim.Count(exits)))
+                : canonical.bytesOf(claim);
     }
 
     static boolean includes(Switch change) {

@@ -65,7 +65,8 @@ public final class CanonicalTask {
                 .sorted(Comparator.comparing(claims::get, Arrays::compare))
                 .mapToInt(index -> index)
                 .toArray());
-        return new CanonicalTask(task, new TaskOrder(plain.configurations(), plain.switches(), sorted, plain.nets()));
+        return new CanonicalTask(
+                task, new TaskOrder(plain.configurations(), plain.switches(), sorted, plain.nets(), plain.symmetric()));
     }
 
     /** Returns the task that some canonical bytes are. Each instance's places, and its transitions, are adjacent. */
@@ -76,6 +77,11 @@ public final class CanonicalTask {
     /** Returns the bytes, which must not be changed. */
     public byte[] bytes() {
         return bytes;
+    }
+
+    /** Whether it has interchangeable parts, so that the order of the original has chosen among several numberings. */
+    public boolean isSymmetric() {
+        return order.symmetric();
     }
 
     /** Returns a claim about the original task in this order, so that equal bytes mean the same claim. */

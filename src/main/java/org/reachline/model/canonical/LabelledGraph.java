@@ -9,6 +9,7 @@ public final class LabelledGraph {
     private int[] ends = new int[128];
     private long[] labels = new long[64];
     private int edgeCount;
+    private boolean symmetric;
 
     /** Returns the new vertex. Vertices are numbered from 0. */
     public int addVertex(long colour) {
@@ -36,6 +37,14 @@ public final class LabelledGraph {
      */
     public int[] canonicalRanks() {
         Adjacency adjacency = Adjacency.of(vertexCount, edgeCount, ends, labels);
-        return new LabellingSearch(adjacency).ranks(Arrays.copyOf(colours, vertexCount));
+        LabellingSearch search = new LabellingSearch(adjacency);
+        int[] ranks = search.ranks(Arrays.copyOf(colours, vertexCount));
+        symmetric = search.hasFoundSymmetry();
+        return ranks;
+    }
+
+    /** Whether other ranks than the {@link #canonicalRanks} were seen to give the same graph. */
+    boolean isSymmetric() {
+        return symmetric;
     }
 }

@@ -45,6 +45,10 @@ final class LabellingSearch {
         return requireNonNull(best).partition().positions();
     }
 
+    boolean hasFoundSymmetry() {
+        return !automorphisms.isEmpty();
+    }
+
     /** Returns the depth at which the search goes on. */
     private int search(Partition partition, int fromCell, int depth) {
         int cell = partition.firstOpenCell(fromCell);

@@ -30,7 +30,8 @@ final class TaskGraph {
                 Permutation.byRank(nets.stream().mapToInt(NetGraph::root).toArray(), ranks),
                 Permutation.byRank(switches, ranks),
                 Permutation.byRank(claims, ranks),
-                nets.stream().map(net -> net.order(ranks)).toList());
+                nets.stream().map(net -> net.order(ranks)).toList(),
+                graph.isSymmetric());
     }
 
     private int addSwitch(Switch change) {

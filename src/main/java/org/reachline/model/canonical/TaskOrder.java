@@ -4,7 +4,8 @@ import java.util.List;
 import org.reachline.model.Instance;
 
 /** The canonical order of everything in a task. {@code nets} is indexed like the original configurations. */
-record TaskOrder(Permutation configurations, Permutation switches, Permutation claims, List<NetOrder> nets) {
+record TaskOrder(
+        Permutation configurations, Permutation switches, Permutation claims, List<NetOrder> nets, boolean symmetric) {
     /**
      * The order within one configuration. Its places and transitions follow their instances.
      *

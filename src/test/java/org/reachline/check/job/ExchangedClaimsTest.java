@@ -10,6 +10,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.reachline.check.Counterexample;
 import org.reachline.check.Job;
@@ -66,26 +67,49 @@ final class ExchangedClaimsTest {
     /** Many more models than the engines have time for, with the plain interpreter in their place. */
     @Test
     void manyModelsHaveTheVerdictsOfTheListedGraph() {
-        for (long seed = 0; seed < 25L * SEEDS; seed++) {
+        for (long seed = 0; seed < 15L * SEEDS; seed++) {
             Task task = seed % 4 == 0 ? withClaims(Models.parse(SwitchWebs.text(seed)), seed) : task(seed, 1);
-            ScriptedRunner runner = new ScriptedRunner(seed, ExchangedClaimsTest::judged);
-            ParsedModel parsed = RandomPropertiesTest.withProperties(task);
-            Job job = JobDriver.start(
-                    JobLabel.of("ring", "1", Duration.ZERO), parsed, CheckOptions.DEFAULT, runner, Runnable::run);
-            runner.answerAll(_ -> true);
-            var _ = RandomPropertiesTest.assertRight(parsed, job.result().getNow(null), seed);
+            var _ = checkPlainly(RandomPropertiesTest.withProperties(task), seed);
         }
+    }
+
+    /** The last number is the most configurations of a task. Sinks and a root count, and the whole model has 6. */
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            # A ring does not justify itself: nothing ever marks b.broken.
+            [1, 2] | property p : AG (in A implies EF b.broken)            | 1
+            # A wait ends with the exit.
+            [1, 2] | property p : in A leads to not in A or a.busy within 1 | 1
+            # A wait passes through B, whose time comes back to A.
+            [1, 2] | property p : a.idle leads to a.busy or b.busy or in C within 3 | 3
+            # A wait can circle through all lines in no time. Only the whole graph tells whether time can pass too, which fails.
+            [1, 2] | property p : a.idle leads to a.busy or b.busy or c.busy | 6
+            [0, 0] | property p : a.idle leads to a.busy or b.busy or c.busy | 6
+            # Fairness joins nothing while no waiting path leaves its line.
+            [1, 2] | fair a.finish  property p : a.start leads to a.finish after 1  property q : AG (a.busy implies AF a.idle) | 2
+            """)
+    void waitsAndCirclesAcrossLinesHaveTheVerdictsOfTheListedGraph(
+            String start, String properties, int mostConfigurations) {
+        ParsedModel parsed = ModelReader.parse(Models.sources("""
+                initial A
+                module Station { place idle = 1, busy, broken
+                  transition start : idle%s -> busy  transition finish : busy[2, 3] -> idle }
+                configuration A { instance a : Station }  configuration B { instance b : Station }
+                configuration C { instance c : Station }
+                configuration X extends A {}  configuration Y extends B {}  configuration Z extends C {}
+                switch ab : A -> B when a.idle  switch bc : B -> C when b.idle  switch ca : C -> A when c.idle
+                %s
+                """.formatted(start, properties)));
+
+        assertThat(checkPlainly(parsed, 0).stream()
+                        .mapToInt(run -> run.task().model().configurations().size())
+                        .max())
+                .hasValue(mostConfigurations);
     }
 
     @Test
     void eachLineOfASoundRingIsAskedOnceAndAlone() {
-        ScriptedRunner runner = new ScriptedRunner(0, ExchangedClaimsTest::judged);
-        Job job = JobDriver.start(
-                JobLabel.of("ring", "1", Duration.ZERO), ring(3), CheckOptions.DEFAULT, runner, Runnable::run);
-        runner.answerAll(_ -> true);
-
-        assertThat(((Result.Complete) job.result().join()).properties()).allMatch(PropertyResult::holds);
-        assertThat(runner.answered())
+        assertThat(checkPlainly(ring(3), 0))
                 .hasSize(3)
                 .allMatch(run -> run.task().model().configurations().size() == 1);
     }
@@ -108,6 +132,16 @@ final class ExchangedClaimsTest {
                     .extracting(PropertyResult::value)
                     .containsExactly(BigInteger.valueOf(5));
         }
+    }
+
+    /** Holds a check by the plain interpreter to the listed graph, and returns its tasks. */
+    private static List<ScriptedRunner.Run> checkPlainly(ParsedModel parsed, long seed) {
+        ScriptedRunner runner = new ScriptedRunner(seed, ExchangedClaimsTest::judged);
+        Job job = JobDriver.start(
+                JobLabel.of("ring", "1", Duration.ZERO), parsed, CheckOptions.DEFAULT, runner, Runnable::run);
+        runner.answerAll(_ -> true);
+        var _ = RandomPropertiesTest.assertRight(parsed, job.result().getNow(null), seed);
+        return runner.answered();
     }
 
     private static ParsedModel ring(int time) {

@@ -67,11 +67,17 @@ final class StoredVerdictsTest {
         assertThat(CanonicalTask.decode(left.task()).claims()).hasSize(1);
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"property works : live b.start", "property quick : a.busy leads to a.idle within 7"})
+    void aClaimAboutOneOfTwoEqualStationsServesTheOther(String property) {
+        assertThat(remainder(LIVE + QUICK, property).stored()).isPresent();
+    }
+
     @Test
     void storedVerdictsAndTracesServeOtherSetsOfClaimsUnderOtherBounds() {
         int served = 0;
         for (long seed = 0; seed < Integer.getInteger("reachline.seeds", 40); seed++) {
-            Task first = RandomClaims.task(seed);
+            Task first = seed % 4 == 0 ? RandomClaims.task(Models.parse(LINE), seed) : RandomClaims.task(seed);
             Random random = new Random(seed);
             Task second = first.withClaims(first.claims().reversed().stream()
                     .filter(_ -> random.nextInt(8) > 0)

@@ -13,6 +13,7 @@ import java.util.concurrent.locks.LockSupport;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.reachline.platform.store.Folders;
 import org.slf4j.LoggerFactory;
 
 /**
@@ -48,11 +49,22 @@ class TortureTest {
                 group.awaitAllCaughtUp();
                 group.awaitNoLeftovers(group.except(badDisks.toArray(String[]::new)));
                 history.check(TestGroup.await(() -> group.member(group.leader()).lead()));
+                deleteDamagedCopies(group, badDisks);
             }
         }
         assertThat(history.acknowledgedWrites()).isPositive();
         LoggerFactory.getLogger(TortureTest.class)
                 .info("{} members: {} writes in {} terms", size, history.acknowledgedWrites(), history.terms());
+    }
+
+    /** Does as an operator would, so that these disks can be the sound ones of the next round. */
+    private static void deleteDamagedCopies(TestGroup group, List<String> badDisks) throws IOException {
+        for (String name : badDisks) {
+            group.stop(name);
+            Folders.deleteIfExists(CopyFiles.aside(group, name));
+            group.start(name);
+            group.awaitCaughtUp(name);
+        }
     }
 
     private static void writeForAWhile(TestGroup group, History history, SplittableRandom random) {

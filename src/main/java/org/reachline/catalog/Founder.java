@@ -106,6 +106,7 @@ final class Founder {
         List<CopySummary> copies = candidates.stream().map(Candidate::copy).toList();
         Optional<CopySummary> best = CopySummary.bestOf(copies, roster.recoveredUpTo());
         if (best.isEmpty()) {
+            LOG.debug("The copies are {}", candidates);
             report(
                     "No copy of the catalog is left that can be read, or all have lost acknowledged writes. Mend the disks, or run 'catalog recover'");
             return;

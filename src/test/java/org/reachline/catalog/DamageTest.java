@@ -61,6 +61,7 @@ class DamageTest {
                     Files.createFile(
                             mark.resolveSibling(mark.getFileName().toString().replaceFirst("-\\d+", "")));
                 }
+                CopyFiles.keepOnlyTheMembers(group, name);
                 CopyFiles.damage(group, name, "damaged");
             }
             assertStallsUntilRecovered(group);

@@ -68,12 +68,10 @@ public record CopySummary(
         return !hasHadLeader() && changedAtMillis == 0;
     }
 
+    /** A seed is no write: other members have it, or the copy that it was made from. */
     private boolean knewMoreThan(CopySummary other) {
         int order = Long.compare(group.serial(), other.group.serial());
-        return order == 0
-                ? acknowledged.compareTo(other.last) > 0
-                : order > 0
-                        && condition != Condition.RUNNING
-                        && (hasHadLeader() || !acknowledged.equals(Position.NONE));
+        return acknowledged.index() > Position.SEED_INDEX
+                && (order == 0 ? acknowledged.compareTo(other.last) > 0 : order > 0);
     }
 }

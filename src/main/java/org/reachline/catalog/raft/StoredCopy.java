@@ -51,7 +51,8 @@ public record StoredCopy(Table table, CopySummary summary) {
                 }
             }
         }
-        Position acknowledged = copy.readWatermark().expected(log.end(), log.formerIndex());
+        // A founded group has no mark until its first write. Only early releases wrote without one.
+        Position acknowledged = copy.readWatermark().expected(log.end(), group.random() == 0 ? log.formerIndex() : -1);
 
         return new StoredCopy(
                 table,

@@ -28,17 +28,20 @@ class CopySummaryTest {
 
     @Test
     void aCopyOfAnEarlierGroupDoesNotStandInForOneThatCannotBeRead() {
-        CopySummary partial = copy(7, Condition.PARTLY_READ, 4, -1);
+        CopySummary partial = copy(7, Condition.PARTLY_READ, 4, 4);
         List<CopySummary> copies = List.of(copy(5, Condition.READ, 900, 900), partial);
         assertThat(CopySummary.bestOf(copies, NO_RECOVERY)).isEmpty();
         assertThat(CopySummary.bestOf(copies, 7)).contains(partial);
     }
 
     @Test
-    void damageToAnEarlierGroupOrAnEmptyCopyHoldsNothingUp() {
+    void damageToAnEarlierGroupAnEmptyCopyOrASeedHoldsNothingUp() {
         CopySummary sound = copy(7, Condition.READ, 3, 3);
-        List<CopySummary> copies =
-                List.of(copy(5, Condition.UNUSABLE, -1, 900), sound, copy(8, Condition.UNUSABLE, -1, -1));
+        List<CopySummary> copies = List.of(
+                copy(5, Condition.UNUSABLE, -1, 900),
+                sound,
+                copy(8, Condition.UNUSABLE, -1, -1),
+                copy(9, Condition.UNUSABLE, -1, 1));
         assertThat(CopySummary.bestOf(copies, NO_RECOVERY)).contains(sound);
     }
 

@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
@@ -96,7 +97,7 @@ public final class CatalogMember implements Catalog, AutoCloseable {
 
     /** Tells whether this node holds a copy of the catalog. */
     public boolean isMember() {
-        return supervisor.hasReadItsFolder() ? copies.hasCurrent() : startedWithCopy;
+        return supervisor.hasReadItsFolder(Duration.ZERO) ? copies.hasCurrent() : startedWithCopy;
     }
 
     /**

@@ -66,7 +66,7 @@ final class CatalogRequestHandler implements AutoCloseable {
     }
 
     private CompletableFuture<byte[]> decodeAndAnswer(byte[] bytes) {
-        checkState(supervisor.hasReadItsFolder(), "this node has not read its folder yet");
+        checkState(supervisor.hasReadItsFolder(Census.TIMEOUT), "this node has not read its folder yet");
         CatalogRequest<?> request = Cbor.readMessage(bytes, CatalogRequest.class);
         Executor thread = switch (request) {
             case CatalogRequest.Look _,

@@ -17,6 +17,7 @@ import org.reachline.catalog.disk.Copy;
 import org.reachline.catalog.disk.CopyLabel;
 import org.reachline.catalog.disk.Seed;
 import org.reachline.catalog.disk.Table;
+import org.reachline.catalog.leftover.PagedTable;
 import org.reachline.catalog.protocol.CatalogRequest;
 import org.reachline.catalog.protocol.CopySummary;
 import org.reachline.catalog.protocol.GroupId;
@@ -177,7 +178,7 @@ final class LocalCopyManager {
     }
 
     /** Makes the first copy of a new group. It borrows only what this node's best copy lacks. */
-    synchronized Copy seed(CatalogRequest.Start start, Loan loan) throws IOException {
+    synchronized Copy seed(CatalogRequest.Start start, PagedTable loan) throws IOException {
         CopySummary source = start.source();
         boolean equal = !usable(summary -> summary.digest() == source.digest()).isEmpty();
         Copy copy = create(new CopyLabel(start.group(), start.roster()), draft -> {

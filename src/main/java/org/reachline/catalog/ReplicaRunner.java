@@ -10,6 +10,8 @@ import org.reachline.catalog.disk.CopyLabel;
 import org.reachline.catalog.disk.DamageException;
 import org.reachline.catalog.disk.ReadFailure;
 import org.reachline.catalog.guard.Floor;
+import org.reachline.catalog.leftover.PagedTable;
+import org.reachline.catalog.leftover.RemotePagedTable;
 import org.reachline.catalog.protocol.CatalogRequest;
 import org.reachline.catalog.raft.Admission;
 import org.reachline.catalog.raft.MemberTuning;
@@ -56,15 +58,19 @@ final class ReplicaRunner {
     /** Seeds the group that a founder has started, and runs in it. */
     void start(Seat.Order order) throws IOException {
         CatalogRequest.Start start = order.start();
+        long digest = start.source().digest();
+        PagedTable loan = new RemotePagedTable(
+                transport,
+                start.holder(),
+                (prefix, after) -> new CatalogRequest.ListKeys(digest, prefix, after),
+                keys -> new CatalogRequest.ReadValues(digest, keys));
         order.guard().admit(new Floor(start.term(), start.position()));
         start(
                 new Admission(
                         new CopyLabel(start.group(), start.roster()),
                         start.roster().group(),
                         order.guard()),
-                () -> copies.seed(
-                        start,
-                        new Loan(transport, start.holder(), start.source().digest())));
+                () -> copies.seed(start, loan));
     }
 
     /** Runs under a confirmed leader. A copy that is of another group or damaged is set aside, and the leader sends one. */

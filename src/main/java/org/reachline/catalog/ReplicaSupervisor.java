@@ -9,6 +9,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
@@ -63,7 +64,8 @@ final class ReplicaSupervisor implements AutoCloseable {
     private final ScheduledThreadPoolExecutor thread = new SchedulingThread("catalog-supervisor");
     private final Stopwatch sinceRescan = Stopwatch.createStarted();
 
-    private volatile boolean loaded;
+    private final CountDownLatch loading = new CountDownLatch(1);
+
     private volatile @Nullable Roster stored;
     private @Nullable Replica caughtUp;
 
@@ -92,9 +94,9 @@ final class ReplicaSupervisor implements AutoCloseable {
         schedule(Duration.ZERO);
     }
 
-    /** Until this is so, the node must not answer, since it would seem empty. */
-    boolean hasReadItsFolder() {
-        return loaded;
+    /** Waits for a node that has just started. Until this is so it must not answer, since it would seem empty. */
+    boolean hasReadItsFolder(Duration patience) {
+        return Uninterruptibles.awaitUninterruptibly(loading, patience);
     }
 
     /** Takes note of a caller whose group takes this node for a member. For any thread. */
@@ -147,10 +149,10 @@ final class ReplicaSupervisor implements AutoCloseable {
     }
 
     private void step() throws IOException {
-        if (!loaded) {
+        if (loading.getCount() > 0) {
             copies.load();
             stored = folder.readRoster().orElse(null);
-            loaded = true;
+            loading.countDown();
         }
         stopEndedRun();
         Optional<Seat.Order> order = seat.takeOrder();

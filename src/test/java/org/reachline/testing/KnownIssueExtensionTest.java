@@ -51,9 +51,6 @@ class KnownIssueExtensionTest {
     @Test
     void noTestHasAnotherMark() {
         noMethods()
-                .that()
-                .areDeclaredInClassesThat()
-                .haveNameNotMatching(".*\\.(catalog\\..*)")
                 .should()
                 .beAnnotatedWith(ExpectedToFail.class)
                 .because("@KnownIssue names the failure to expect")

@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import org.reachline.platform.transport.Peer;
 import org.reachline.platform.transport.Transport;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -50,21 +51,26 @@ final class LeftoverCollector {
                 if (states.contains(leftover.state())
                         && lately.getIfPresent(leftover.handle()) == null
                         && !leadEnded.isDone()) {
-                    merge(new RemoteLeftover(transport, offer.holder(), leftover.handle()), leftover);
+                    merge(offer.holder(), leftover);
                     lately.put(leftover.handle(), leftover);
                 }
             }
         }
     }
 
-    private void merge(RemoteLeftover remote, Leftover leftover) {
+    private void merge(Peer holder, Leftover leftover) {
         if (leftover.state() == Leftover.State.WAITING) {
             LOG.info("Merging the copy of the catalog that {} has in {}", leftover.node(), leftover.folder());
         }
         String handle = leftover.handle();
+        PagedTable remote = new RemotePagedTable(
+                transport,
+                holder,
+                (prefix, after) -> new LeftoverCall.ListKeys(handle, prefix, after),
+                keys -> new LeftoverCall.ReadValues(handle, keys));
         try {
             tell(
-                    remote,
+                    holder,
                     merger.merge(remote)
                             .<LeftoverCall<LeftoverCall.Offer>>map(
                                     cause -> new LeftoverCall.Retain(handle, Leftover.State.KEPT, cause))
@@ -76,14 +82,14 @@ final class LeftoverCollector {
                 if (!cause.equals(leftover.cause())) {
                     LOG.warn("Could not merge {} of {}: {}", leftover.folder(), leftover.node(), cause);
                 }
-                tell(remote, new LeftoverCall.Retain(handle, Leftover.State.STUCK, cause));
+                tell(holder, new LeftoverCall.Retain(handle, Leftover.State.STUCK, cause));
             }
         }
     }
 
     /** A holder that does not hear this offers the copy again. */
-    private void tell(RemoteLeftover remote, LeftoverCall<LeftoverCall.Offer> outcome) {
-        var _ = outcome.send(transport, remote.holder(), RETRY_AFTER).thenAccept(offers::note);
+    private void tell(Peer holder, LeftoverCall<LeftoverCall.Offer> outcome) {
+        var _ = outcome.send(transport, holder, RETRY_AFTER).thenAccept(offers::note);
     }
 
     private boolean stillLeadsAfterPause() {

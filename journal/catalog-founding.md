@@ -40,11 +40,16 @@ The current copy always lies in `DATA/catalog/1`. Its Raft group's id holds the 
 - **A member can judge by its last survey whether its group works.** A leader asks only every 2 s. While it added a node, its old answer from that node showed no majority, and it founded a
   new group over its own. A member whose own Ratis has a leader now never founds, and one that loses its leader first drops all answers.
 - **Only a file beside a copy can name newer members.** That spared an upgrade a wait, and let two replaced members and an empty disk serve, which an old test caught. An empty member's file counts again, except for lists of early releases.
-- **A log's files show what was acknowledged, if the mark is missing.** That held while a mark was missing only on disks of early releases. Now every group starts without one. In one of four long torture runs, a seed that had
+- **A log's files show what was acknowledged, if the mark is missing.** That held while a mark was missing only on disks of early releases. Now every group starts without one. In long torture runs, a seed that had
   been elected and written nothing lost its snapshot, and its empty log stalled two sound members. Only a write that a copy knew to be committed holds a founding up now.
 - **What an inspection found stays true until a run starts.** A file that rotted between two foundings failed every later one, until the node was restarted. Damage now voids all findings.
-- **The package would shrink by a fifth.** It went from 8,257 lines to about 8,060, of which 700 are the merging that 0.4.0 did not have. The ranking was about 2,300 lines,
+- **The package would shrink by a fifth.** It went from 8,257 lines to 8,077, of which 717 are the merging that 0.4.0 did not have. The ranking was about 2,300 lines,
   but a founding needs its own timer, polling and bookkeeping of copies, since none of it may wait for a disk or a dead address.
+
+## Tried
+
+`TortureTest` with 25 rounds on 3 and 5 members passed on seeds 3 to 5 once the stall above was mended, and `ChangingMembersTortureTest` with 3 rounds on seeds 2 to 4. Power cuts on loop-mounted disks under five real nodes gave no wrong
+answer in 1,421 jobs, and left no copy that counted as damaged.
 
 ## Cost
 

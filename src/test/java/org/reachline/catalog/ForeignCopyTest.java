@@ -6,6 +6,7 @@ import static org.reachline.catalog.TestGroup.awaitTrue;
 import static org.reachline.testing.MemoryNetwork.peer;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
@@ -108,6 +109,29 @@ class ForeignCopyTest {
             group.start(group.names);
 
             assertThat(group.get("job")).isEqualTo("kept");
+        }
+    }
+
+    /** Nothing ties the old disk to the catalog that was started empty. This is the manual's way back. */
+    @Test
+    void aDiskFromBeforeNewCredentialsAndAnEmptyStartIsMergedByRestoringIt() throws Exception {
+        try (TestGroup group = new TestGroup(root, 1)) {
+            group.put("first", "kept");
+            group.stop("a");
+            group.backUp("a");
+            group.wipe("a");
+            Listing renewed = new Listing("renewed certificate", group.peers());
+            group.start("a", renewed);
+            group.admin().recover(List.of(), true);
+            group.put("second", "kept");
+            group.stop("a");
+            Files.move(group.folder("a"), group.folder("further"));
+            group.restore("a");
+            group.start("a", renewed);
+            group.leader();
+            group.start("further", renewed);
+            awaitTrue(() ->
+                    group.get("first").equals("kept") && group.get("second").equals("kept"));
         }
     }
 

@@ -65,7 +65,8 @@ public final class CheckingEngine implements Engine, AutoCloseable {
                 folder.resolve("checkpoints"),
                 memory,
                 new TaskSpaces(),
-                new WholeGraphs(new PartStore(store)));
+                new WholeGraphs(new PartStore(store)),
+                threads);
         disk = new DiskWatch(folder, explorer::storedRuns, Ticker.systemTicker());
         speed = SpeedMeter.start(threads, () -> !explores() && memory.usedBytes() == 0);
         forSmallModels = new JobThreads(threads);

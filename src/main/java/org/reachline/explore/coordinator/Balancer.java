@@ -94,6 +94,10 @@ final class Balancer {
         }
     }
 
+    int usefulThreads() {
+        return session.space().usefulThreads((long) peakPending);
+    }
+
     int usefulOwners() {
         return stretches
                 .map(Stretches::usefulOwners)

@@ -154,9 +154,11 @@ public final class Coordinator extends Actor {
         restarting = false;
         SearchController.Parts parts =
                 new SearchController.Parts(waves, roster, checkpoints, ledger, handle, spill, kept, new AfterSearch());
+        boolean oneOwner = TeamPolicy.suits(session, options, manifest, crowding, spill)
+                && TeamPolicy.isOneNode(session, handle.members());
         int workers = options.spread() > 0
                         || crowding != Crowding.NONE
-                        || !manifest.ranges().isEmpty()
+                        || (!manifest.ranges().isEmpty() && !oneOwner)
                 ? Integer.MAX_VALUE
                 : planned.orElse(1);
         roster.enlist(handle.members(), workers, () -> {

@@ -2,6 +2,7 @@ package org.reachline.explore.coordinator;
 
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.IntSupplier;
 import org.reachline.explore.InterruptedAttemptException;
 import org.reachline.explore.group.SearchSession;
 import org.reachline.explore.message.WaveOrder;
@@ -34,6 +35,7 @@ final class Poller {
     private final Waves waves;
     private final WorkerRoster roster;
     private final SearchTotals ledger;
+    private final IntSupplier threads;
     private final Consumer<WaveReport> listener;
     private WaveOrder.Phase phase = WaveOrder.Phase.HOLD;
     private long phaseNanos;
@@ -45,7 +47,9 @@ final class Poller {
             Waves waves,
             WorkerRoster roster,
             SearchTotals ledger,
+            IntSupplier threads,
             Consumer<WaveReport> listener) {
+        this.threads = threads;
         this.session = session;
         this.waves = waves;
         this.roster = roster;
@@ -64,7 +68,7 @@ final class Poller {
         long mostInFlight =
                 credit * Math.max(LEAST_CREDITS_IN_FLIGHT, roster.ready().size() / WORKERS_PER_CREDIT);
         boolean congested = ledger.sentBytes() - ledger.receivedBytes() > mostInFlight;
-        waves.send(roster.ready(), new WaveOrder.Poll(wanted, congested ? 0 : credit), status -> {
+        waves.send(roster.ready(), new WaveOrder.Poll(wanted, congested ? 0 : credit, threads.getAsInt()), status -> {
             requireDelivery(status);
             ledger.recordWhole(status);
             listener.accept(status);

@@ -56,6 +56,7 @@ final class SearchController {
     private final Crowding crowding;
     private final Poller poller;
     private final Balancer balancer;
+    private final TeamPolicy team;
     private final long startNanos;
     private final Set<SearchParty> formerOwners = new HashSet<>();
     private Progress.Phase phase = Progress.Phase.PREPARING;
@@ -97,7 +98,10 @@ final class SearchController {
         Optional<Stretches> stretches = session.space().stretches(from.encoding());
         balancer = new Balancer(
                 session, parts.roster().ready(), firstMap(from, stretches), from.pendingWork(), stretches, crowding);
-        poller = new Poller(session, parts.waves(), parts.roster(), parts.ledger(), this::observe);
+        team = new TeamPolicy(
+                session, balancer, parts.handle(), TeamPolicy.suits(session, options, from, crowding, parts.spill()));
+        poller = new Poller(
+                session, parts.waves(), parts.roster(), parts.ledger(), () -> team.threads(phase), this::observe);
         startNanos = session.nanoTime();
         savedNanos = startNanos;
     }
@@ -235,13 +239,14 @@ final class SearchController {
 
     private void observe(WaveReport status) {
         balancer.observe(status.pendingWork(), status.memoryBytes());
+        team.observe(status);
         if (!moving) {
             parts.ledger().keepCount();
         }
         int useful = phase == Progress.Phase.SEARCHING
                 ? balancer.usefulOwners()
                 : balancer.current().owners().size();
-        parts.handle().show(parts.ledger().progress(phase, useful));
+        parts.handle().show(parts.ledger().progress(phase, team.usefulCores(phase, useful)));
         if (Arrays.stream(status.states()).anyMatch(states -> states > options.maxStates())
                 && !moving
                 && phase != Progress.Phase.RESTORING) {
@@ -258,6 +263,10 @@ final class SearchController {
             dismissUnwanted();
         }
         List<SearchParty> available = roster.within(parts.handle().members());
+        if (team.staysTogether() && available.containsAll(balancer.current().owners())) {
+            poller.afterPause(this::search);
+            return;
+        }
         boolean young =
                 session.nanoTime() - startNanos < session.environment().limits().aloneNanos();
         if (spread || !young || available.isEmpty()) {

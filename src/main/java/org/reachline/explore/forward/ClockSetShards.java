@@ -1,11 +1,14 @@
 package org.reachline.explore.forward;
 
-import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
+import java.util.Deque;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.ConcurrentLinkedDeque;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.reachline.explore.backward.BackwardClockSets;
@@ -21,7 +24,7 @@ import org.reachline.explore.shard.Stretches;
 import org.reachline.explore.shard.WorkLimits;
 import org.reachline.explore.tables.MarkingStore;
 import org.reachline.explore.tables.ShardFunction;
-import org.reachline.explore.tables.StoreCursor;
+import org.reachline.explore.tables.TableStretch;
 import org.reachline.model.State;
 import org.reachline.platform.memory.MemoryAccount;
 import org.reachline.states.clocks.ClockSets;
@@ -44,11 +47,6 @@ import org.reachline.states.symbolic.marking.MarkingCodec;
  * <p>Adding a set twice changes nothing, so each state is new, and can be counted, just once. See {@link CountingPlan}.
  */
 final class ClockSetShards implements MemoryShards {
-    /** Work is counted in words of new nodes. A visit and a move cost about this much besides. */
-    private static final int WORK_PER_VISIT = 4;
-
-    private static final int WORK_PER_MOVE = 2;
-
     // In rounds, the garbage at which an owner joins a collection, asks for one, and makes one by itself.
     private static final double GARBAGE_TO_JOIN = 0.4;
     private static final double GARBAGE_TO_ASK = 1.5;
@@ -67,24 +65,20 @@ final class ClockSetShards implements MemoryShards {
     private final MemoryAccount memory;
     private final ClockSets diagrams;
     private final Router router;
-    private final StateSets sources;
-    private final Moves moves;
-    private final GoalWatch goals;
-    private final GrowthWatch growth;
+    private final Expander expander;
     private final ThinSets thin;
     private final CountingPlan counting;
-    private final WorkMeter meter = new WorkMeter();
-    private final int[] shards = new int[StateSets.CAPACITY];
-    private final IntArrayList firstVisits = new IntArrayList();
-    private final ClockSets.Roots roots;
-    private int atOnce = 1;
+    private final SearchTeam team;
+    private final ClockSets.DividedRoots roots;
+    private final BiConsumer<StateSets, Moves> route;
     private boolean inRounds;
 
     /** Whether its states come from parts, so that none has been looked at for goals. */
     private boolean loaded;
 
+    private int threads = 1;
     private List<State> unsown = List.of();
-    private @Nullable StoreCursor uncounted;
+    private @Nullable Deque<TableStretch> uncounted;
     private @Nullable MarkingLister lister;
 
     /** Closing it closes the account. */
@@ -100,22 +94,38 @@ final class ClockSetShards implements MemoryShards {
         this.memory = memory;
         graph = new SetGraph(codec, memory);
         diagrams = graph.sets().diagrams();
-        sources = graph.newSources(StateSets.CAPACITY);
-        moves = graph.newMoves();
-        goals = new GoalWatch(graph, sources);
         store = new MarkingStore(graph, seed, memory);
-        counting = new CountingPlan(graph, goals, store);
+        expander = new Expander(graph, store, store.visits, growth, portions);
+        counting = expander.counting;
         router = new Router(graph, store, counting, portions.batchBytes(), memory);
-        this.growth = growth;
+        route = router::route;
         thin = new ThinSets(graph, store, router, memory, portions.work());
-        roots = keep -> {
-            store.update(keep);
-            router.update(keep);
+        team = new SearchTeam(expander, store, thin, growth, portions, memory);
+        roots = (keep, part, parts) -> {
+            store.updatePart(keep, part, parts);
+            router.updatePart(keep, part, parts);
         };
     }
 
     @Override
+    public void useThreads(int wanted) {
+        threads = wanted;
+    }
+
+    @Override
+    public long takeHelpedNanos() {
+        return team.takeHelpedNanos();
+    }
+
+    @Override
+    public boolean outgrowsOneOwner() {
+        return diagrams.isCrowded();
+    }
+
+    @Override
     public void assign(ShardMap map, int self) {
+        threads = 1;
+        team.resize(1);
         inRounds = false;
         store.frontier.goOnAlone();
         router.assign(map, self);
@@ -137,7 +147,7 @@ final class ClockSetShards implements MemoryShards {
 
     @Override
     public BitCensus sampleBits(boolean withSteps) {
-        return MarkingBitSampler.sample(graph, store, withSteps ? moves : null, this::collectIfDue);
+        return MarkingBitSampler.sample(graph, store, withSteps ? expander.moves : null, this::collectIfDue);
     }
 
     @Override
@@ -177,6 +187,13 @@ final class ClockSetShards implements MemoryShards {
         // By now all the markings that were moved or restored have arrived.
         unsown.forEach(this::add);
         unsown = List.of();
+        team.resize(threads);
+        if (team.hasHelpers() && !thin.isDue() && store.frontier.size() > 0) {
+            collectIfDue();
+            team.search();
+            return true;
+        }
+        store.frontier.gather();
         boolean any = store.frontier.hasNext();
         for (long work = 0; work < portions.work() && store.frontier.hasNext(); ) {
             collectIfDue();
@@ -209,39 +226,18 @@ final class ClockSetShards implements MemoryShards {
     /** Returns the work. */
     private long visitSome() {
         long before = diagrams.work();
-        int count = store.frontier.prepare(atOnce);
-        store.visit(count, sources, shards, firstVisits);
-        if (!firstVisits.isEmpty()) {
-            goals.seeMarkings(firstVisits);
-            // Only finitely many markings lie below any bound, so a sample of them shows growth.
-            growth.see(graph, sources, firstVisits.getInt(0));
-        }
-        graph.findMoves(sources, moves);
-        boolean asSets = !thin.expand(sources);
+        int count = store.frontier.prepare(expander.atOnce);
+        store.visits.visit(count);
+        expander.findMoves();
+        boolean asSets = !thin.expand(expander.sources);
         if (asSets) {
-            boolean counts = counting.chooseEarly(sources);
-            graph.findImages(sources, moves);
-            if (counts) {
-                counting.countExpanded(sources, moves);
-            }
-            router.route(sources, moves);
+            expander.expand(route);
         }
-        goals.seekDeadlocks();
-        counting.recordRepetition((diagrams.work() - before) * (count - firstVisits.size()) / count);
-        long work = adapt(count, diagrams.work() - before);
+        long work = expander.finish(count, before);
         if (asSets) {
-            thin.record(sources, work);
+            thin.record(expander.states(), work);
         }
-        store.frontier.recordWork(work, count, firstVisits.size());
-        meter.record(shards, count, work);
-        return work;
-    }
-
-    /** Chooses how many markings to take next, after some have made nodes of so many words. Returns their work. */
-    private long adapt(int count, long words) {
-        long work = words + (long) WORK_PER_VISIT * count + (long) WORK_PER_MOVE * moves.size;
-        long affordable = Math.min(WorkLimits.WORK_AT_ONCE, portions.work()) * count / work;
-        atOnce = Math.clamp(affordable, 1, Math.min(2 * atOnce, sources.capacity()));
+        store.frontier.recordWork(work, count, store.visits.firstVisits.size());
         return work;
     }
 
@@ -270,52 +266,44 @@ final class ClockSetShards implements MemoryShards {
 
     @Override
     public Iterator<byte[]> snapshot() {
-        return router.snapshot();
+        return snapshot(Function.identity());
+    }
+
+    @Override
+    public <T> Iterator<T> snapshot(Function<byte[], T> pack) {
+        return router.snapshot(team.graphs(), pack);
     }
 
     @Override
     public Optional<List<Tally>> countSome() {
         if (uncounted == null) {
             counting.beginEnd();
-            uncounted = new StoreCursor(store, group -> !counting.isSkipped(group));
+            uncounted =
+                    new ConcurrentLinkedDeque<>(TableStretch.of(store, group -> !counting.isSkipped(group), threads));
         }
-        StoreCursor cursor = uncounted;
+        team.resize(threads);
+        if (team.hasHelpers() && !uncounted.isEmpty()) {
+            collectIfDue();
+            team.count(uncounted, lister, loaded);
+            return Optional.empty();
+        }
         for (long work = 0; work < portions.work(); ) {
             collectIfDue();
-            sources.size = 0;
-            while (sources.size < atOnce && cursor.advance()) {
-                sources.add(cursor.markings, cursor.at, cursor.visited);
-            }
-            if (sources.size == 0) {
+            long done = expander.countSome(uncounted, lister, loaded);
+            if (done == 0) {
+                threads = 1;
+                team.resize(1);
                 return lister != null && lister.listSome() ? Optional.empty() : Optional.of(counting.tallies());
             }
-            work += countSources();
+            work += done;
         }
+        expander.pauseCounting(uncounted);
         return Optional.empty();
-    }
-
-    /** Returns the work. */
-    private long countSources() {
-        long before = diagrams.work();
-        graph.findMoves(sources, moves);
-        diagrams.prefetch(sources.sets, sources.size);
-        if (loaded) {
-            goals.seeAll();
-        }
-        if (counting.choose(sources)) {
-            counting.count(sources, moves);
-        }
-        for (int index = 0; index < sources.size; index++) {
-            goals.seekStandstill(index);
-            if (lister != null) {
-                lister.addIfAtRest(sources, index);
-            }
-        }
-        return adapt(sources.size, diagrams.work() - before);
     }
 
     @Override
     public BackwardShards turnBackward(ShardMap map, int self) {
+
         return BackwardClockSets.of(this, graph, store, memory, map, self, portions);
     }
 
@@ -352,18 +340,19 @@ final class ClockSetShards implements MemoryShards {
 
     @Override
     public long memoryBytes() {
-        return memory.heldBytes();
+        return memory.heldBytes() + team.heldBytes();
     }
 
     @Override
     public List<Sighting> takeSightings() {
-        return goals.takeSightings();
+        return expander.goals.takeSightings();
     }
 
     @Override
     public Sample takeSample(int size) {
         if (!graph.codec().hasRegions()) {
-            return meter.take();
+            team.gatherMeters();
+            return expander.meter.take();
         }
         // An owner that is short of memory lets go of anything.
         boolean hasRoom = memory.heldBytes() < 2 * memory.roomBytes();
@@ -396,6 +385,7 @@ final class ClockSetShards implements MemoryShards {
         if (lister != null) {
             lister.close();
         }
+        team.close();
         memory.close();
     }
 }

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import org.reachline.explore.tables.MarkingStore;
 import org.reachline.explore.tables.ShardFunction;
+import org.reachline.explore.tables.StateCounts;
 import org.reachline.states.graph.Tally;
 import org.reachline.states.symbolic.Moves;
 import org.reachline.states.symbolic.SetGraph;
@@ -28,6 +29,7 @@ final class CountingPlan {
     private final SetGraph graph;
     private final GoalWatch goals;
     private final MarkingStore store;
+    private final StateCounts visited;
     private final EdgeCensus census;
     private final int[] groups = new int[StateSets.CAPACITY];
 
@@ -36,8 +38,11 @@ final class CountingPlan {
 
     private boolean early = true;
     private long repeatedWords;
+    private long followedWords;
 
-    CountingPlan(SetGraph graph, GoalWatch goals, MarkingStore store) {
+    /** {@code visited} has the states that it could have been shown. */
+    CountingPlan(SetGraph graph, GoalWatch goals, MarkingStore store, StateCounts visited) {
+        this.visited = visited;
         this.graph = graph;
         this.goals = goals;
         this.store = store;
@@ -55,6 +60,23 @@ final class CountingPlan {
     /** Takes another owner's {@link #sumsOf sums}. All the states that they cover are arriving here. */
     void add(int group, Map<Integer, Tally> sums) {
         census.add(group, sums);
+    }
+
+    /** A member of a team begins a burst with its owner's plan. */
+    void follow(CountingPlan owner) {
+        System.arraycopy(owner.skipped, 0, skipped, 0, skipped.length);
+        early = owner.early;
+        repeatedWords = owner.repeatedWords;
+        followedWords = repeatedWords;
+    }
+
+    /** Takes what a member has counted and learnt in a burst. */
+    void takeAll(CountingPlan member) {
+        census.takeAll(member.census);
+        for (int group = 0; group < skipped.length; group++) {
+            skipped[group] |= member.skipped[group];
+        }
+        recordRepetition(member.repeatedWords - member.followedWords);
     }
 
     /** Markings are leaving a group. */
@@ -139,6 +161,6 @@ final class CountingPlan {
     }
 
     private boolean isComplete(int group) {
-        return census.statesOf(group) == store.statesOf(group);
+        return census.statesOf(group) == visited.ofGroup(group);
     }
 }

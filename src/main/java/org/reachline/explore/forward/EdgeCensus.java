@@ -110,6 +110,20 @@ final class EdgeCensus {
         });
     }
 
+    /** Adds all that another thread has counted, whose sums then begin anew. */
+    void takeAll(EdgeCensus other) {
+        for (int configuration = 0; configuration < states.length; configuration++) {
+            for (int group = 0; group < other.states[configuration].length; group++) {
+                add(configuration, group, other.states[configuration][group], other.edges[configuration][group]);
+            }
+            Arrays.fill(other.states[configuration], 0);
+            Arrays.fill(other.edges[configuration], 0);
+            fired[configuration].or(other.fired[configuration]);
+            switchOnly[configuration] |= other.switchOnly[configuration];
+        }
+        Arrays.fill(other.statesOfGroup, 0);
+    }
+
     private void addSource(StateSets sources, int source, int group) {
         int configuration = sources.configuration(source);
         long size = graph.sets().diagrams().size(sources.sets[source]);

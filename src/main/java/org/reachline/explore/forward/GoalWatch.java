@@ -71,6 +71,10 @@ final class GoalWatch {
         sight(new Goal(Goal.Kind.STANDSTILL, configuration, 0), source);
     }
 
+    void takeAll(GoalWatch other) {
+        other.takeSightings().forEach(sightings::add);
+    }
+
     List<Sighting> takeSightings() {
         return sightings.take();
     }

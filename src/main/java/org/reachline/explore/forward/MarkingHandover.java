@@ -1,20 +1,19 @@
 package org.reachline.explore.forward;
 
-import com.google.common.collect.AbstractIterator;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Deque;
 import java.util.Iterator;
 import java.util.List;
+import java.util.function.Function;
 import java.util.function.IntUnaryOperator;
-import org.jspecify.annotations.Nullable;
 import org.reachline.explore.shard.Shards;
 import org.reachline.explore.tables.BatchWriter;
 import org.reachline.explore.tables.MarkingStore;
 import org.reachline.explore.tables.SetOutbox;
 import org.reachline.explore.tables.ShardFunction;
 import org.reachline.explore.tables.StoreCursor;
+import org.reachline.explore.tables.TableStretch;
 import org.reachline.platform.memory.MemoryAccount;
 import org.reachline.states.clocks.ClockSets;
 import org.reachline.states.symbolic.KeyTable;
@@ -71,7 +70,7 @@ final class MarkingHandover implements ClockSets.Roots {
                 if (owners.soleOwner(group, held) == OwnedShards.SEVERAL) {
                     divided.set(group);
                 } else {
-                    leaving.add(new TableCutter(group, table, held, counting.sumsOf(group)));
+                    leaving.add(new TableCutter(new TableStretch(group, table, 0, 1), held, counting.sumsOf(group)));
                 }
                 counting.forget(group);
             }
@@ -91,7 +90,7 @@ final class MarkingHandover implements ClockSets.Roots {
         for (int bytes = pieceBytes(); bytes > 0 && !leaving.isEmpty(); ) {
             TableCutter cutter = leaving.getFirst();
             TablePiece piece = cutter.next(
-                    newWriter(),
+                    BatchWriter.alone(graph),
                     pieceBytes(),
                     (markings, at, visited) -> store.subtract(markings, at, cutter.group, visited));
             outlet.send(
@@ -108,47 +107,14 @@ final class MarkingHandover implements ClockSets.Roots {
         }
     }
 
-    /** See {@link Shards#snapshot}. */
-    Iterator<byte[]> snapshot() {
-        Deque<TableCutter> tables = new ArrayDeque<>();
-        for (int group = 0; group < ShardFunction.GROUPS; group++) {
-            KeyTable table = store.table(group);
-            if (table != null && table.size() > 0) {
-                tables.add(new TableCutter(group, table, owners.ownShards(group), counting.sumsOf(group)));
-            }
-        }
-        StoreCursor pending = new StoreCursor(store, _ -> false);
-        return new AbstractIterator<>() {
-            @Override
-            protected byte @Nullable [] computeNext() {
-                if (!tables.isEmpty()) {
-                    return cutSome(tables);
-                }
-                return pending.advance() ? writeSome(pending) : endOfData();
-            }
-        };
-    }
-
-    /** Small tables share a batch, since each batch becomes a file. */
-    private byte[] cutSome(Deque<TableCutter> tables) {
-        List<TablePiece> pieces = new ArrayList<>();
-        for (int bytes = batchBytes; bytes > 0 && !tables.isEmpty(); ) {
-            pieces.add(tables.getFirst().next(newWriter(), pieceBytes(), (_, _, _) -> {}));
-            bytes -= pieces.getLast().markings().length;
-            if (tables.getFirst().isDone()) {
-                tables.remove();
-            }
-        }
-        return TablePiece.toBatch(pieces, graph.codec().hasRegions());
-    }
-
-    /** Writes the cursor's present marking, and some that follow. */
-    private byte[] writeSome(StoreCursor cursor) {
-        BatchWriter batch = newWriter();
-        do {
-            batch.add(cursor.markings, cursor.at, cursor.visited, cursor.pending);
-        } while (batch.length() < batchBytes && cursor.advance());
-        return batch.finish();
+    /** See {@link Shards#snapshot}. There is a graph for each thread of the crew. */
+    <T> Iterator<T> snapshot(List<SetGraph> graphs, Function<byte[], T> pack) {
+        List<TableCutter> tables = TableStretch.of(store, _ -> true, graphs.size()).stream()
+                .map(stretch ->
+                        new TableCutter(stretch, owners.ownShards(stretch.group), counting.sumsOf(stretch.group)))
+                .toList();
+        return new Snapshot<>(
+                tables, StoreCursor.overPending(store, graphs.size()), graphs, pack, batchBytes, pieceBytes());
     }
 
     @Override
@@ -158,10 +124,6 @@ final class MarkingHandover implements ClockSets.Roots {
 
     private int pieceBytes() {
         return Math.clamp(memory.roomBytes() / ROOM_PER_PIECE, batchBytes, BATCHES_PER_PIECE * batchBytes);
-    }
-
-    private BatchWriter newWriter() {
-        return new BatchWriter(graph.sets(), graph.codec().words(), BatchWriter.ALONE);
     }
 
     private void passOn(int[] markings, int at, int shard, int visited, int pending) {

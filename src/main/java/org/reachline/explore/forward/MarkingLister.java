@@ -37,12 +37,12 @@ final class MarkingLister implements AutoCloseable {
                 codec.nets().size(), this::fieldsOf, marking.length, mostBytes, memory.newAccount());
     }
 
-    /** Takes all the states of a source, whose moves have been found. Every source with a state at rest must come here. */
-    void addIfAtRest(StateSets states, int source) {
+    /** Takes all the states of a source, whose moves have been found. Every source with a state at rest must come here. Several threads may call this, each with its own graph. */
+    void addIfAtRest(SetGraph own, StateSets states, int source) {
         int set = states.sets[source];
-        if (graph.anyAtRest(states, source, set)) {
+        if (own.anyAtRest(states, source, set)) {
             add(Kind.AT_REST, states.markings, source * states.words, 1);
-            if (graph.anyStuck(states, source, set)) {
+            if (own.anyStuck(states, source, set)) {
                 add(Kind.STUCK, states.markings, source * states.words, 1);
             }
         }
@@ -68,7 +68,7 @@ final class MarkingLister implements AutoCloseable {
         collector.close();
     }
 
-    private void add(Kind kind, int[] markings, int at, long states) {
+    private synchronized void add(Kind kind, int[] markings, int at, long states) {
         Arrays.fill(marking, 0);
         for (int word = 0; word < codec.words(); word++) {
             marking[word / 2] |= Integer.toUnsignedLong(markings[at + word]) << (word % 2 * Integer.SIZE);

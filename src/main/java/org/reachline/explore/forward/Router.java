@@ -6,6 +6,7 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.Iterator;
 import java.util.List;
+import java.util.function.Function;
 import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -79,8 +80,8 @@ final class Router implements ClockSets.Roots {
     }
 
     /** See {@link Shards#snapshot}. */
-    Iterator<byte[]> snapshot() {
-        return handover.snapshot();
+    <T> Iterator<T> snapshot(List<SetGraph> graphs, Function<byte[], T> pack) {
+        return handover.snapshot(graphs, pack);
     }
 
     /** See {@link org.reachline.explore.shard.MemoryShards#confine}. */

@@ -4,12 +4,12 @@ import static org.reachline.states.clocks.Sets.EMPTY;
 
 import java.util.Map;
 import org.reachline.explore.tables.BatchWriter;
-import org.reachline.explore.tables.MarkingStore;
+import org.reachline.explore.tables.TableStretch;
 import org.reachline.states.graph.Tally;
 import org.reachline.states.symbolic.KeyTable;
 
 /**
- * Cuts one group's table into {@link TablePiece}s, and leaves out the markings that have pending states. The table keeps its
+ * Cuts a stretch of one group's table into {@link TablePiece}s, and leaves out the markings that have pending states. The table keeps its
  * keys meanwhile. One thread uses it at a time.
  */
 final class TableCutter {
@@ -17,7 +17,7 @@ final class TableCutter {
     final KeyTable table;
     private final int shards;
     private Map<Integer, Tally> counted;
-    private int slot;
+    private final TableStretch stretch;
 
     /** Is told of each marking that is written. Its words begin at {@code at}. */
     @FunctionalInterface
@@ -26,26 +26,24 @@ final class TableCutter {
     }
 
     /** See {@link TablePiece} for the arguments. */
-    TableCutter(int group, KeyTable table, int shards, Map<Integer, Tally> counted) {
-        this.group = group;
-        this.table = table;
+    TableCutter(TableStretch stretch, int shards, Map<Integer, Tally> counted) {
+        this.stretch = stretch;
+        group = stretch.group;
+        table = stretch.table;
         this.shards = shards;
-        this.counted = counted;
+        this.counted = stretch.isFirst ? counted : Map.of();
     }
 
-    /** Whether the pieces so far have the whole table. */
+    /** Whether the pieces so far have the whole stretch. */
     boolean isDone() {
-        return slot >= table.cells.length;
+        return stretch.isDone();
     }
 
     /** Returns the next piece, of about so many bytes or fewer. The writer is new, and stands alone. */
     TablePiece next(BatchWriter writer, int bytes, Listener listener) {
-        for (slot = table.nextFrom(slot); !isDone() && writer.length() < bytes; slot = table.after(slot)) {
-            int visited = table.value(slot);
-            if ((visited & MarkingStore.QUEUED) == 0) {
-                writer.add(table.cells, slot, visited, EMPTY);
-                listener.written(table.cells, slot, visited);
-            }
+        while (writer.length() < bytes && stretch.advance()) {
+            writer.add(table.cells, stretch.slot, stretch.visited(), EMPTY);
+            listener.written(table.cells, stretch.slot, stretch.visited());
         }
         TablePiece piece = new TablePiece(group, shards, table.size(), counted, writer.finish());
         counted = Map.of();

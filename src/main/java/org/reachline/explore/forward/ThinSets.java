@@ -54,12 +54,8 @@ final class ThinSets {
         workPerState = SingleStateSearch.workPerEdge(graph.codec().nets().mostPlaces());
     }
 
-    /** Some sources were expanded as sets, for this much work. */
-    void record(StateSets sources, long work) {
-        double states = 0;
-        for (int source = 0; source < sources.size; source++) {
-            states += diagrams.size(sources.sets[source]);
-        }
+    /** So many states were expanded as sets, for this much work. */
+    void record(double states, long work) {
         excess += work - (long) Math.min(MARGIN * workPerState * states, Integer.MAX_VALUE);
         if (excess < 0) {
             excess = 0;

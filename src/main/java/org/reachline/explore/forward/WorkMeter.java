@@ -19,6 +19,12 @@ final class WorkMeter {
         }
     }
 
+    /** Adds another's work, which then begins anew. */
+    void takeAll(WorkMeter other) {
+        Arrays.setAll(work, shard -> work[shard] + other.work[shard]);
+        Arrays.fill(other.work, 0);
+    }
+
     Sample take() {
         NumberWriter out = new NumberWriter();
         long total = 0;

@@ -29,6 +29,9 @@ public interface SearchEnvironment {
 
     SearchLimits limits();
 
+    /** Returns the most threads that one owner may have here. */
+    int mostThreads();
+
     StateSpaces spaces();
 
     /** Drives an actor until it ends, and then runs {@code afterwards}. */

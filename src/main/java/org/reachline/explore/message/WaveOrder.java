@@ -33,8 +33,9 @@ public sealed interface WaveOrder {
      * Enters a phase, or stays in it.
      *
      * @param creditBytes how much the worker may send until the next poll
+     * @param threads how many it may use until then
      */
-    record Poll(Phase phase, long creditBytes) implements WaveOrder {}
+    record Poll(Phase phase, long creditBytes, int threads) implements WaveOrder {}
 
     /** Notes a sample of this many edges. */
     record Survey(int sampleSize) implements WaveOrder {}

@@ -103,7 +103,8 @@ public final class LocalExplorer implements AutoCloseable {
         if (workplace == null) {
             LocalRunLocks locks = LocalRunLocks.open(folder, Path.of(System.getProperty("java.io.tmpdir")));
             RunFolders folders = new RunFolders(locks.folder());
-            workplace = new Workplace(locks, folders, new NodeExplorer(new NoLinks(), folders, memory, spaces, shelf));
+            workplace = new Workplace(
+                    locks, folders, new NodeExplorer(new NoLinks(), folders, memory, spaces, shelf, Integer.MAX_VALUE));
             workplace.discardAbandoned();
         }
         return workplace;

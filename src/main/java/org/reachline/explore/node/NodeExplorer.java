@@ -41,6 +41,7 @@ public final class NodeExplorer implements Explorer {
     private final MemoryPool memory;
     private final StateSpaces spaces;
     private final GraphShelf shelf;
+    private final int threads;
     private final ExecutorService keeping = ThreadPools.queueing("explore-keep-", DISK_THREADS);
     private final ExecutorService disk = ThreadPools.queueing("explore-disk-", DISK_THREADS);
     private final ExecutorService syncs = ThreadPools.queueing("explore-sync-", SYNC_THREADS);
@@ -48,16 +49,24 @@ public final class NodeExplorer implements Explorer {
     private final ActorHost host = new ActorHost(new Node());
 
     public NodeExplorer(Transport transport, Path folder, MemoryPool memory, StateSpaces spaces) {
-        this(transport, folder, memory, spaces, GraphShelf.NONE);
+        this(transport, folder, memory, spaces, GraphShelf.NONE, 1);
     }
 
-    /** Its owners keep and find graphs on a shelf. */
-    public NodeExplorer(Transport transport, Path folder, MemoryPool memory, StateSpaces spaces, GraphShelf shelf) {
-        this(transport, new RunFolders(folder), memory, spaces, shelf);
+    /** Its owners keep and find graphs on a shelf, and may have up to so many threads. */
+    public NodeExplorer(
+            Transport transport, Path folder, MemoryPool memory, StateSpaces spaces, GraphShelf shelf, int threads) {
+        this(transport, new RunFolders(folder), memory, spaces, shelf, threads);
     }
 
-    NodeExplorer(Transport transport, RunFolders folders, MemoryPool memory, StateSpaces spaces, GraphShelf shelf) {
+    NodeExplorer(
+            Transport transport,
+            RunFolders folders,
+            MemoryPool memory,
+            StateSpaces spaces,
+            GraphShelf shelf,
+            int threads) {
         this.shelf = shelf;
+        this.threads = threads;
         this.transport = transport;
         this.memory = memory;
         this.spaces = spaces;
@@ -147,6 +156,11 @@ public final class NodeExplorer implements Explorer {
         @Override
         public MemoryPool memory() {
             return memory;
+        }
+
+        @Override
+        public int mostThreads() {
+            return threads;
         }
 
         @Override

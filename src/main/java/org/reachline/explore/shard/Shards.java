@@ -1,9 +1,11 @@
 package org.reachline.explore.shard;
 
+import com.google.common.collect.Iterators;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.reachline.states.graph.Tally;
 import org.reachline.states.markings.MarkingDiagram;
 import org.reachline.states.part.PackedPart;
@@ -37,6 +39,22 @@ public interface Shards extends AutoCloseable {
      * outgoing. It is called before anything else, and may look at every state.
      */
     void assign(ShardMap map, int self);
+
+    /**
+     * Lets it expand, count and save on so many threads, until the next {@link #assign}. There is more than one only if it owns all
+     * shards, in memory. See {@link StateSpace#usefulThreads}.
+     */
+    default void useThreads(int threads) {}
+
+    /** Returns for how long those threads have worked since the last call, but for the caller's. */
+    default long takeHelpedNanos() {
+        return 0;
+    }
+
+    /** Whether its tables near a size that one owner cannot address, whatever the memory. */
+    default boolean outgrowsOneOwner() {
+        return false;
+    }
 
     /** Adds the task's entry states. */
     void addEntries();
@@ -110,6 +128,11 @@ public interface Shards extends AutoCloseable {
      * last has been taken.
      */
     Iterator<byte[]> snapshot();
+
+    /** Does the same, and passes each batch through a function, which any of its threads may call. */
+    default <T> Iterator<T> snapshot(Function<byte[], T> pack) {
+        return Iterators.transform(snapshot(), pack::apply);
+    }
 
     /**
      * Counts some states and edges, once nothing is pending anywhere. Returns a tally for each configuration when it

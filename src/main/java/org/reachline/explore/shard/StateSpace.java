@@ -83,4 +83,14 @@ public interface StateSpace {
 
     /** Returns how many owners this much {@link Shards#pendingWork pending work} can keep busy. */
     int usefulOwners(long pendingWork);
+
+    /** Whether one owner can {@link Shards#useThreads use several threads}. */
+    default boolean sharesTables() {
+        return false;
+    }
+
+    /** Returns how many threads of such an owner this much pending work can keep busy. */
+    default int usefulThreads(long pendingWork) {
+        return 1;
+    }
 }

@@ -6,6 +6,7 @@ import org.reachline.platform.store.NumberWriter;
 import org.reachline.states.clocks.SetWriter;
 import org.reachline.states.symbolic.ClockLayouts;
 import org.reachline.states.symbolic.LabelledSets;
+import org.reachline.states.symbolic.SetGraph;
 
 /**
  * Writes batches for one {@link BatchReader}, which reads them in order. Each layout, set and node is spelled out once in
@@ -31,6 +32,11 @@ public final class BatchWriter {
         layouts = store.layouts();
         sets = store.diagrams().newWriter();
         out = new NumberWriter().write(sender + 1).write(true);
+    }
+
+    /** Returns a writer whose batch stands alone. */
+    public static BatchWriter alone(SetGraph graph) {
+        return new BatchWriter(graph.sets(), graph.codec().words(), ALONE);
     }
 
     /** The marking's words begin at {@code at}. */

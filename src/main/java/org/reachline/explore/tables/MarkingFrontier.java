@@ -1,8 +1,11 @@
 package org.reachline.explore.tables;
 
+import static java.util.Objects.requireNonNull;
 import static org.reachline.states.clocks.Sets.EMPTY;
 
 import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.reachline.explore.shard.RoundAdmission;
 import org.reachline.explore.shard.RoundWork;
 import org.reachline.platform.memory.MemoryAccount;
@@ -16,6 +19,7 @@ import org.reachline.platform.memory.MemoryAccount;
  * its parts. A marking that was never expanded is held back for a round with an {@link RoundAdmission}.
  *
  * <p>Several owners are told when a round begins. One that is alone begins its own, and admits only at rest.
+ * While it has a team of threads, its markings are in a {@link SharedFrontier}.
  */
 public final class MarkingFrontier {
     private static final int READY_PER_TAKEN = 4;
@@ -27,6 +31,8 @@ public final class MarkingFrontier {
     public final RecordQueue ready;
     private final RecordQueue nextRound;
     private final RecordQueue held;
+    private final MemoryAccount memory;
+    private @Nullable SharedFrontier shared;
     private boolean alone = true;
 
     /** Whether several owners are in a round that also admits the markings which are found during it. */
@@ -39,13 +45,59 @@ public final class MarkingFrontier {
     private double usualRoundWork;
 
     MarkingFrontier(int words, MemoryAccount memory) {
+        this.memory = memory;
         ready = new RecordQueue(words, memory);
         nextRound = new RecordQueue(words, memory);
         held = new RecordQueue(words, true, memory);
     }
 
     List<RecordQueue> queues() {
+        return shared == null
+                ? ownQueues()
+                : Stream.concat(ownQueues().stream(), shared.queues().stream()).toList();
+    }
+
+    private List<RecordQueue> ownQueues() {
         return List.of(ready, nextRound, held);
+    }
+
+    /** Begins a burst of so many threads. */
+    SharedFrontier share(int threads) {
+        if (shared == null || shared.threads() != threads) {
+            gather();
+            shared = new SharedFrontier(ready.words, threads, memory);
+        }
+        shared.begin(ownQueues());
+        return shared;
+    }
+
+    /** Takes its markings back from the threads, if they have them. One thread can take none until then. */
+    public void gather() {
+        if (shared != null) {
+            List<RecordQueue> own = ownQueues();
+            List<RecordQueue> theirs = shared.queues();
+            for (int index = 0; index < theirs.size(); index++) {
+                own.get(index % own.size())
+                        .take(theirs.get(index), theirs.get(index).size());
+                theirs.get(index).free();
+            }
+            shared.free();
+            shared = null;
+        }
+    }
+
+    /** A burst has taken this much. */
+    public void recordBurst(RoundWork work) {
+        firstWork += work.first();
+        repeatedWork += work.repeated();
+        long rounds = requireNonNull(shared).takeRounds();
+        if (rounds > 0) {
+            double weight = Math.min(1, (double) rounds / REMEMBERED_ROUNDS);
+            usualRoundWork += weight * ((double) (firstWork + repeatedWork) / rounds - usualRoundWork);
+            total = total.plus(roundWork());
+            firstWork = 0;
+            repeatedWork = 0;
+        }
     }
 
     void add(int[] markings, int at, int visited, int shard, boolean fromOtherGroup) {
@@ -53,7 +105,10 @@ public final class MarkingFrontier {
     }
 
     public int size() {
-        return ready.size() + nextRound.size() + held.size();
+        int theirs = shared == null
+                ? 0
+                : shared.queues().stream().mapToInt(RecordQueue::size).sum();
+        return ready.size() + nextRound.size() + held.size() + theirs;
     }
 
     public boolean hasNext() {

@@ -4,10 +4,13 @@ import static com.google.common.base.Preconditions.checkState;
 import static org.reachline.states.clocks.Sets.EMPTY;
 
 import it.unimi.dsi.fastutil.HashCommon;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
 import java.util.function.IntPredicate;
 import java.util.function.IntUnaryOperator;
 import org.jspecify.annotations.Nullable;
+import org.reachline.platform.concurrent.Crew;
 import org.reachline.platform.memory.MemoryAccount;
 import org.reachline.states.clocks.ClockSets;
 import org.reachline.states.clocks.Prefetch;
@@ -21,18 +24,24 @@ import org.reachline.states.symbolic.marking.MarkingCodec;
 
 /**
  * One owner's markings, each with the clock values that were <i>visited</i> and those that are <i>pending</i>, which may
- * overlap. One thread uses it at a time.
+ * overlap. One thread uses it at a time, unless it is {@link #share shared}.
  *
  * <p>A marking costs its words and one int, in the table of its group. That int is its visited set. While it has a pending
  * set, it is that set instead, marked as {@link #QUEUED}, and the visited set waits in the {@link MarkingFrontier}.
  */
-public final class MarkingStore implements ClockSets.Roots {
+public final class MarkingStore implements ClockSets.DividedRoots {
     public static final int QUEUED = Integer.MIN_VALUE;
 
     /** The value of a marking that has been handed over, and is yet to be removed. */
     private static final int GONE = QUEUED | EMPTY;
 
+    private static final int FEWEST_SHARED_CELLS = 1 << 10;
+
     public final MarkingFrontier frontier;
+
+    /** Those of its own thread. */
+    public final Visits visits;
+
     private final MarkingCodec codec;
     private final int words;
     private final LabelledSets sets;
@@ -41,13 +50,12 @@ public final class MarkingStore implements ClockSets.Roots {
     private final MemoryAccount memory;
     private final @Nullable KeyTable[] tables = new KeyTable[ShardFunction.GROUPS];
     private final KeySearches searches;
-    private final long[] states;
-    private final long[] statesOfGroup = new long[ShardFunction.GROUPS];
+    private final StateCounts counts;
     private long size;
 
     // These are by the position of a marking among those that are handled together.
     private final int[] slots = new int[Prefetch.AT_ONCE];
-    private final int[] freshGroups = new int[Prefetch.AT_ONCE];
+
     private final int[] known = new int[Prefetch.AT_ONCE];
     private final int[] offered = new int[Prefetch.AT_ONCE];
 
@@ -66,7 +74,8 @@ public final class MarkingStore implements ClockSets.Roots {
         sets = graph.sets();
         unions = new UnionBatch(sets);
         frontier = new MarkingFrontier(words, memory);
-        states = new long[codec.nets().size()];
+        counts = new StateCounts(codec.nets().size());
+        visits = new Visits(this, graph, counts);
     }
 
     public long size() {
@@ -75,12 +84,7 @@ public final class MarkingStore implements ClockSets.Roots {
 
     /** Returns the visited states of each configuration, in a new array. */
     public long[] states() {
-        return states.clone();
-    }
-
-    /** Returns the visited states of a group. */
-    public long statesOf(int group) {
-        return statesOfGroup[group];
+        return counts.byConfiguration();
     }
 
     /** Returns null if the group has no markings. */
@@ -192,48 +196,38 @@ public final class MarkingStore implements ClockSets.Roots {
         return ShardFunction.shardOf(codec.clockHash(marking, 0), codec.hash(marking, 0));
     }
 
-    /**
-     * Takes some markings from the frontier, and moves their pending sets into their visited sets. Replaces the contents of
-     * {@code fresh} by the parts that were new, and puts the shard of each marking taken into {@code shards}.
-     *
-     * @param firstVisits gets the indexes in {@code fresh} of the markings that were never visited before
-     */
-    public void visit(int count, StateSets fresh, int[] shards, IntArrayList firstVisits) {
-        RecordQueue queue = frontier.ready;
-        for (int index = 0; index < count; index++) {
-            int record = queue.get(index);
-            known[index] = queue.first(record);
-            shards[index] = queue.second(record);
-            searches.set(index, tableOf(shards[index]), queue.cells[record], codec.hash(queue.cells, record));
+    /** Returns the visits of a thread of a team. Their states count once they are {@link #count(StateCounts) given here}. */
+    public Visits newVisits(SetGraph graph) {
+        return new Visits(this, graph, new StateCounts(codec.nets().size()));
+    }
+
+    /** Takes over the numbers of some visited states. */
+    public void count(StateCounts more) {
+        counts.takeAll(more);
+    }
+
+    void countMarkings(long more) {
+        size += more;
+    }
+
+    /** Begins a burst of so many threads, which use {@link Visits} and {@link SharedOffers}. Nothing else is used until that ends. */
+    public SharedFrontier share(int threads) {
+        for (int group = 0; group < tables.length; group++) {
+            tableOfGroup(group).reserve(FEWEST_SHARED_CELLS / (words + 1));
         }
-        searches.fetch(count);
-        for (int index = 0; index < count; index++) {
-            KeyTable table = tableOf(shards[index]);
-            slots[index] = searches.find(index, table, queue.cells, queue.get(index));
-            offered[index] = table.value(slots[index]) & ~QUEUED;
-        }
-        searches.end(count);
-        sets.addAll(known, offered, count);
-        fresh.size = 0;
-        firstVisits.clear();
-        for (int index = 0; index < count; index++) {
-            int record = queue.remove();
-            tableOf(shards[index]).setValue(slots[index], known[index]);
-            if (queue.first(record) == EMPTY) {
-                firstVisits.add(fresh.size);
-            }
-            if (offered[index] != EMPTY) {
-                freshGroups[fresh.size] = ShardFunction.groupOf(shards[index]);
-                fresh.add(queue.cells, record, offered[index]);
-            }
-        }
-        sets.diagrams().prefetch(fresh.sets, fresh.size);
-        for (int index = 0; index < fresh.size; index++) {
-            count(
-                    fresh.markings,
-                    index * words,
-                    freshGroups[index],
-                    sets.diagrams().size(fresh.sets[index]));
+        return frontier.share(threads);
+    }
+
+    /** After a burst. Those that are nearly full grow too, so that they will not end the next one. */
+    public void growFullTables(Crew crew) {
+        List<KeyTable> full = Arrays.stream(tables)
+                .filter(table -> table != null && table.isNearlyFull())
+                .sorted(Comparator.comparingInt(KeyTable::size).reversed())
+                .toList();
+        if (full.size() > 1 && memory.roomBytes() > memory.heldBytes()) {
+            crew.forEach(full.size(), (_, index) -> full.get(index).makeRoom());
+        } else {
+            full.forEach(KeyTable::makeRoom);
         }
     }
 
@@ -291,17 +285,24 @@ public final class MarkingStore implements ClockSets.Roots {
 
     /** Keeps the sets of a table in a collection. */
     public static void update(KeyTable table, IntUnaryOperator keep) {
-        table.replaceValues(value -> keep.applyAsInt(value & ~QUEUED) | (value & QUEUED));
+        update(table, keep, 0, 1);
+    }
+
+    private static void update(KeyTable table, IntUnaryOperator keep, int part, int parts) {
+        table.replaceValues(value -> keep.applyAsInt(value & ~QUEUED) | (value & QUEUED), part, parts);
     }
 
     @Override
-    public void update(IntUnaryOperator keep) {
+    public void updatePart(IntUnaryOperator keep, int part, int parts) {
         for (KeyTable table : tables) {
             if (table != null) {
-                update(table, keep);
+                update(table, keep, part, parts);
             }
         }
-        frontier.queues().forEach(queue -> queue.replace(0, keep));
+        List<RecordQueue> queues = frontier.queues();
+        for (int index = part; index < queues.size(); index += parts) {
+            queues.get(index).replace(0, keep);
+        }
     }
 
     private void leave(int[] markings, int at, int shard, int visited, int pending, Visitor leaving) {
@@ -310,16 +311,14 @@ public final class MarkingStore implements ClockSets.Roots {
     }
 
     private void count(int[] markings, int at, int group, long gained) {
-        statesOfGroup[group] += gained;
-        int configuration = codec.configurationOf(markings, at);
-        states[configuration] = Math.addExact(states[configuration], gained);
+        counts.add(codec.configurationOf(markings, at), group, gained);
     }
 
-    private KeyTable tableOf(int shard) {
+    KeyTable tableOf(int shard) {
         return tableOfGroup(ShardFunction.groupOf(shard));
     }
 
-    private KeyTable tableOfGroup(int group) {
+    KeyTable tableOfGroup(int group) {
         KeyTable table = tables[group];
         return table != null ? table : newTable(group);
     }

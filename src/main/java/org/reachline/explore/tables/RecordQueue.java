@@ -87,10 +87,18 @@ public final class RecordQueue {
             other.head = 0;
             other.tail = 0;
         }
-        while (!other.isEmpty()) {
-            int record = other.remove();
-            add(other.cells, record, other.first(record), other.second(record));
+        take(other, other.size());
+    }
+
+    /** Takes over so many of another queue's first records, after its own. */
+    void take(RecordQueue other, int count) {
+        int length = count * (words + 2);
+        if (cells.length - tail < length) {
+            makeRoom(length);
         }
+        System.arraycopy(other.cells, other.head, cells, tail, length);
+        other.head += length;
+        tail += length;
     }
 
     private void takeByGroup(RecordQueue other) {
@@ -123,11 +131,16 @@ public final class RecordQueue {
     /** Frees its room if it is empty and large. */
     void trim() {
         if (isEmpty() && cells.length > KEPT_CELLS) {
-            memory.free(cells);
-            cells = new int[0];
-            head = 0;
-            tail = 0;
+            free();
         }
+    }
+
+    /** Drops its records, and frees its room. */
+    void free() {
+        memory.free(cells);
+        cells = new int[0];
+        head = 0;
+        tail = 0;
     }
 
     private void makeRoom(int more) {

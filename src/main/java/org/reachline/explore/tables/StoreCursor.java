@@ -2,6 +2,7 @@ package org.reachline.explore.tables;
 
 import static org.reachline.states.clocks.Sets.EMPTY;
 
+import com.google.common.collect.Lists;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntPredicate;
@@ -28,9 +29,22 @@ public final class StoreCursor {
 
     /** Leaves a group as soon as it is not wanted, but for its markings that have pending states. */
     public StoreCursor(MarkingStore store, IntPredicate wanted) {
+        this(store, wanted, store.frontier.queues());
+    }
+
+    private StoreCursor(MarkingStore store, IntPredicate wanted, List<RecordQueue> queues) {
         this.wanted = wanted;
         this.store = store;
-        queuesLeft = new ArrayList<>(store.frontier.queues());
+        queuesLeft = new ArrayList<>(queues);
+    }
+
+    /** Returns at most so many cursors, which have the markings with pending states between them. Each is at its first. */
+    public static List<StoreCursor> overPending(MarkingStore store, int most) {
+        List<RecordQueue> queues = store.frontier.queues();
+        return Lists.partition(queues, Math.ceilDiv(queues.size(), most)).stream()
+                .map(some -> new StoreCursor(store, _ -> false, some))
+                .filter(StoreCursor::advance)
+                .toList();
     }
 
     /** Moves on, and returns false if there is no further marking. */

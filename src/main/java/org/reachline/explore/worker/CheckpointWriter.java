@@ -3,6 +3,7 @@ package org.reachline.explore.worker;
 import java.util.Iterator;
 import java.util.List;
 import java.util.function.Consumer;
+import org.reachline.explore.message.Batch;
 import org.reachline.explore.message.FileRange;
 import org.reachline.explore.message.Note;
 import org.reachline.platform.transport.Peer;
@@ -15,7 +16,7 @@ final class CheckpointWriter {
     private final int checkpoint;
     private final FileSeries log;
     private final FileSeries snapshot;
-    private final Iterator<byte[]> batches;
+    private final Iterator<Batch> batches;
     private final List<Peer> copyTargets;
     private final Consumer<Note> notes;
     private boolean holding = true;
@@ -24,7 +25,7 @@ final class CheckpointWriter {
             int checkpoint,
             FileSeries log,
             FileSeries snapshot,
-            Iterator<byte[]> batches,
+            Iterator<Batch> batches,
             List<Peer> copyTargets,
             Consumer<Note> notes) {
         this.checkpoint = checkpoint;
@@ -46,7 +47,7 @@ final class CheckpointWriter {
             return false;
         }
         if (batches.hasNext()) {
-            snapshot.write(Compression.compressed(batches.next()));
+            snapshot.write(batches.next());
             return true;
         }
         if (!snapshot.writing() && !log.writing()) {

@@ -99,6 +99,7 @@ final class ShardOwner implements AutoCloseable {
                         notes::add);
             case WaveOrder.Poll poll -> {
                 enter(poll.phase());
+                shards.useThreads(poll.threads());
                 exchange.grant(poll.creditBytes());
             }
             case WaveOrder.Survey survey ->
@@ -247,6 +248,10 @@ final class ShardOwner implements AutoCloseable {
 
     WaveReport status(long networkBytes) {
         chargeTime();
+        time.addHelp(shards.takeHelpedNanos());
+        if (shards.outgrowsOneOwner()) {
+            notes.add(new Note.Crowded());
+        }
         shards.takeSightings().forEach(sighting -> notes.add(new Note.Sighted(sighting)));
         if (shards instanceof BackwardShards backward) {
             backward.takeAnswers().forEach(answer -> notes.add(new Note.Answered(answer)));
@@ -326,7 +331,7 @@ final class ShardOwner implements AutoCloseable {
                     checkpoint,
                     log,
                     new FileSeries(session, worker, prefix),
-                    shards.snapshot(),
+                    shards.snapshot(Compression::compressed),
                     CopyTargets.of(seat.node(), owners, session.plan()),
                     notes::add);
         }

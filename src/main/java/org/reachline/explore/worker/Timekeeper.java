@@ -32,6 +32,11 @@ final class Timekeeper {
         lastNanos = nowNanos;
     }
 
+    /** Other threads have searched for this owner. */
+    void addHelp(long helpedNanos) {
+        nanos[0] += helpedNanos;
+    }
+
     /** Returns the time since the last call. */
     TimeAccount takeAccount() {
         TimeAccount account = new TimeAccount(nanos[0], nanos[1], nanos[2]);

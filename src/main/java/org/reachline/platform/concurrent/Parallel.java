@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 /** Does one piece of work for each of some items, on several threads. */
 public final class Parallel {
     /** The work may recurse once for each clock, or for each rival in a step. */
-    private static final long STACK_BYTES = 256L << 20;
+    static final long STACK_BYTES = 256L << 20;
 
     private Parallel() {}
 

@@ -1,11 +1,11 @@
 package org.reachline.platform.memory;
 
 import java.util.Arrays;
+import java.util.concurrent.atomic.AtomicLong;
 import org.reachline.platform.failure.NoVerdictException;
 
 /**
- * What one owner of large arrays has taken from a {@link MemoryPool}. Closing it gives everything back. One thread uses
- * it at a time.
+ * What one owner of large arrays has taken from a {@link MemoryPool}. Closing it gives everything back. Thread-safe.
  *
  * <p>Every method that takes memory throws {@link NoVerdictException} if the pool has too little.
  */
@@ -13,7 +13,7 @@ public final class MemoryAccount implements AutoCloseable {
     private static final int LONGEST_ARRAY = Integer.MAX_VALUE - 8;
 
     private final MemoryPool pool;
-    private long heldBytes;
+    private final AtomicLong heldBytes = new AtomicLong();
 
     public MemoryAccount(MemoryPool pool) {
         this.pool = pool;
@@ -25,7 +25,7 @@ public final class MemoryAccount implements AutoCloseable {
     }
 
     public long heldBytes() {
-        return heldBytes;
+        return heldBytes.get();
     }
 
     /** Returns about how much more the pool would grant. */
@@ -35,12 +35,12 @@ public final class MemoryAccount implements AutoCloseable {
 
     public void take(long bytes) {
         pool.reserve(bytes);
-        heldBytes += bytes;
+        heldBytes.addAndGet(bytes);
     }
 
     public void giveBack(long bytes) {
         pool.release(bytes);
-        heldBytes -= bytes;
+        heldBytes.addAndGet(-bytes);
     }
 
     public int[] newInts(long length) {
@@ -78,7 +78,7 @@ public final class MemoryAccount implements AutoCloseable {
 
     @Override
     public void close() {
-        giveBack(heldBytes);
+        giveBack(heldBytes());
     }
 
     private static int checked(long length) {

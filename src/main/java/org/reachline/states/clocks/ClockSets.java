@@ -7,10 +7,12 @@ import java.util.List;
 import java.util.function.IntPredicate;
 import java.util.function.IntUnaryOperator;
 import org.jspecify.annotations.Nullable;
+import org.reachline.platform.concurrent.Crew;
 import org.reachline.platform.memory.MemoryAccount;
 
 /**
  * A store of sets of clock values, with every operation on them. One thread uses it at a time.
+ * Its {@link #newSibling siblings} have the same interned sets, and other threads may use those meanwhile.
  *
  * <p>A set stays valid until the next {@link #tidy}, or if it is {@link #intern interned} until the next {@link #collect}. Any operation may throw {@link
  * org.reachline.platform.failure.NoVerdictException} for lack of memory, after which the store is of no further use.
@@ -27,11 +29,8 @@ public final class ClockSets {
     /** The caches are sized anew after this much work, even if it has made few young nodes. */
     private static final int MOST_WORK_TO_TIDY = 1 << 22;
 
-    private static final int LEAST_WORDS_TO_COLLECT = 1 << 20;
-    private static final int LEAST_WORDS_IF_SHORT = 1 << 14;
-    private static final int GROWTH_BEFORE_COLLECTION = 3;
-
     private final MemoryAccount memory;
+    private final OldNodes old;
     private final NodeStore store;
     private final EntryStack stack;
     private final UniqueNodes unique;
@@ -49,18 +48,32 @@ public final class ClockSets {
     private long workWhenTidied;
     private long droppedWords;
     private long tests;
-    private long liveWords;
 
     public ClockSets(MemoryAccount memory) {
+        this(new OldNodes(memory), memory);
+    }
+
+    private ClockSets(OldNodes old, MemoryAccount memory) {
+        this.old = old;
         this.memory = memory;
-        store = new NodeStore(memory);
+        store = new NodeStore(old.range, memory);
         stack = new EntryStack(memory);
-        unique = new UniqueNodes(store, memory);
+        unique = old.join(store);
         merger = new Merger(store, unique, memory);
         unions = new Unions(store, stack, memory);
         projector = new Projector(store, stack, unions, memory);
         elapse = new TimeElapse(store, stack, unions, memory);
         counter = new MomentCounter(store, memory);
+    }
+
+    /** Returns a store with the same interned sets, which charges all else to an account. No sibling is in use. */
+    public ClockSets newSibling(MemoryAccount own) {
+        return new ClockSets(old, own);
+    }
+
+    /** This sibling is of no further use. The sets that it has interned stay. No other is in use. */
+    public void leave() {
+        old.leave(unique);
     }
 
     /** Throws {@link ArithmeticException} if the members overflow a long. */
@@ -277,6 +290,25 @@ public final class ClockSets {
     @FunctionalInterface
     public interface Roots {
         void update(IntUnaryOperator keep);
+
+        /** Does one of some parts of that, while other threads do the others. */
+        default void updatePart(IntUnaryOperator keep, int part, int parts) {
+            if (part == 0) {
+                update(keep);
+            }
+        }
+    }
+
+    /** Roots that are many enough to be divided between threads. */
+    @FunctionalInterface
+    public interface DividedRoots extends Roots {
+        @Override
+        void updatePart(IntUnaryOperator keep, int part, int parts);
+
+        @Override
+        default void update(IntUnaryOperator keep) {
+            updatePart(keep, 0, 1);
+        }
     }
 
     /**
@@ -284,19 +316,23 @@ public final class ClockSets {
      * garbage than that. More than half of the free memory counts as infinite.
      */
     public double garbage(long roots) {
-        long added = store.old.usedWords() - liveWords;
-        if (added < liveWords / 4 + LEAST_WORDS_IF_SHORT) {
-            return 0;
-        }
-        long enough = Math.max(LEAST_WORDS_TO_COLLECT, GROWTH_BEFORE_COLLECTION * liveWords) + roots - liveWords;
-        return memory.roomBytes() < 2 * added * Long.BYTES ? Double.POSITIVE_INFINITY : (double) added / enough;
+        return old.garbage(store.old.usedWordsOfRange(), roots);
     }
 
-    /** Frees all sets but the roots, which are updated several times. */
+    /** Whether the interned sets take so many of a store's addresses that they had better be divided between stores. */
+    public boolean isCrowded() {
+        return old.isCrowded();
+    }
+
+    /** Frees all sets but the roots, which are updated several times. It has no siblings. */
     public void collect(Roots roots) {
-        dropYoung();
-        Compactor.compact(store, unique, roots, memory);
-        liveWords = store.old.usedWords();
+        collect(List.of(this), roots, new Crew());
+    }
+
+    /** Does the same for a store and all its siblings, on a crew of as many threads. */
+    public static void collect(List<ClockSets> siblings, Roots roots, Crew crew) {
+        crew.run(member -> siblings.get(member).dropYoung());
+        siblings.getFirst().old.collect(roots, crew);
     }
 
     private void dropYoung() {

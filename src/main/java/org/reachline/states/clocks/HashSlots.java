@@ -34,7 +34,7 @@ public final class HashSlots {
     }
 
     /** The table has room. */
-    static void add(long[] slots, long content) {
+    private static void add(long[] slots, long content) {
         int mask = slots.length - 1;
         int slot = hashOf(content) & mask;
         while (slots[slot] != 0) {

@@ -15,10 +15,10 @@ import org.reachline.platform.memory.MemoryAccount;
  *
  * <p>Most nodes die at once, so operations make <i>young</i> nodes, which are shared only as far as a small table
  * remembers them. So equal references mean equal sets, but not the reverse. {@link Merger} copies those that are to
- * last among the <i>old</i> nodes, which are unique, refer to no young ones and lie above their children.
+ * last among the <i>old</i> nodes, which are unique and refer to no young ones. The stores of other threads may share those.
  *
  * <p>A node is a header (its number of entries, and for a young node its old copy or 0), its number of members (0 until
- * it is asked for), and its entries.
+ * it is asked for, and then the same whichever thread writes it), and its entries.
  */
 final class NodeStore {
     static final int HEADER_WORDS = 2;
@@ -45,11 +45,11 @@ final class NodeStore {
     private final Prefetch prefetch = new Prefetch();
     private long[] recent;
 
-    NodeStore(MemoryAccount memory) {
+    NodeStore(PageRange oldRange, MemoryAccount memory) {
         this.memory = memory;
         pages[0] = operands;
-        old = new Region(pages, FIRST_OLD, FIRST_YOUNG, memory);
-        young = new Region(pages, FIRST_YOUNG, LEAF, memory);
+        old = new Region(pages, oldRange);
+        young = new Region(pages, new PageRange(FIRST_YOUNG, LEAF, memory));
         recent = memory.newLongs(1 << CacheSize.FIRST_BITS);
     }
 
@@ -229,10 +229,11 @@ final class NodeStore {
 
     /** Forgets the young nodes, and takes on a {@link CacheSize}. */
     void dropYoung(int cacheBits) {
-        for (long[] words : young.detach()) {
-            young.recycle(words);
+        for (long[] words : young.range.detach()) {
+            young.range.recycle(words);
         }
-        young.trim(SPARE_YOUNG_WORDS);
+        young.reset();
+        young.range.trim(SPARE_YOUNG_WORDS);
         if (recent.length != 1 << cacheBits) {
             memory.free(recent);
             recent = memory.newLongs(1L << cacheBits);

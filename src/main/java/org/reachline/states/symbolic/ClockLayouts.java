@@ -16,11 +16,11 @@ import org.reachline.states.clocks.Interval;
 import org.reachline.states.clocks.Prefetch;
 import org.reachline.states.clocks.Projection;
 
-/** Makes one instance of each {@link ClockLayout}, and rewrites sets from one into another. One thread uses it at a time. */
+/** Finds {@link ClockLayout}s, and rewrites sets from one into another. One thread uses it at a time. */
 public final class ClockLayouts {
     private final ClockSets sets;
     private final MemoryAccount memory;
-    private final Instances<ClockLayout> layouts;
+    private final LayoutTable layouts;
     private final Long2ObjectOpenHashMap<Conversion> conversions = new Long2ObjectOpenHashMap<>();
     private final @Nullable Conversion[] fetched = new Conversion[Prefetch.AT_ONCE];
     private final Prefetch prefetch = new Prefetch();
@@ -31,10 +31,10 @@ public final class ClockLayouts {
     /** A level on its way into another layout: where its values come from, and its stop, or 0 if it is to go. */
     private record Level(int source, long stop) {}
 
-    ClockLayouts(ClockSets sets, MemoryAccount memory) {
+    ClockLayouts(ClockSets sets, LayoutTable layouts, MemoryAccount memory) {
         this.sets = sets;
         this.memory = memory;
-        layouts = new Instances<>(memory);
+        this.layouts = layouts;
     }
 
     public ClockLayout get(int id) {
@@ -42,13 +42,7 @@ public final class ClockLayouts {
     }
 
     ClockLayout of(long[] stops, int[] levels) {
-        layouts.beginKey();
-        for (int clock = 0; clock < levels.length; clock++) {
-            layouts.write((int) stops[clock]);
-            layouts.write(levels[clock]);
-        }
-        ClockLayout known = layouts.find();
-        return known != null ? known : layouts.add(new ClockLayout(layouts.nextId(), stops, levels));
+        return layouts.of(stops, levels);
     }
 
     public static void write(ClockLayout layout, NumberWriter out) {

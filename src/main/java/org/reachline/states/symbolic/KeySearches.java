@@ -56,6 +56,11 @@ public final class KeySearches {
         prefetch.use(read);
     }
 
+    /** Returns the slot at which a search begins, in a table that has not grown since. */
+    public int home(int index) {
+        return homes[index];
+    }
+
     /** Does as {@link KeyTable#find}. */
     @SuppressWarnings("ReferenceEquality") // A table that has grown has another array.
     public int find(int index, KeyTable table, int[] keys, int at) {

@@ -2,8 +2,11 @@ package org.reachline.states.symbolic;
 
 import static com.google.common.base.Preconditions.checkState;
 
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
 import java.util.function.IntPredicate;
 import java.util.function.IntUnaryOperator;
+import org.reachline.platform.concurrent.Backoff;
 import org.reachline.platform.memory.MemoryAccount;
 import org.reachline.states.symbolic.marking.PackedWords;
 
@@ -13,8 +16,19 @@ import org.reachline.states.symbolic.marking.PackedWords;
  *
  * <p>It is an open hash table with linear probing. A <i>slot</i> is the index of a key's words in {@link #cells}, which
  * its value follows. Slots change whenever a key is added.
+ *
+ * <p>Several threads may use its methods for <i>sharing</i> at once, while none uses the others. Those never move a key.
  */
 public final class KeyTable {
+    private static final VarHandle CELL = MethodHandles.arrayElementVarHandle(int[].class);
+
+    /** The value of a slot whose key a sharing thread is writing. */
+    private static final int CLAIMED = Integer.MIN_VALUE;
+
+    /** A sharing thread gets this part of the room that is left, up to so many keys. */
+    private static final int PART_OF_ROOM = 64;
+
+    private static final int MOST_ROOM_AT_ONCE = 1024;
     private static final int FEWEST_SLOTS = 8;
 
     /** A small table stays emptier, so that most searches end at their first slot. */
@@ -103,8 +117,20 @@ public final class KeyTable {
         return nextFrom(slot + words + 1);
     }
 
+    /** Returns the first slot of one of some equal parts, or the length of the cells for the part after the last. */
+    public int startOfPart(int part, int parts) {
+        return (int) ((long) slots * part / parts) * (words + 1);
+    }
+
     public void replaceValues(IntUnaryOperator replace) {
-        for (int cell = words; cell < cells.length; cell += words + 1) {
+        replaceValues(replace, 0, 1);
+    }
+
+    /** Replaces the values of one of some parts. */
+    public void replaceValues(IntUnaryOperator replace, int part, int parts) {
+        for (int cell = startOfPart(part, parts) + words, end = startOfPart(part + 1, parts);
+                cell < end;
+                cell += words + 1) {
             cells[cell] = replace.applyAsInt(cells[cell]);
         }
     }
@@ -135,13 +161,70 @@ public final class KeyTable {
         }
     }
 
+    /** For sharing: searches from a slot on, and returns the key's slot, or the complement of the free one where it belongs for now. */
+    public int findShared(int start, int[] keys, int at) {
+        int[] table = cells;
+        int slot = start;
+        while (sharedValue(slot) != 0) {
+            if (((table[slot] ^ keys[at]) | (table[slot + 1] ^ keys[at + 1])) == 0
+                    && PackedWords.restEquals(table, slot, keys, at, words)) {
+                return slot;
+            }
+            slot += words + 1;
+            slot = slot == table.length ? 0 : slot;
+        }
+        return ~slot;
+    }
+
+    /** For sharing: returns a slot's value. Unless that is 0, its key can be read. */
+    public int sharedValue(int slot) {
+        int value = (int) CELL.getAcquire(cells, slot + words);
+        for (int tries = 0; value == CLAIMED; tries++) {
+            Backoff.pause(tries);
+            value = (int) CELL.getAcquire(cells, slot + words);
+        }
+        return value;
+    }
+
+    /** For sharing: replaces a value that is not 0, unless another thread has. */
+    public boolean replaceShared(int slot, int expected, int value) {
+        return CELL.compareAndSet(cells, slot + words, expected, value);
+    }
+
+    /** For sharing: puts a key into a slot, unless that is no longer free. The caller has {@link #takeRoom taken room}. */
+    public boolean addShared(int slot, int[] keys, int at, int value) {
+        if (!replaceShared(slot, 0, CLAIMED)) {
+            return false;
+        }
+        PackedWords.copy(keys, at, cells, slot, words);
+        CELL.setRelease(cells, slot + words, value);
+        return true;
+    }
+
+    /** For sharing: returns how many keys the caller may add, which is 0 if the table must grow. They count in its size at once. */
+    public synchronized int takeRoom() {
+        int keys = Math.clamp(Math.ceilDiv(mostSize - size, PART_OF_ROOM), 0, MOST_ROOM_AT_ONCE);
+        size += keys;
+        return keys;
+    }
+
+    /** Takes back the room that a sharing thread has not used. */
+    public void returnRoom(int keys) {
+        size -= keys;
+    }
+
+    /** Whether it should {@link #makeRoom} before it is shared again. */
+    public boolean isNearlyFull() {
+        return size >= mostSize - mostSize / (memory.roomBytes() > memory.heldBytes() ? 6 : 32);
+    }
+
     /** Doubling moves each key less often, but leaves more room unused. So the less memory is left, the less it grows. */
-    private void makeRoom() {
+    public void makeRoom() {
         long room = memory.roomBytes();
         long mostIfShort = (long) slots * FULLEST_PERCENT_IF_SHORT / 100;
         if (room >= memory.heldBytes() / 4) {
             rebuild(slots + (long) (room > 2 * memory.heldBytes() ? slots : slots / 3));
-        } else if (size > mostIfShort) {
+        } else if (Math.max(size - 1, mostSize) >= mostIfShort) {
             rebuild(slots + (long) slots / 4);
         } else {
             mostSize = (int) mostIfShort;

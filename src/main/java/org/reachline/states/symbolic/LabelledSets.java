@@ -3,6 +3,10 @@ package org.reachline.states.symbolic;
 import static org.reachline.states.clocks.Sets.EMPTY;
 import static org.reachline.states.clocks.Sets.UNIT;
 
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.reachline.platform.concurrent.Crew;
 import org.reachline.platform.memory.MemoryAccount;
 import org.reachline.states.clocks.ClockSets;
 import org.reachline.states.clocks.Prefetch;
@@ -11,6 +15,8 @@ import org.reachline.states.symbolic.marking.MarkingCodec;
 /**
  * Sets of a marking's clock values, each {@link ClockSets#label labelled} with its {@link ClockLayout}. Markings share
  * interned sets, and memos answer most questions about those. One thread uses it at a time.
+ *
+ * <p>Each helper of its {@link #crew} has a <i>sibling</i>, with the same interned sets and layouts, and memos of its own.
  */
 public final class LabelledSets {
     /** A memo may take this much however few the markings are. It suffices for the counts of one group of shards. */
@@ -25,6 +31,7 @@ public final class LabelledSets {
     final ShapeMemo images;
     final ShapeMemo counts;
     final MemoPolicy policy = new MemoPolicy();
+    private final Family family;
     private final PairMemo pairs;
     private final ClockSets sets;
     private final ClockLayouts layouts;
@@ -37,15 +44,33 @@ public final class LabelledSets {
     private final int[] freshSets = new int[Prefetch.AT_ONCE];
     private final long[] additions = new long[Prefetch.AT_ONCE];
 
-    LabelledSets(MarkingCodec codec, Effects effects, MemoryAccount memory) {
+    /** What siblings have in common. There is one of them for each member of the crew, in the same order. */
+    private record Family(LayoutTable layouts, List<LabelledSets> siblings, Crew crew) {}
+
+    /** It becomes a sibling of {@code first}, if there is one. */
+    LabelledSets(MarkingCodec codec, Effects effects, @Nullable LabelledSets first, MemoryAccount memory) {
         this.memory = memory;
-        sets = new ClockSets(memory);
-        layouts = new ClockLayouts(sets, memory);
+        family = first == null ? new Family(new LayoutTable(memory), new ArrayList<>(), new Crew()) : first.family;
+        sets = first == null ? new ClockSets(memory) : first.sets.newSibling(memory);
+        layouts = new ClockLayouts(sets, family.layouts(), memory);
         actions = new ClockEffects(sets, layouts, codec, effects, memory);
         smallSets = new SmallSets(this, effects, actions, codec.nets(), memory);
         images = new ShapeMemo(memory);
         counts = new ShapeMemo(memory);
         pairs = new PairMemo(memory);
+        family.siblings().add(this);
+        crew().resize(family.siblings().size());
+    }
+
+    /** Returns the threads of it and its siblings. */
+    public Crew crew() {
+        return family.crew();
+    }
+
+    /** Ends the latest sibling and its thread. */
+    public void dropSibling() {
+        family.siblings().removeLast().sets.leave();
+        crew().resize(family.siblings().size());
     }
 
     public ClockSets diagrams() {
@@ -179,15 +204,22 @@ public final class LabelledSets {
 
     /** Does the same once the {@link ClockSets#garbage} is more than some, or memory is short. */
     public boolean collectIfOver(double garbage, long rootCount, ClockSets.Roots roots) {
-        sets.tidy();
-        images.adapt(Math.max(SMALL_MEMO_BYTES, IMAGE_BYTES_PER_ROOT * rootCount));
-        pairs.adapt(Math.max(SMALL_MEMO_BYTES, PAIR_BYTES_PER_ROOT * rootCount));
-        counts.adapt(SMALL_MEMO_BYTES);
-        if (sets.garbage(rootCount) <= garbage && !memosCrowdMemory()) {
-            return false;
+        boolean due = tidyAndAskToCollect(garbage, rootCount);
+        if (due) {
+            collect(roots);
         }
-        collect(roots);
-        return true;
+        return due;
+    }
+
+    /** Does what {@link #collectIfOver} can while siblings are in use, and tells whether that would collect. */
+    public boolean tidyAndAskToCollect(double garbage, long rootCount) {
+        sets.tidy();
+        // A sibling's markings are mostly its own, but it also helps with those of others.
+        long ownRoots = Math.min(rootCount, 2 * rootCount / crew().size());
+        images.adapt(Math.max(SMALL_MEMO_BYTES, IMAGE_BYTES_PER_ROOT * ownRoots));
+        pairs.adapt(Math.max(SMALL_MEMO_BYTES, PAIR_BYTES_PER_ROOT * ownRoots));
+        counts.adapt(SMALL_MEMO_BYTES);
+        return sets.garbage(rootCount) > garbage || memosCrowdMemory();
     }
 
     private boolean memosCrowdMemory() {
@@ -195,7 +227,19 @@ public final class LabelledSets {
         return bytes > NEGLIGIBLE_MEMO_BYTES && memory.roomBytes() < bytes / 2;
     }
 
-    void collect(ClockSets.Roots roots) {
+    /** Frees all sets but the roots. No sibling is in use. */
+    public void collect(ClockSets.Roots roots) {
+        List<LabelledSets> siblings = family.siblings();
+        crew().run(member -> siblings.get(member).beforeCollection());
+        ClockSets.DividedRoots all = (keep, part, parts) -> {
+            roots.updatePart(keep, part, parts);
+            siblings.get(part).images.update(keep);
+        };
+        ClockSets.collect(siblings.stream().map(LabelledSets::diagrams).toList(), all, crew());
+        crew().run(member -> siblings.get(member).afterCollection());
+    }
+
+    private void beforeCollection() {
         if (memosCrowdMemory()) {
             images.shrink();
             counts.shrink();
@@ -204,10 +248,9 @@ public final class LabelledSets {
         pairs.clear();
         images.beforeCollection(policy.remembers());
         counts.beforeCollection(false);
-        sets.collect(keep -> {
-            roots.update(keep);
-            images.update(keep);
-        });
+    }
+
+    private void afterCollection() {
         images.afterCollection();
         counts.afterCollection();
         smallSets.forgetSets();

@@ -49,10 +49,14 @@ public final class SetGraph {
     }
 
     public SetGraph(MarkingCodec codec, MemoryAccount memory) {
+        this(codec, null, memory);
+    }
+
+    private SetGraph(MarkingCodec codec, @Nullable LabelledSets first, MemoryAccount memory) {
         this.codec = codec;
         this.memory = memory;
         effects = new Effects(memory);
-        sets = new LabelledSets(codec, effects, memory);
+        sets = new LabelledSets(codec, effects, first, memory);
         images = new MoveImages(sets);
         DecisionTrees trees = new DecisionTrees(memory);
         shared = new MoveFinder.Shared(
@@ -67,6 +71,11 @@ public final class SetGraph {
                 memory);
         finders = new MoveFinder[codec.nets().size()];
         hasCounters = codec.hasCounters();
+    }
+
+    /** Returns a graph for one more thread, whose {@link LabelledSets} are a sibling of these. */
+    public SetGraph newSibling(MemoryAccount own) {
+        return new SetGraph(codec, sets, own);
     }
 
     public MarkingCodec codec() {

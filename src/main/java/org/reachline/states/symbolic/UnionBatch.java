@@ -49,13 +49,18 @@ public final class UnionBatch {
 
     /** Returns the interned union of an interned set or a ticket and a set that is not empty, or a ticket for it. */
     public int union(int one, int other, int tag) {
-        if (one < FIRST_TICKET + Prefetch.AT_ONCE) {
+        if (isTicket(one)) {
             extras[extraCount] = other;
             extraIndexes[extraCount++] = one - FIRST_TICKET;
             return one;
         }
         int union = labelled.recallUnion(one, other);
         return union != EMPTY ? union : putOff(one, other, one, tag);
+    }
+
+    /** Tells a ticket from a set that is not empty. */
+    public static boolean isTicket(int number) {
+        return number < FIRST_TICKET + Prefetch.AT_ONCE;
     }
 
     /** Computes the unions of all tickets, which are void afterwards. */

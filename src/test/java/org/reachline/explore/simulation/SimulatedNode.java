@@ -151,6 +151,11 @@ final class SimulatedNode implements SearchEnvironment {
     }
 
     @Override
+    public int mostThreads() {
+        return 1;
+    }
+
+    @Override
     public SearchLimits limits() {
         return world.limits;
     }

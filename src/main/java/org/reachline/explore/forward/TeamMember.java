@@ -1,0 +1,53 @@
+package org.reachline.explore.forward;
+
+import java.util.function.BiConsumer;
+import java.util.function.BooleanSupplier;
+import org.reachline.explore.shard.RoundWork;
+import org.reachline.explore.tables.SharedFrontier;
+import org.reachline.explore.tables.SharedOffers;
+import org.reachline.platform.memory.MemoryAccount;
+import org.reachline.states.symbolic.Moves;
+import org.reachline.states.symbolic.StateSets;
+
+/** One thread's part in the bursts of a {@link SearchTeam}. */
+final class TeamMember {
+    final Expander expander;
+    final MemoryAccount memory;
+
+    // What it did in the last burst.
+    RoundWork work = RoundWork.NONE;
+    double states;
+
+    /** Closing the account frees all that only this member uses. */
+    TeamMember(Expander expander, MemoryAccount memory) {
+        this.expander = expander;
+        this.memory = memory;
+    }
+
+    /** Searches until the burst is over, or should be. */
+    void search(SharedFrontier frontier, SharedFrontier.Port port, SharedOffers offers, BooleanSupplier shouldEnd) {
+        BiConsumer<StateSets, Moves> takeImages = offers::offer;
+        long allWork = 0;
+        long firstWork = 0;
+        states = 0;
+        port.enter();
+        try {
+            for (int count; (count = port.take(expander.atOnce)) > 0; ) {
+                long before = expander.graph.sets().diagrams().work();
+                expander.visits.visit(port);
+                expander.findMoves();
+                expander.expand(takeImages);
+                long done = expander.finish(count, before);
+                allWork += done;
+                firstWork += done * expander.visits.firstVisits.size() / count;
+                states += expander.states();
+                if (shouldEnd.getAsBoolean() || offers.lacksRoom()) {
+                    frontier.stop();
+                }
+            }
+        } finally {
+            frontier.stop();
+        }
+        work = new RoundWork(firstWork, allWork - firstWork);
+    }
+}

@@ -6,6 +6,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -253,8 +254,13 @@ public final class Coordinator extends Actor {
             return 0;
         }
         scouting.betterEncoding().ifPresent(this::changeTo);
-        boolean mayTrace = searching && handle.hasSpareCore() && ledger.sighted() > 0;
-        return mayTrace && paths().advanceBesideSearch(handle.sightings()) ? 0 : restNanos;
+        return searching && ledger.sighted() > 0 && traceBesideSearch() ? 0 : restNanos;
+    }
+
+    /** Returns whether more can be done now. */
+    private boolean traceBesideSearch() {
+        BooleanSupplier trace = () -> paths().advanceBesideSearch(handle.sightings());
+        return handle.hasSpareCore() ? trace.getAsBoolean() : controller != null && controller.onCoreOfTeam(trace);
     }
 
     private boolean mayLendMemory() {

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import org.reachline.explore.InterruptedAttemptException;
 import org.reachline.explore.group.SearchSession;
@@ -229,6 +230,13 @@ final class SearchController {
     boolean saveOutOfTurn() {
         saveWanted = true;
         return savedAsWanted && !parts.checkpoints().busy();
+    }
+
+    /** Does some work on a core of the owner's team, if that can spare one. Returns whether more can be done now. */
+    boolean onCoreOfTeam(BooleanSupplier work) {
+        boolean more = team.canLend(phase) && work.getAsBoolean();
+        team.lend(more);
+        return more;
     }
 
     private long memberNodes() {

@@ -8,6 +8,8 @@ import org.reachline.explore.message.SearchParty;
 import org.reachline.explore.message.WaveReport;
 import org.reachline.model.task.CheckOptions;
 import org.reachline.model.task.Progress;
+import org.reachline.model.task.Task;
+import org.reachline.semantics.warning.TimeLockProof;
 
 /**
  * Decides when one owner on the coordinator's node searches with a <i>team</i> of that node's threads, and how large that is. A team gains
@@ -17,11 +19,15 @@ final class TeamPolicy {
     /** A team shrinks once it is this many times as large as is useful. */
     private static final int EXCESS_TO_SHRINK = 4;
 
+    /** A team of this size does without one thread while paths are sought. */
+    private static final int LEAST_TO_LEND = 12;
+
     private final SearchSession session;
     private final Balancer balancer;
     private final SearchControl handle;
     private final long startNanos;
     private boolean allowed;
+    private boolean lent;
     private int useful = 1;
     private int mostUseful = 1;
 
@@ -33,7 +39,7 @@ final class TeamPolicy {
         startNanos = session.nanoTime();
     }
 
-    /** Whether a search may have a team. Claims are judged and parts are written by one thread an owner, so those need many owners. */
+    /** Whether a search may have a team. Claims, time locks and parts get one thread an owner, so a task that may have those needs many owners. */
     static boolean suits(
             SearchSession session, CheckOptions options, Manifest from, Crowding crowding, SpillPolicy spill) {
         return session.environment().mostThreads() > 1
@@ -43,7 +49,15 @@ final class TeamPolicy {
                 && !options.keepGraph()
                 && options.spread() == 0
                 && crowding == Crowding.NONE
-                && !spill.spilling();
+                && !spill.spilling()
+                && !mayHaveTimeLock(session.space().task());
+    }
+
+    private static boolean mayHaveTimeLock(Task task) {
+        return task.seeksTimeLock()
+                && !task.model().configurations().stream()
+                        .allMatch(
+                                net -> TimeLockProof.succeeds(net, task.model().rules(), List.of()));
     }
 
     static boolean isOneNode(SearchSession session, List<Assignment.Member> members) {
@@ -73,6 +87,19 @@ final class TeamPolicy {
 
     /** Returns the threads that each owner may use. */
     int threads(Progress.Phase phase) {
+        return granted(phase) - (lent && canLend(phase) ? 1 : 0);
+    }
+
+    boolean canLend(Progress.Phase phase) {
+        return granted(phase) >= LEAST_TO_LEND;
+    }
+
+    /** Says whether the coordinator is using one of the team's cores. */
+    void lend(boolean inUse) {
+        lent = inUse;
+    }
+
+    private int granted(Progress.Phase phase) {
         return hasOneOwner() ? Math.clamp(localThreads(session, handle.members()), 1, usefulThreads(phase)) : 1;
     }
 
@@ -86,7 +113,7 @@ final class TeamPolicy {
             return usefulThreads(phase);
         }
         // Cores on other nodes are of no use to a team.
-        return Math.max(threads(phase), staysTogether() ? 1 : usefulOwners);
+        return Math.max(granted(phase), staysTogether() ? 1 : usefulOwners);
     }
 
     /** The count is as wide as the search has ever been. */

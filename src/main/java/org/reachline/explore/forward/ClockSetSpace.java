@@ -34,8 +34,8 @@ public final class ClockSetSpace implements StateSpace {
     /** Owners do half as much work again as one alone, so rounds that suit fewer than these are faster on one. */
     private static final int FEWEST_OWNERS = 9;
 
-    /** Threads that share their tables wait for no round, so each needs only about one batch of work in it. */
-    private static final long WORK_PER_THREAD = Long.getLong("wpt", 2_000);
+    /** Threads that share their tables wait for no round, so each needs little work in one. */
+    private static final long WORK_PER_THREAD = 1_000;
 
     private final Nets nets;
     private final GrowthWatch growth;

@@ -22,6 +22,7 @@ import org.reachline.platform.memory.MemoryAccount;
  * <p>A race can only begin a round early or end a burst early. Whether the search is over is judged between bursts.
  */
 public final class SharedFrontier {
+    private static final int BUSY_PERCENT_AT_TURN = 100;
     private static final int HELD_AT_ONCE = 1 << 10;
 
     private final int words;
@@ -92,6 +93,25 @@ public final class SharedFrontier {
         return ShardFunction.groupOf(shard) * lanes.length / ShardFunction.GROUPS;
     }
 
+    /** Tells a resting thread whether markings are ready. If none are, it begins the next round or ends the burst, once that is due. */
+    private boolean isReadyOrTurns() {
+        int busyBefore = busy.get();
+        Turn now = turn.get();
+        if (anyLane(lane -> lane.readyIn(now) > 0)) {
+            return true;
+        }
+        boolean hasNext = anyLane(FrontierLane::hasNextRound);
+        int stillBusy = Math.max(busyBefore, busy.get());
+        if (stillBusy > (hasNext ? lanes.length * BUSY_PERCENT_AT_TURN / 100 : 0)) {
+            return false;
+        }
+        if (hasNext || anyLane(FrontierLane::hasHeld)) {
+            return turn.compareAndSet(now, new Turn(now.rounds() + 1, now.admissions() + (hasNext ? 0 : 1)));
+        }
+        stop();
+        return false;
+    }
+
     private boolean anyLane(Predicate<FrontierLane> test) {
         for (FrontierLane lane : lanes) {
             if (test.test(lane)) {
@@ -129,14 +149,10 @@ public final class SharedFrontier {
             while (!stopped) {
                 Turn now = turn.get();
                 FrontierLane lane = laneToTakeFrom(now);
-                if (lane != null) {
-                    if (lane.give(now, taken, most)) {
-                        return taken.size();
-                    }
-                } else if (anyLane(FrontierLane::hasNextRound)) {
-                    turn.compareAndSet(now, new Turn(now.rounds() + 1, now.admissions()));
-                } else {
+                if (lane == null) {
                     rest();
+                } else if (lane.give(now, taken, most)) {
+                    return taken.size();
                 }
             }
             passOn(1);
@@ -174,27 +190,16 @@ public final class SharedFrontier {
             return most > 0 ? helped : null;
         }
 
-        /** Waits until there may be work. The last thread to rest admits the held markings, or ends the burst. */
+        /** Waits until markings are ready, or the burst is over. */
         private void rest() {
             passOn(1);
             long startNanos = System.nanoTime();
-            if (busy.decrementAndGet() == 0 && !mayHaveWork()) {
-                if (anyLane(FrontierLane::hasHeld)) {
-                    turn.updateAndGet(now -> new Turn(now.rounds() + 1, now.admissions() + 1));
-                } else {
-                    stop();
-                }
-            }
-            for (int tries = 0; !stopped && !mayHaveWork() && busy.get() > 0; tries++) {
+            busy.decrementAndGet();
+            for (int tries = 0; !stopped && !isReadyOrTurns(); tries++) {
                 Backoff.pause(tries);
             }
             busy.incrementAndGet();
             idleNanos += System.nanoTime() - startNanos;
-        }
-
-        private boolean mayHaveWork() {
-            Turn now = turn.get();
-            return anyLane(lane -> lane.hasNextRound() || lane.readyIn(now) > 0);
         }
 
         private void passOn(int leastHeld) {

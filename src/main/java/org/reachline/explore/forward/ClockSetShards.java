@@ -95,7 +95,7 @@ final class ClockSetShards implements MemoryShards {
         graph = new SetGraph(codec, memory);
         diagrams = graph.sets().diagrams();
         store = new MarkingStore(graph, seed, memory);
-        expander = new Expander(graph, store, store.visits, growth, portions);
+        expander = new Expander(graph, store, store.visits, growth, Math.min(WorkLimits.WORK_AT_ONCE, portions.work()));
         counting = expander.counting;
         router = new Router(graph, store, counting, portions.batchBytes(), memory);
         route = router::route;

@@ -3,7 +3,6 @@ package org.reachline.explore.forward;
 import java.util.Deque;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
-import org.reachline.explore.shard.WorkLimits;
 import org.reachline.explore.tables.MarkingStore;
 import org.reachline.explore.tables.TableStretch;
 import org.reachline.explore.tables.Visits;
@@ -35,11 +34,11 @@ final class Expander {
     private final long workAtOnce;
     private @Nullable TableStretch uncounted;
 
-    Expander(SetGraph graph, MarkingStore store, Visits visits, GrowthWatch growth, WorkLimits portions) {
+    Expander(SetGraph graph, MarkingStore store, Visits visits, GrowthWatch growth, long workAtOnce) {
         this.graph = graph;
         this.visits = visits;
         this.growth = growth;
-        workAtOnce = Math.min(WorkLimits.WORK_AT_ONCE, portions.work());
+        this.workAtOnce = workAtOnce;
         diagrams = graph.sets().diagrams();
         sources = visits.fresh;
         moves = graph.newMoves();

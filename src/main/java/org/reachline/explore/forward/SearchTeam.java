@@ -36,6 +36,9 @@ final class SearchTeam {
 
     private static final int LONGEST_NANOS_PER_UNIT_OF_PORTION = 8_000;
 
+    /** Markings that are being expanded do not see each other's successors, so each member takes fewer than one thread alone. */
+    private static final int WORK_AT_ONCE = 2_000;
+
     private final Expander owner;
     private final MarkingStore store;
     private final ThinSets thin;
@@ -192,7 +195,9 @@ final class SearchTeam {
         MemoryAccount own = memory.newAccount();
         try {
             SetGraph graph = members.isEmpty() ? owner.graph : owner.graph.newSibling(own);
-            members.add(new TeamMember(new Expander(graph, store, store.newVisits(graph), growth, portions), own));
+            members.add(new TeamMember(
+                    new Expander(graph, store, store.newVisits(graph), growth, Math.min(WORK_AT_ONCE, portions.work())),
+                    own));
         } catch (RuntimeException | Error failure) {
             own.close();
             throw failure;

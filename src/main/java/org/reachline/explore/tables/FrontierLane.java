@@ -8,7 +8,7 @@ import org.reachline.platform.memory.MemoryAccount;
  * begins one need not touch it. Thread-safe, but for its {@link #queues}.
  */
 final class FrontierLane {
-    private static final int READY_PER_TAKEN = 2;
+    private static final int READY_PER_TAKEN = 8;
 
     final RecordQueue ready;
     final RecordQueue nextRound;

@@ -1,5 +1,6 @@
 package org.reachline.explore.tables;
 
+import static java.util.Objects.requireNonNull;
 import static org.reachline.states.clocks.Sets.EMPTY;
 
 import java.util.Arrays;
@@ -22,14 +23,14 @@ import org.reachline.platform.memory.MemoryAccount;
  * <p>A race can only begin a round early or end a burst early. Whether the search is over is judged between bursts.
  */
 public final class SharedFrontier {
-    private static final int BUSY_PERCENT_AT_TURN = 100;
+
     private static final int HELD_AT_ONCE = 1 << 10;
 
     private final int words;
     private final MemoryAccount memory;
     private final FrontierLane[] lanes;
     private final Port[] ports;
-    private final AtomicReference<Turn> turn = new AtomicReference<>(new Turn(0, 0));
+    private final AtomicReference<Turn> latestTurn = new AtomicReference<>(new Turn(0, 0));
     private final AtomicInteger busy = new AtomicInteger();
     private volatile boolean stopped;
     private long reportedRounds;
@@ -38,7 +39,7 @@ public final class SharedFrontier {
         this.words = words;
         this.memory = memory;
         lanes = new FrontierLane[threads];
-        Arrays.setAll(lanes, _ -> new FrontierLane(words, turn.get(), memory));
+        Arrays.setAll(lanes, _ -> new FrontierLane(words, turn(), memory));
         ports = new Port[threads];
         Arrays.setAll(ports, Port::new);
     }
@@ -79,7 +80,7 @@ public final class SharedFrontier {
 
     /** Returns how many rounds have begun since the last call. */
     long takeRounds() {
-        long rounds = turn.get().rounds() - reportedRounds;
+        long rounds = turn().rounds() - reportedRounds;
         reportedRounds += rounds;
         return rounds;
     }
@@ -89,6 +90,10 @@ public final class SharedFrontier {
         Arrays.stream(ports).forEach(Port::free);
     }
 
+    private Turn turn() {
+        return requireNonNull(latestTurn.get());
+    }
+
     private int laneOf(int shard) {
         return ShardFunction.groupOf(shard) * lanes.length / ShardFunction.GROUPS;
     }
@@ -96,17 +101,16 @@ public final class SharedFrontier {
     /** Tells a resting thread whether markings are ready. If none are, it begins the next round or ends the burst, once that is due. */
     private boolean isReadyOrTurns() {
         int busyBefore = busy.get();
-        Turn now = turn.get();
+        Turn now = turn();
         if (anyLane(lane -> lane.readyIn(now) > 0)) {
             return true;
         }
         boolean hasNext = anyLane(FrontierLane::hasNextRound);
-        int stillBusy = Math.max(busyBefore, busy.get());
-        if (stillBusy > (hasNext ? lanes.length * BUSY_PERCENT_AT_TURN / 100 : 0)) {
+        if (!hasNext && (busyBefore > 0 || busy.get() > 0)) {
             return false;
         }
         if (hasNext || anyLane(FrontierLane::hasHeld)) {
-            return turn.compareAndSet(now, new Turn(now.rounds() + 1, now.admissions() + (hasNext ? 0 : 1)));
+            return latestTurn.compareAndSet(now, new Turn(now.rounds() + 1, now.admissions() + (hasNext ? 0 : 1)));
         }
         stop();
         return false;
@@ -147,7 +151,7 @@ public final class SharedFrontier {
         public int take(int most) {
             passOn(HELD_AT_ONCE);
             while (!stopped) {
-                Turn now = turn.get();
+                Turn now = turn();
                 FrontierLane lane = laneToTakeFrom(now);
                 if (lane == null) {
                     rest();
@@ -205,10 +209,10 @@ public final class SharedFrontier {
         private void passOn(int leastHeld) {
             for (int lane = 0; lane < lanes.length; lane++) {
                 if (!ready[lane].isEmpty() || !nextRound[lane].isEmpty()) {
-                    lanes[lane].add(turn.get(), ready[lane], nextRound[lane]);
+                    lanes[lane].add(turn(), ready[lane], nextRound[lane]);
                 }
                 if (held[lane].size() >= leastHeld) {
-                    lanes[lane].hold(turn.get(), held[lane]);
+                    lanes[lane].hold(turn(), held[lane]);
                 }
             }
         }

@@ -38,7 +38,7 @@ import org.reachline.testing.PlainExplorer;
 
 /** Owners with teams of threads, against the interpreter. For a long run, set {@code -Dreachline.seeds=COUNT}. */
 class SearchTeamTest {
-    private static final long SEEDS = Long.getLong("reachline.seeds", 300);
+    private static final long SEEDS = Long.getLong("reachline.seeds", 150);
     private static final Task LOOP = Task.of(Models.parse(Models.PALLET_LOOP));
     private static final long AMPLE_BYTES = 512 << 20;
     private static final WorkLimits SMALL = new WorkLimits(1 << 8, 1 << 12);

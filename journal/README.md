@@ -69,6 +69,7 @@ packages as they were called at the time; [twelve-packages.md](twelve-packages.m
 
 - [Owners and batches](owners-and-batches.md)
 - [Spreading sets of clock values](spreading-sets.md)
+- [One table for the threads of a node](shared-tables.md)
 - [Exploring without barriers](exploring-without-barriers.md)
 - [Moving tables](moving-tables.md)
 - [Dealing shards without a survey](dealing-without-a-survey.md)

@@ -39,12 +39,16 @@ final class ComposedSets implements ForwardSets {
     /** The filter for a formula can need a relation for each mix of its comparisons' values. */
     private static final int MOST_PLACES_IN_A_FILTER = 64;
 
+    /** A search backwards costs about as much as the count, so a funnel that fails adds little. */
+    private static final int COUNT_WORK_PER_FUNNEL_WORK = 3;
+
     final SymbolicTask task;
     final EdgePreimages preimages;
     final SetPaths paths;
 
     private final Forest forest;
     private final Map<Integer, TaskSet> sets = new HashMap<>();
+    private final long funnelWork;
     private final Supplier<TaskSet> resting;
     private final Supplier<Boolean> waitsTakeTime;
 
@@ -54,6 +58,7 @@ final class ComposedSets implements ForwardSets {
         preimages = new EdgePreimages(task, reachability);
         paths = new SetPaths(task, reachability, preimages, tuning);
         sets.put(ALL, preimages.states);
+        funnelWork = forest.meter.work() / COUNT_WORK_PER_FUNNEL_WORK;
         resting = Suppliers.memoize(() -> new TaskSet(task, this::resting));
         waitsTakeTime = Suppliers.memoize(() -> InstantLoops.areHarmless(task, preimages, resting()));
     }
@@ -63,9 +68,7 @@ final class ComposedSets implements ForwardSets {
         sets.put(
                 set,
                 switch (operation) {
-                    case SetOperation.Marking(List<Formula> formulas) ->
-                        new TaskSet(
-                                task, mode -> satisfying(mode, preimages.states.in(mode), formulas.get(mode.index())));
+                    case SetOperation.Marking(List<Formula> formulas) -> satisfying(preimages.states, formulas);
                     case SetOperation.Fires(List<List<Integer>> transitions) ->
                         preimages.statesWaitingInto(mode ->
                                 preimages.firing(mode, preimages.moments.in(mode), transitions.get(mode.index())));
@@ -95,9 +98,7 @@ final class ComposedSets implements ForwardSets {
 
     @Override
     public BigInteger count(int set) {
-        return task.modes.stream()
-                .map(mode -> task.counter.size(get(set).in(mode)))
-                .reduce(BigInteger.ZERO, BigInteger::add);
+        return get(set).size();
     }
 
     @Override
@@ -128,8 +129,7 @@ final class ComposedSets implements ForwardSets {
 
     @Override
     public Optional<Waits> follow(int starts, @Nullable MoveFilter beginning, List<Formula> waiting, MoveFilter moves) {
-        if (waiting.stream().anyMatch(formula -> formula.places().count() > MOST_PLACES_IN_A_FILTER)
-                || !waitsTakeTime.get()) {
+        if (!canGoForwards(waiting)) {
             return Optional.empty();
         }
         try (WaitingMoves going = new WaitingMoves(task, preimages.moments, waiting, moves);
@@ -139,6 +139,22 @@ final class ComposedSets implements ForwardSets {
             TaskSet first = new TaskSet(task, mode -> going.waiting(mode, begun.in(mode)));
             return Optional.of(new WaitLayers(this, first, going, moves));
         }
+    }
+
+    @Override
+    public boolean surelyLead(int starts, List<Formula> through, List<Formula> goal) {
+        List<Formula> unmet = goal.stream().<Formula>map(Formula.Not::new).toList();
+        try (TaskSet allowed = satisfying(preimages.moments, through);
+                TaskSet ends = satisfying(preimages.states, goal)) {
+            return !ends.isEmpty()
+                    && canGoForwards(unmet)
+                    && new Funnel(this, allowed, ends, funnelWork).drains(get(starts), unmet);
+        }
+    }
+
+    private boolean canGoForwards(List<Formula> waiting) {
+        return waiting.stream().allMatch(formula -> formula.places().count() <= MOST_PLACES_IN_A_FILTER)
+                && waitsTakeTime.get();
     }
 
     /** Returns the last moments of the states at rest. */
@@ -189,6 +205,10 @@ final class ComposedSets implements ForwardSets {
                 new TaskSet(task, mode -> mode.index() == goal.configuration() ? states.in(mode) : Forest.EMPTY)) {
             return paths.fromAnEntry(own, goal);
         }
+    }
+
+    private TaskSet satisfying(TaskSet among, List<Formula> formulas) {
+        return new TaskSet(task, mode -> satisfying(mode, among.in(mode), formulas.get(mode.index())));
     }
 
     /** One filter for a whole formula would have a relation for each mix of its comparisons' values. */

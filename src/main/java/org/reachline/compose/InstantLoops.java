@@ -1,10 +1,6 @@
 package org.reachline.compose;
 
-import java.util.List;
-import java.util.Set;
-import java.util.stream.IntStream;
 import org.reachline.compose.diagram.Forest;
-import org.reachline.model.Configuration;
 import org.reachline.property.MoveFilter;
 
 /**
@@ -18,17 +14,13 @@ final class InstantLoops {
         return !canOnlySwitch(task, preimages, resting) && !hasStepCycle(task, preimages);
     }
 
-    private static boolean canOnlySwitch(SymbolicTask task, EdgePreimages preimages, TaskSet resting) {
+    /** Whether the actions that are followed lead from some moment to none that has a step, a wait or an exit, or is at rest. */
+    static boolean canOnlySwitch(SymbolicTask task, EdgePreimages preimages, TaskSet resting) {
         Forest forest = task.forest;
         try (TaskSet caught = new TaskSet(task, mode -> {
             int all = preimages.moments.in(mode);
             int left = forest.difference(all, forest.union(resting.in(mode), preimages.unitBefore(mode, all, all)));
-            for (SymbolicSwitch passage : task.leaving(mode)) {
-                if (passage.carry().isEmpty()) {
-                    left = forest.difference(left, task.images.image(left, passage.guard()));
-                }
-            }
-            return mode.saturation().blocked(left);
+            return preimages.withoutSteps(mode, forest.difference(left, task.leavable(mode, left)));
         })) {
             for (boolean shrank = true; shrank && !caught.isEmpty(); forest.tidy()) {
                 try (TaskSet free =
@@ -47,10 +39,10 @@ final class InstantLoops {
 
     /** After n rounds, it has the states that n steps in a row lead to, with only switches between them. */
     private static boolean hasStepCycle(SymbolicTask task, EdgePreimages preimages) {
-        List<List<Integer>> delayed =
-                task.model.configurations().stream().map(InstantLoops::delayed).toList();
-        try (FilteredActions actions = new FilteredActions(
-                        task, new MoveFilter(List.of(), delayed, true, Set.of(), MoveFilter.Delay.ANY));
+        // These reset a clock that is above 0, and only a wait can raise one.
+        MoveFilter instant = MoveFilter.ALL.avoiding(
+                task.model, transition -> transition.takes().stream().anyMatch(take -> take.earliest() > 0));
+        try (FilteredActions actions = new FilteredActions(task, instant);
                 TaskSet left = new TaskSet(task, preimages.moments::in)) {
             for (boolean shrank = true; shrank && !left.isEmpty(); ) {
                 try (TaskSet next = new TaskSet(task, mode -> task.images.image(left.in(mode), actions.step(mode)))) {
@@ -61,13 +53,5 @@ final class InstantLoops {
             }
             return !left.isEmpty();
         }
-    }
-
-    /** Returns the transitions that reset a clock which is above 0. Only a wait can raise one, so they are in no such cycle. */
-    private static List<Integer> delayed(Configuration net) {
-        return IntStream.range(0, net.transitions().size())
-                .filter(index -> net.transitions().get(index).takes().stream().anyMatch(take -> take.earliest() > 0))
-                .boxed()
-                .toList();
     }
 }

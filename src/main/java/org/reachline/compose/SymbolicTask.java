@@ -132,6 +132,14 @@ final class SymbolicTask {
         return mode.saturation().blocked(settled(mode, moments));
     }
 
+    /** Returns those of some moments in which a switch that leads outside is open. */
+    int leavable(SymbolicConfiguration mode, int moments) {
+        return leaving(mode).stream()
+                .filter(passage -> passage.carry().isEmpty())
+                .mapToInt(exit -> images.image(moments, exit.guard()))
+                .reduce(Forest.EMPTY, forest::union);
+    }
+
     /** Returns the moments at which waiting changes nothing, and no urgent switch is open. */
     int settled(SymbolicConfiguration mode, int moments) {
         return images.image(images.image(moments, mode.still()), mode.patient());

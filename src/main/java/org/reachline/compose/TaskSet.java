@@ -1,5 +1,6 @@
 package org.reachline.compose;
 
+import java.math.BigInteger;
 import java.util.List;
 import java.util.function.ToIntFunction;
 import org.reachline.compose.diagram.Forest;
@@ -45,6 +46,10 @@ final class TaskSet implements AutoCloseable {
 
     boolean isEmpty() {
         return roots.stream().allMatch(root -> root.get() == Forest.EMPTY);
+    }
+
+    BigInteger size() {
+        return roots.stream().map(root -> task.counter.size(root.get())).reduce(BigInteger.ZERO, BigInteger::add);
     }
 
     boolean meets(TaskSet other) {

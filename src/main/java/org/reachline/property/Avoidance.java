@@ -32,7 +32,7 @@ final class Avoidance {
     private int onSomePath = UNKNOWN;
     private int onCountingPath = UNKNOWN;
 
-    Avoidance(FormulaSets formulas, ReachableSets sets, Trigger trigger, StateFormula response, WaitMoves wait) {
+    Avoidance(FormulaSets formulas, ReachableSets sets, Trigger trigger, StateFormula response, WaitMoves wait, int among) {
         this.formulas = formulas;
         this.sets = sets;
         this.response = response;
@@ -45,7 +45,7 @@ final class Avoidance {
                 ? formulas.states
                 : formulas.complement(formulas.satisfying(response));
         cone = trigger.cone(unanswered);
-        waiting = algebra.intersection(cone, unanswered);
+        waiting = algebra.intersection(algebra.intersection(cone, among), unanswered);
         answered = algebra.difference(cone, waiting);
     }
 
@@ -112,7 +112,7 @@ final class Avoidance {
      * If all paths count, so do those from any other state that cannot reach the response, and their traces say more.
      */
     private int trapped() {
-        int wayOut = formulas.satisfying(response);
+        int wayOut = algebra.union(formulas.satisfying(response), answered);
         if (!moves.barredSwitches().isEmpty()) {
             wayOut = algebra.union(wayOut, formulas.satisfying(wait.endingSwitchOpen(model)));
         }

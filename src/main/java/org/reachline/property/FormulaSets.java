@@ -46,11 +46,6 @@ final class FormulaSets {
         return known;
     }
 
-    /** Gives a formula a set of the algebra in place of its own. An equal formula keeps its meaning. */
-    void assume(StateFormula formula, int set) {
-        satisfying.put(formula, set);
-    }
-
     private int evaluate(StateFormula formula) {
         return switch (formula) {
             case StateFormula.Marking marking -> algebra.intersection(states, algebra.where(marking));
@@ -79,6 +74,9 @@ final class FormulaSets {
                 || !(formula instanceof StateFormula.ExistsUntil until)
                 || until.through().equals(StateFormula.truth())) {
             return satisfying(formula);
+        }
+        if (moves.equals(MoveFilter.ALL) && algebra.surelyLead(asked, until.through(), until.goal())) {
+            return asked;
         }
         int goal = satisfying(until.goal());
         int through = satisfying(until.through());

@@ -4,7 +4,6 @@ import java.math.BigInteger;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
-import java.util.function.IntConsumer;
 import org.reachline.model.Claim;
 import org.reachline.model.Formula;
 import org.reachline.model.StateFormula;
@@ -16,11 +15,13 @@ import org.reachline.model.task.Verdict;
  */
 final class ForwardResponse implements AutoCloseable {
     private final FormulaSets formulas;
+    private final ReachableSets sets;
     private final Claim.LeadsTo shared;
     private final ForwardSets.Waits waits;
 
-    private ForwardResponse(FormulaSets formulas, Claim.LeadsTo shared, ForwardSets.Waits waits) {
+    private ForwardResponse(FormulaSets formulas, ReachableSets sets, Claim.LeadsTo shared, ForwardSets.Waits waits) {
         this.formulas = formulas;
+        this.sets = sets;
         this.shared = shared;
         this.waits = waits;
     }
@@ -38,30 +39,30 @@ final class ForwardResponse implements AutoCloseable {
         WaitMoves wait = WaitMoves.of(formulas.model, shared);
         int starts = wait.beginning() == null ? formulas.satisfying(shared.trigger()) : formulas.states;
         return forward.follow(starts, wait.beginning(), waiting, wait.moves())
-                .map(waits -> new ForwardResponse(formulas, shared, waits));
+                .map(waits -> new ForwardResponse(formulas, sets, shared, waits));
     }
 
-    /** Returns the verdict on a claim of this property, if the waits show that it holds. */
-    Optional<Verdict> proof(Claim.LeadsTo claim) {
-        return asksOnlyTheWorst(claim) && !waits.mayLast() && waits.longest() <= claim.limit()
-                ? Optional.of(new Verdict(true, BigInteger.valueOf(waits.longest()), null))
-                : Optional.empty();
-    }
-
-    /** Returns the property with a response that also holds in all states which cannot change a verdict on a claim like this. */
-    Claim.LeadsTo narrowed(Claim.LeadsTo claim) {
-        boolean worstDecides = asksOnlyTheWorst(claim) && !(waits.mayLast() && formulas.scope.hasFairness());
-        if (!(shared.response() instanceof StateFormula.Marking marking) || (!worstDecides && waits.mayLast())) {
-            return shared;
+    /** Returns the verdict on a claim of this property, unless it asks for more than the worst of all waits. */
+    Optional<Verdict> judge(Claim.LeadsTo claim, TraceBuilder trace) {
+        if (claim.least() != Claim.LeadsTo.NO_LEAST
+                || !claim.scope().equals(shared.scope())
+                || (waits.mayLast() && formulas.scope.hasFairness())) {
+            return Optional.empty();
         }
-        IntConsumer mattering = worstDecides ? waits::computeWorst : waits::computeAll;
-        StateFormula response = new StateFormula.Marking(marking.formulas());
-        formulas.assume(response, formulas.complement(formulas.algebra.define(mattering)));
-        return new Claim.LeadsTo(shared.trigger(), response, shared.least(), shared.limit(), shared.scope());
+        if (!waits.mayLast() && waits.longest() <= claim.limit()) {
+            return Optional.of(new Verdict(true, BigInteger.valueOf(waits.longest()), null));
+        }
+        int worst = formulas.algebra.define(waits::computeWorst);
+        try (ResponseCheck check = new ResponseCheck(formulas, sets, shared, worst, !waits.mayLast())) {
+            return Optional.of(check.judge(claim, trace));
+        }
     }
 
-    private boolean asksOnlyTheWorst(Claim.LeadsTo claim) {
-        return claim.least() == Claim.LeadsTo.NO_LEAST && claim.scope().equals(shared.scope());
+    /** Returns a check for any claim of this property. */
+    ResponseCheck checkOfAll() {
+        return waits.mayLast()
+                ? new ResponseCheck(formulas, sets, shared)
+                : new ResponseCheck(formulas, sets, shared, formulas.algebra.define(waits::computeAll), true);
     }
 
     @Override

@@ -5,7 +5,7 @@ import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import org.reachline.model.Formula;
 
-/** Sets that can follow the waits for a response forwards, and so touch only the states that really wait. */
+/** Sets that can follow moves forwards, and so touch only the states that a question is about. */
 public interface ForwardSets extends ReachableSets {
     /**
      * Follows all waits that begin in some states. Returns nothing if they are better judged backwards, as they must be where
@@ -16,6 +16,12 @@ public interface ForwardSets extends ReachableSets {
      * @param moves those that continue a wait
      */
     Optional<Waits> follow(int starts, @Nullable MoveFilter beginning, List<Formula> waiting, MoveFilter moves);
+
+    /**
+     * Tries to show that each of some states has a path to a goal, whose states before the last all satisfy {@code through}. There
+     * is a formula for each configuration. It returns false if it cannot tell.
+     */
+    boolean surelyLead(int starts, List<Formula> through, List<Formula> goal);
 
     /** What became of some waits. Fairness is left aside. */
     interface Waits extends AutoCloseable {

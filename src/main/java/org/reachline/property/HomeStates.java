@@ -114,8 +114,11 @@ final class HomeStates implements AutoCloseable {
         int stranded() {
             if (stranded == null) {
                 try (SetAlgebra scratch = own.scratch()) {
-                    int here = scratch.where(requireNonNull(states));
-                    stranded = own.complement(scratch.somePath(ReachableSets.ALL, here, MoveFilter.ALL));
+                    StateFormula.Marking here = requireNonNull(states);
+                    stranded = own.complement(
+                            scratch.surelyLead(ReachableSets.ALL, StateFormula.truth(), here)
+                                    ? ReachableSets.ALL
+                                    : scratch.somePath(ReachableSets.ALL, scratch.where(here), MoveFilter.ALL));
                 }
             }
             return stranded;

@@ -1,5 +1,7 @@
 package org.reachline.property;
 
+import org.reachline.model.Transition;
+import java.util.function.Predicate;
 import com.google.common.collect.Streams;
 import java.util.Collections;
 import java.util.List;
@@ -52,6 +54,21 @@ public record MoveFilter(
                 .boxed()
                 .collect(Collectors.toUnmodifiableSet());
         return new MoveFilter(List.of(), List.of(), true, barred, Delay.ANY);
+    }
+
+    /** Takes what a line does when it is left alone: no {@code anytime} transition, and only urgent switches. */
+    public static MoveFilter undisturbed(Model model) {
+        return stepsAnd(model, index -> model.switches().get(index).urgent()).avoiding(model, Transition::anytime);
+    }
+
+    /** Takes no step with a transition that a test accepts. */
+    public MoveFilter avoiding(Model model, Predicate<Transition> unwanted) {
+        return avoiding(new Fires(model.configurations().stream()
+                .map(net -> IntStream.range(0, net.transitions().size())
+                        .filter(index -> unwanted.test(net.transitions().get(index)))
+                        .boxed()
+                        .toList())
+                .toList()));
     }
 
     public MoveFilter firing(Fires wanted) {

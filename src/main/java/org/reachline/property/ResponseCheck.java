@@ -38,6 +38,14 @@ final class ResponseCheck implements AutoCloseable {
 
     /** {@code shared} is judged wherever its property is. */
     ResponseCheck(FormulaSets formulas, ReachableSets sets, Claim.LeadsTo shared) {
+        this(formulas, sets, shared, ReachableSets.ALL, false);
+    }
+
+    /**
+     * @param among a wait counts as answered once it is outside this set
+     * @param allBounded whether all waits are known to end within some time
+     */
+    ResponseCheck(FormulaSets formulas, ReachableSets sets, Claim.LeadsTo shared, int among, boolean allBounded) {
         this.formulas = formulas;
         this.sets = sets;
         this.shared = shared;
@@ -45,12 +53,12 @@ final class ResponseCheck implements AutoCloseable {
         WaitMoves wait = WaitMoves.of(formulas.model, shared);
         moves = wait.moves();
         try (Trigger anywhere = new Trigger(formulas, shared)) {
-            avoidance = new Avoidance(formulas, sets, anywhere, shared.response(), wait);
+            avoidance = new Avoidance(formulas, sets, anywhere, shared.response(), wait, among);
             anyWaits = anywhere.beginsIn(avoidance.waiting);
             if (anyWaits && sets instanceof ExploredSets explored) {
                 latest = BoundedWaits.find(explored, formulas, avoidance, wait);
             }
-            boolean allEnd = !anyWaits || latest != null;
+            boolean allEnd = allBounded || !anyWaits || latest != null;
             anyMayAvoid = !allEnd && anywhere.beginsIn(avoidance.onSomePath());
             if (!anyMayAvoid) {
                 unbounded = allEnd ? algebra.complement(ReachableSets.ALL) : avoidance.onSomePath();

@@ -1,5 +1,8 @@
 package org.reachline.property;
 
+import org.reachline.model.Formula;
+import java.util.Collections;
+import java.util.List;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
@@ -75,6 +78,17 @@ final class SetAlgebra implements AutoCloseable {
         return homes != null && through == ReachableSets.ALL && moves.equals(MoveFilter.ALL)
                 ? homes.leadingTo(goal, this)
                 : of(new SetOperation.SomePath(through, goal, moves));
+    }
+
+    /** See {@link ForwardSets#surelyLead}. Other sets and other formulas give false. */
+    boolean surelyLead(int starts, StateFormula through, StateFormula goal) {
+        if (!(sets instanceof ForwardSets forward && goal instanceof StateFormula.Marking(List<Formula> ends))) {
+            return false;
+        }
+        return through instanceof StateFormula.Marking(List<Formula> allowed)
+                ? forward.surelyLead(starts, allowed, ends)
+                : through.equals(StateFormula.truth())
+                        && forward.surelyLead(starts, Collections.nCopies(ends.size(), Formula.always()), ends);
     }
 
     int everyPath(int through, int goal, MoveFilter moves) {

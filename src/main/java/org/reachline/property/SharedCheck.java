@@ -73,22 +73,19 @@ final class SharedCheck implements AutoCloseable {
     /** Formulas are known by their identity, so the shared ones stand for the claim's. */
     private Verdict decide(Claim claim, TraceBuilder trace) {
         if (shared instanceof Claim.LeadsTo sides && claim instanceof Claim.LeadsTo own) {
+            Claim.LeadsTo asked =
+                    new Claim.LeadsTo(sides.trigger(), sides.response(), own.least(), own.limit(), own.scope());
             if (responses == null) {
-                Claim.LeadsTo narrowed = sides;
                 try (ForwardResponse forward =
                         ForwardResponse.of(formulas(), sets, sides).orElse(null)) {
-                    if (forward != null) {
-                        Optional<Verdict> proof = forward.proof(own);
-                        if (proof.isPresent()) {
-                            return proof.orElseThrow();
-                        }
-                        narrowed = forward.narrowed(own);
+                    Optional<Verdict> verdict = forward == null ? Optional.empty() : forward.judge(asked, trace);
+                    if (verdict.isPresent()) {
+                        return verdict.orElseThrow();
                     }
+                    responses = forward == null ? new ResponseCheck(formulas(), sets, sides) : forward.checkOfAll();
                 }
-                responses = new ResponseCheck(formulas(), sets, narrowed);
             }
-            return responses.judge(
-                    new Claim.LeadsTo(sides.trigger(), sides.response(), own.least(), own.limit(), own.scope()), trace);
+            return responses.judge(asked, trace);
         }
         return new CtlCheck(formulas(), trace).judge(new Claim.Holds(((Claim.Holds) shared).formula(), claim.scope()));
     }

@@ -2,6 +2,11 @@ package org.reachline.compose;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
+import org.reachline.model.Claim;
+import org.reachline.model.Property;
+import org.reachline.model.language.ModelReader;
+import org.reachline.model.language.ParsedModel;
 import java.util.SplittableRandom;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -54,6 +59,26 @@ class ComposedSetsTest {
 
         assertThat(TimeScale.of(model).unit()).isEqualTo(10);
         assertThat(LongStream.range(0, 10)).allMatch(seed -> isJudgedRight(RandomClaims.task(model, seed)));
+    }
+
+    @Test
+    void findsTheLeastTimeBesideABoundThatFails() {
+        ParsedModel parsed = ModelReader.parse(Models.sources("""
+                module Press {
+                  place idle = 1, quick, slow, cooling, done
+                  transition start : idle[1, inf] -> quick  transition stall : quick -> slow
+                  transition hurry : quick -> cooling  transition recover : slow[5, inf] -> cooling
+                  transition finish : cooling[1, inf] -> done  transition clear : done -> idle
+                  property late : start leads to done within 3
+                  property early : start leads to done after 2
+                  property later : start leads to done within 4
+                }
+                configuration Day { instance press : Press }  initial Day
+                """));
+        List<Claim> claims = parsed.properties().stream().map(Property::claim).toList();
+
+        assertThat(isJudgedRight(new Task(parsed.model(), List.of(0), false, claims)))
+                .isTrue();
     }
 
     @Test

@@ -30,8 +30,13 @@ final class Cells {
         int[] page = pages[index >>> PAGE_BITS];
         int start = index & MASK;
         int here = Math.min(to - from, PAGE_CELLS - start);
-        return Arrays.equals(page, start, start + here, values, from, from + here)
-                && (from + here == to || matches(index + here, values, from + here, to));
+        // Most nodes have so few edges that Arrays.equals would spend its time on getting ready.
+        for (int offset = 0; offset < here; offset++) {
+            if (page[start + offset] != values[from + offset]) {
+                return false;
+            }
+        }
+        return from + here == to || matches(index + here, values, from + here, to);
     }
 
     void write(int index, int[] values, int from, int to) {

@@ -1,10 +1,10 @@
 package org.reachline.compose;
 
-import java.util.LinkedHashSet;
-import java.util.Set;
-import java.util.Arrays;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.SplittableRandom;
 import org.reachline.compose.diagram.Forest;
 import org.reachline.compose.diagram.VectorSuccessors;
@@ -61,8 +61,11 @@ final class ConfinedWalks {
                 .filter(later -> !Arrays.equals(later, source.state))
                 .ifPresent(later -> next.add(visit(mode, later)));
         for (SymbolicSwitch passage : task.leaving(mode)) {
-            if (passage.carry().isPresent() && successors.any(source.state, passage.guard()).isPresent()) {
-                next.add(visit(task.modes.get(passage.target()), passage.carry().orElseThrow().image(source.state)));
+            if (passage.carry().isPresent()
+                    && successors.any(source.state, passage.guard()).isPresent()) {
+                next.add(visit(
+                        task.modes.get(passage.target()),
+                        passage.carry().orElseThrow().image(source.state)));
             }
         }
         forest.meter.spend(source.state.length * (1 + next.size()));

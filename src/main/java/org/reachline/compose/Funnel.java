@@ -85,7 +85,8 @@ final class Funnel {
         int[] moment = forest.first(left.in(mode));
         for (long turn = Math.min(FIRST_TURN_WORK, workLeft()); turn > 0; turn = Math.min(2 * turn, workLeft())) {
             if (walks.join(mode, moment, leading, turn)
-                    || ConfinedPaths.find(task, mode, moment, through, goal, turn / 2).isPresent()) {
+                    || ConfinedPaths.find(task, mode, moment, through, goal, turn / 2)
+                            .isPresent()) {
                 leading.add(mode, forest.singleton(moment));
                 left.root(mode).set(forest.difference(left.in(mode), leading.in(mode)));
                 return true;

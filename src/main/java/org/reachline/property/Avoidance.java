@@ -32,7 +32,13 @@ final class Avoidance {
     private int onSomePath = UNKNOWN;
     private int onCountingPath = UNKNOWN;
 
-    Avoidance(FormulaSets formulas, ReachableSets sets, Trigger trigger, StateFormula response, WaitMoves wait, int among) {
+    Avoidance(
+            FormulaSets formulas,
+            ReachableSets sets,
+            Trigger trigger,
+            StateFormula response,
+            WaitMoves wait,
+            int among) {
         this.formulas = formulas;
         this.sets = sets;
         this.response = response;

@@ -1,18 +1,18 @@
 package org.reachline.property;
 
-import org.reachline.model.Transition;
-import java.util.function.Predicate;
 import com.google.common.collect.Streams;
 import java.util.Collections;
 import java.util.List;
 import java.util.Set;
 import java.util.function.IntPredicate;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.reachline.model.Model;
 import org.reachline.model.Move;
 import org.reachline.model.StateFormula.Fires;
+import org.reachline.model.Transition;
 
 /**
  * Says which moves a path may take. Transitions are listed for each configuration. It can be sent as a message.

@@ -1,15 +1,15 @@
 package org.reachline.property;
 
-import org.reachline.model.Formula;
 import java.util.Collections;
-import java.util.List;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.IntConsumer;
 import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
+import org.reachline.model.Formula;
 import org.reachline.model.StateFormula;
 
 /** Makes the set of each operation once, and releases all that it has made when it is closed. */

@@ -3,14 +3,14 @@ package org.reachline.compose;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
-import org.reachline.model.Claim;
-import org.reachline.model.Property;
-import org.reachline.model.language.ModelReader;
-import org.reachline.model.language.ParsedModel;
 import java.util.SplittableRandom;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.reachline.model.Claim;
 import org.reachline.model.Model;
+import org.reachline.model.Property;
+import org.reachline.model.language.ModelReader;
+import org.reachline.model.language.ParsedModel;
 import org.reachline.model.task.Task;
 import org.reachline.model.task.TimeScale;
 import org.reachline.platform.failure.NoVerdictException;

@@ -33,7 +33,8 @@ class FunnelTest {
 
     @Test
     void showsOnlyWhatTheListedGraphHasAndShowsItOften() {
-        long shown = LongStream.range(0, SEEDS).parallel().map(FunnelTest::shown).sum();
+        long shown =
+                LongStream.range(0, SEEDS).parallel().map(FunnelTest::shown).sum();
 
         assertThat(shown).isGreaterThan(SEEDS);
     }

@@ -1,13 +1,11 @@
-"""Finds out which features decide something in a model: those without which a verdict or a time would be another."""
+"""Takes single features out of a model. One *decides* if a verdict or a time is another without it."""
 
 from __future__ import annotations
 
 from copy import deepcopy
-from typing import Iterator
 
-from .graph import TooLarge
 from .model import Model
-from .verdicts import Facts, expected
+from .verdicts import Facts
 
 FEATURES = ("fair", "rare", "after", "within", "required", "guard", "keep", "urgent", "allow")
 
@@ -32,13 +30,5 @@ def without(feature: str, model: Model) -> Model:
     return model
 
 
-def deciding(model: Model, facts: Facts) -> Iterator[str]:
-    """A feature also decides if a built-in property fails only with it. `allow` must change a property that stays."""
-    for feature in FEATURES:
-        plainer = without(feature, model)
-        try:
-            others = facts if plainer == model else expected(plainer)
-        except TooLarge:
-            continue
-        if any(key[1] in ("holds", "value", "least") and others.get(key) != fact for key, fact in facts.items()):
-            yield feature
+def verdicts_differ(facts: Facts, others: Facts) -> bool:
+    return any(key[1] in ("holds", "value", "least") for key in {*facts, *others} if facts.get(key) != others.get(key))

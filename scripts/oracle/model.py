@@ -90,7 +90,7 @@ class Model:
     switches: list[Switch] = field(default_factory=list)
     properties: list[Property] = field(default_factory=list)
     fairness: list[tuple[str, str]] = field(default_factory=list)
-    # Pairs of a local property's full name and a configuration.
+    # Pairs of the full name of a local or built-in property, and a configuration.
     allowed: list[tuple[str, str]] = field(default_factory=list)
 
     def configuration(self, name: str) -> Block:

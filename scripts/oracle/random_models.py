@@ -184,6 +184,7 @@ class Draw:
         for name, block in blocks.items():
             local = [prefix + claim.name for prefix, part, _ in model.walk(block) for claim in part.properties]
             model.allowed += [(claim, name) for claim in local if self.chance(0.08)]
+            model.allowed += [("no_event_lost", name)] * (self.required and self.chance(0.1))
 
 
 def mirrored(formula: Formula) -> Formula:

@@ -9,6 +9,7 @@ from .graph import Graph
 from .model import Model, Property
 from .paths import before
 from .waits import Waits
+from .warnings import KINDS, warnings
 
 # Keyed by the subject and what is said of it, such as ("a.cycle in C0", "least"). A fact that is None is left out.
 Facts = dict
@@ -43,7 +44,8 @@ def built_in_failures(graph: Graph) -> Iterator[str]:
         "no_time_lock": whole.states - before(graph.unhurried | graph.urgent, steps),
         "no_event_lost": {edge.source for edge in steps if graph.net(edge.source).loses_event(edge.step)},
     }
-    yield from (title(name, graph.net(state).name) for name, states in failing.items() for state in states)
+    failures = {(name, graph.net(state).name) for name, states in failing.items() for state in states}
+    yield from (title(*failure) for failure in failures - set(graph.model.allowed))
     if {rule.target for rule in graph.model.switches} - {state.configuration for state in graph.states}:
         yield "every_target_entered"
     if whole.always(whole.states) != whole.states:
@@ -67,6 +69,7 @@ def expected(model: Model) -> Facts:
         }
         for name, claim in net.properties.items() if own else []:
             subjects[title(name, configuration)] = judge(graph, name, claim, configuration)
+    subjects.update({f"{kind} {name}": {"warned": True} for kind, names in warnings(graph).items() for name in names})
     return facts(subjects)
 
 
@@ -81,11 +84,15 @@ def reported(result: dict) -> Facts:
             for each in [entry, *entry.get("further", [])]:
                 whole_model = name in ("every_target_entered", "fair_path_exists")
                 subjects[title(name, None if whole_model else each.get("configuration"))] = each
+    for warning in result["warnings"]:
+        kind = warning["kind"].lower()
+        for subject in warning["subjects"] if kind in KINDS else []:
+            subjects[f"{kind} {subject.get('name') or subject['configuration']}"] = {"warned": True}
     return facts(subjects)
 
 
 def facts(subjects: dict[str, dict]) -> Facts:
-    fields = ("states", "edges", "deadlock", "violated", "holds", "value", "least")
+    fields = ("states", "edges", "deadlock", "violated", "holds", "value", "least", "warned")
     return {(name, key): said[key] for name, said in subjects.items() for key in fields if said.get(key) is not None}
 
 

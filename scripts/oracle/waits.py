@@ -63,7 +63,6 @@ class Waits:
         views = [View(graph, other) for other in graph.nets] if configuration else [View(graph)]
         answered = set() if on_step else set().union(*(view.satisfying(claim.response) for view in views))
         starts, own_response = self.beginnings(View(graph, configuration))
-        self.vacuous = not starts and not own_response
         self.at_once = own_response or bool(starts & answered)
         self.starts = starts - answered
         going_on, responses, cuts = [], [], []

@@ -1,5 +1,7 @@
 package org.reachline.explore.backward;
 
+import com.google.common.base.Suppliers;
+import java.util.function.Supplier;
 import static java.util.Objects.requireNonNull;
 import static org.reachline.states.clocks.Sets.EMPTY;
 
@@ -130,7 +132,7 @@ public final class BackwardClockSets implements BackwardShards {
 
     private void plan(SetOrder order) {
         switch (order) {
-            case SetOrder.Link _ -> sweeps.inSteps(linker::link);
+            case SetOrder.Link _ -> link();
             case SetOrder.Compute(int set, SetOperation operation) -> compute(set, operation);
             case SetOrder.Select(int set, byte[] formulas) ->
                 compute(set, new SetOperation.Marking(FormulaBytes.read(formulas)));
@@ -182,7 +184,20 @@ public final class BackwardClockSets implements BackwardShards {
         }
     }
 
-    private void compute(int set, SetOperation operation) {
+    /** An owner of all markings then numbers them as its passes will meet them, so that those seldom wait for memory. */
+private void link() {
+sweeps.inSteps(linker::link);
+if (ground.ownsAll() && !Boolean.getBoolean("noren")) {
+Supplier<TargetsFirst> search = Suppliers.memoize(() -> new TargetsFirst(markings, _ -> true, _ -> true, memory));
+sweeps.repeat(() -> search.get().prepare());
+sweeps.then(() -> {
+markings.renumber(search.get().ranks(), sets.values());
+search.get().free();
+});
+}
+}
+
+private void compute(int set, SetOperation operation) {
         switch (operation) {
             case SetOperation.Predecessors(int targets, MoveFilter moves) ->
                 begin(set, new PredecessorPass(ground, setOf(targets), moves));

@@ -21,13 +21,21 @@ final class IntColumn {
 
     /** Fills an empty list with zeros. */
     void allocate(long length) {
-        cells = memory.newInts(length);
-        size = cells.length;
-    }
+        replace(memory.newInts(length)); }
 
-    void free() {
-        memory.free(cells);
-        cells = new int[0];
-        size = 0;
-    }
+/** The new cells are from its account. */
+void replace(int[] full) { memory.free(cells); cells = full; size = full.length; }
+
+/** Moves each row of some width to its rank, which counts from 1. */
+void permute(int[] ranks, int width) {
+int[] moved = memory.newInts(size);
+for (int row = 0; row < size / width; row++) {
+for (int cell = 0; cell < width; cell++) {
+moved[(ranks[row] - 1) * width + cell] = cells[row * width + cell];
+}
+}
+replace(moved);
+}
+
+    void free() { replace(new int[0]); }
 }

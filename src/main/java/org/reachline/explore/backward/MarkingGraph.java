@@ -1,6 +1,11 @@
 package org.reachline.explore.backward;
 
-import java.util.Arrays;
+import com.google.common.collect.Iterables;
+import java.util.List;
+import org.reachline.states.clocks.Prefetch;
+import org.reachline.states.symbolic.KeySearches;
+import org.reachline.states.symbolic.marking.PackedWords;
+
 import org.jspecify.annotations.Nullable;
 import org.reachline.explore.tables.MarkingStore;
 import org.reachline.explore.tables.StoreCursor;
@@ -40,7 +45,7 @@ final class MarkingGraph {
     private final IntColumn firstLeaving;
     private final IntColumn leaving;
     private final IntColumn subscriptions;
-    private final KeyTable numbers;
+    private final KeyTable numbers; private final KeySearches searches;
     private final MemoryAccount memory;
     private @Nullable Lists entering;
     private @Nullable Lists subscribers;
@@ -60,7 +65,7 @@ final class MarkingGraph {
         leaving = new IntColumn(memory);
         subscriptions = new IntColumn(memory);
         numbers = new KeyTable(words, SEED, memory);
-        firstLeaving.add(0);
+        searches = new KeySearches(words); firstLeaving.add(0);
     }
 
     int ownCount() {
@@ -83,7 +88,7 @@ final class MarkingGraph {
         for (StoreCursor cursor = new StoreCursor(store); cursor.advance(); ) {
             next[codec.configurationOf(cursor.markings, cursor.at) + 1]++;
         }
-        Arrays.parallelPrefix(next, Integer::sum);
+        accumulate(next);
         int count = next[next.length - 1];
         visited.allocate(count);
         markings.allocate((long) count * words);
@@ -92,9 +97,13 @@ final class MarkingGraph {
             System.arraycopy(cursor.markings, cursor.at, markings.cells, marking * words, words);
             visited.cells[marking] = cursor.visited;
         }
-        for (int marking = 0; marking < count; marking++) {
-            number(markings.cells, marking * words);
-        }
+        numbers.reserve(count);
+for (int marking = 0; marking < count; marking++) {
+if (marking % Prefetch.AT_ONCE == 0) {
+prefetch(markings.cells, marking, count);
+}
+number(markings.cells, marking * words);
+}
     }
 
     /** Adds another owner's marking that it lacks, and returns its number. */
@@ -107,7 +116,17 @@ final class MarkingGraph {
         return count() - 1;
     }
 
-    private void number(int[] source, int at) {
+    /** Fetches what it takes to find the numbers of the next few markings of an array. See {@link Prefetch}. */
+void prefetch(int[] source, int first, int limit) {
+int count = Math.min(Prefetch.AT_ONCE, limit - first);
+for (int index = 0, at = first * words; index < count; index++, at += words) {
+searches.set(index, numbers, source[at], PackedWords.hash(source, at, words));
+}
+searches.fetch(count);
+searches.end(count);
+}
+
+private void number(int[] source, int at) {
         numbers.add(numbers.find(source, at), source, at, count() + 1);
     }
 
@@ -141,7 +160,33 @@ final class MarkingGraph {
         firstLeaving.add(leaving.size);
     }
 
-    void addSubscriber(int marking, int owner, int copy) {
+    /**
+ * Gives each marking its rank, less 1, as its number. There are no copies, and no list but of the leaving moves has been asked for.
+ *
+ * @param others further columns with a cell for each marking
+ */
+void renumber(int[] ranks, Iterable<IntColumn> others) {
+Iterables.concat(List.of(visited, shapes), others).forEach(column -> column.permute(ranks, 1));
+markings.permute(ranks, words);
+numbers.replaceValues(value -> value == 0 ? 0 : ranks[value - 1]);
+int[] first = memory.newInts(ownCount() + 1L);
+for (int marking = 0; marking < ownCount(); marking++) {
+first[ranks[marking]] = firstLeaving.cells[marking + 1] - firstLeaving.cells[marking];
+}
+accumulate(first);
+int[] moves = memory.newInts(leaving.size);
+for (int marking = 0; marking < ownCount(); marking++) {
+int to = first[ranks[marking] - 1];
+for (int at = firstLeaving.cells[marking]; at < firstLeaving.cells[marking + 1]; at += PAIR, to += PAIR) {
+moves[to] = ranks[leaving.cells[at]] - 1;
+moves[to + 1] = leaving.cells[at + 1];
+}
+}
+firstLeaving.replace(first);
+leaving.replace(moves);
+}
+
+void addSubscriber(int marking, int owner, int copy) {
         subscriptions.add(marking);
         subscriptions.add(owner);
         subscriptions.add(copy);
@@ -191,13 +236,17 @@ final class MarkingGraph {
         for (int at = 0; at < records.size; at += recordInts) {
             ends[records.cells[at]] += PAIR;
         }
-        for (int marking = 0; marking < count; marking++) {
-            ends[marking + 1] += ends[marking];
-        }
-        return ends;
-    }
+        accumulate(ends);
+return ends;
+}
 
-    /** Fills a list from its end, which so becomes its beginning. */
+private static void accumulate(int[] counts) {
+for (int index = 1; index < counts.length; index++) {
+counts[index] += counts[index - 1];
+}
+}
+
+/** Fills a list from its end, which so becomes its beginning. */
     private static void put(int[] first, int[] cells, int marking, int one, int other) {
         first[marking] -= PAIR;
         cells[first[marking]] = one;

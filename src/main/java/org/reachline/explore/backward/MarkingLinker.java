@@ -1,5 +1,7 @@
 package org.reachline.explore.backward;
 
+import it.unimi.dsi.fastutil.ints.IntArrays;
+import org.reachline.states.clocks.Prefetch;
 import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.Arrays;
 import org.reachline.explore.shard.WorkLimits;
@@ -19,7 +21,7 @@ final class MarkingLinker {
     private final StateSets sources;
     private final Moves moves;
     private long[] bySource = {};
-    private int atOnce = 1;
+    private int[] targets = {}; private int atOnce = 1;
 
     MarkingLinker(BackwardPass.Ground ground, short[] owners, BackwardMail mail) {
         this.owners = owners;
@@ -42,15 +44,19 @@ final class MarkingLinker {
         graph.findMoves(sources, moves);
         graph.findImages(sources, moves);
         bySource = LongArrays.grow(bySource, moves.size);
-        for (int move = 0; move < moves.size; move++) {
+        targets = IntArrays.grow(targets, moves.size);
+for (int move = 0; move < moves.size; move++) {
+if (move % Prefetch.AT_ONCE == 0) {
+markings.prefetch(moves.targets, move, moves.size);
+}
+targets[move] = targetOf(move);
             bySource[move] = (long) moves.sources[move] << Integer.SIZE | move;
         }
         Arrays.sort(bySource, 0, moves.size);
         for (int source = 0, index = 0; source < sources.size; source++) {
             for (; index < moves.size && bySource[index] >>> Integer.SIZE == source; index++) {
                 int move = (int) bySource[index];
-                markings.addMove(
-                        targetOf(move),
+                markings.addMove(targets[move],
                         labels.labelOf(
                                 sources.configuration(source), moves.step(move), MovePreimages.effectOf(moves, move)));
             }

@@ -69,7 +69,8 @@ final class StayPass extends BackwardPass {
         if (hasGivenUp()) {
             return EMPTY;
         }
-        long added = diagrams.addNew(stays[marking], states);
+        if (stays[marking] == EMPTY) { stays[marking] = states; return states; }
+long added = diagrams.addNew(stays[marking], states);
         stays[marking] = ClockSets.unionOf(added);
         return diagrams.intern(backward.intersection(states, preimages.lasting(ClockSets.newOf(added), 0)));
     }

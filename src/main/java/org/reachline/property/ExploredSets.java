@@ -1,5 +1,7 @@
 package org.reachline.property;
 
+import java.util.List;
+import org.reachline.model.State;
 import org.jspecify.annotations.Nullable;
 
 /** Sets that list the moves between their markings, and so have some quicker searches. */
@@ -13,13 +15,16 @@ public interface ExploredSets extends ReachableSets {
     void computeCone(int set, int from, @Nullable MoveFilter first, int through, MoveFilter moves);
 
     /**
-     * Makes a part of a set that holds all its states from which some moves can go on within it, with steps again and again. It is
-     * found without clocks, so it is cheap, and may be larger than it need be.
+     * Makes a part of a set that holds all its states from which some moves can go on within it, with steps or urgent switches again
+ * and again. It is found without clocks, so it is cheap, and may be larger than it need be.
      */
     void computeStepping(int set, int within, MoveFilter moves);
 
-    /**
-     * Makes the largest part of a set in which each state leads, by at most {@code row} switches within it, to one of the
+    /** Returns about so many states of a set, or fewer. They have different markings, and their clocks are low. */
+List<State> sample(int set, int most);
+
+/**
+ * Makes the largest part of a set in which each state leads, by at most {@code row} switches within it, to one of the
      * ends, or to a state with a step or a switch after a wait into the part. Only the moves of a filter count.
      */
     void computeProgressing(int set, int within, int ends, MoveFilter moves, int row);

@@ -19,13 +19,12 @@ import org.reachline.model.task.Verdict;
  */
 final class SharedCheck implements AutoCloseable {
     private final Claim shared;
-    private final ReachableSets sets;
+    private final ReachableSets sets; private final ModuleProofs proofs;
     private final Supplier<FormulaSets> formulas;
     private @Nullable ResponseCheck responses;
 
     /** It makes no sets until it is asked. */
-    SharedCheck(Model model, Claim claim, ReachableSets sets, SetAlgebra algebra) {
-        this.sets = sets;
+    SharedCheck(Model model, Claim claim, ReachableSets sets, SetAlgebra algebra, ModuleProofs proofs) { this.sets = sets; this.proofs = proofs;
         shared = sharedPart(claim);
         formulas = Suppliers.memoize(() -> new FormulaSets(model, shared.scope(), algebra));
     }
@@ -47,7 +46,7 @@ final class SharedCheck implements AutoCloseable {
     }
 
     Verdict judge(Claim claim, TraceBuilder trace) {
-        Verdict verdict = decide(claim, trace);
+        Verdict verdict = proofs.prove(claim, formulas().algebra).orElseGet(() -> decide(claim, trace));
         // A failure, or a wait that takes time, has already shown that the premise can hold.
         boolean mayBeVacuous =
                 verdict.holds() && BigInteger.ZERO.equals(requireNonNullElse(verdict.value(), BigInteger.ZERO));

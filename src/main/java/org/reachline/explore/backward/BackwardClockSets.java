@@ -105,15 +105,14 @@ public final class BackwardClockSets implements BackwardShards {
         MarkingGraph markings = new MarkingGraph(graph.codec(), memory);
         markings.addOwn(store);
         short[] owners = map.owners();
-        boolean ownsAll = IntStream.range(0, owners.length).allMatch(shard -> owners[shard] == self);
-        MovePreimages preimages = graph.newPreimages();
+        long shards = IntStream.range(0, owners.length).filter(shard -> owners[shard] == self).count();
+MovePreimages preimages = graph.newPreimages();
         BackwardPass.Ground ground = new BackwardPass.Ground(
                 graph,
                 markings,
                 preimages,
                 new MoveLabels(graph, preimages, memory),
-                graph.newMoves(),
-                ownsAll,
+                graph.newMoves(), (double) shards / owners.length,
                 memory);
         return new BackwardClockSets(counted, ground, owners, self, portions);
     }
@@ -156,7 +155,12 @@ public final class BackwardClockSets implements BackwardShards {
             case SetOrder.Seek(State start, int through, int goal, MoveFilter moves) ->
                 begin(ReachableSets.ALL, new PathPass(ground, start, setOf(through), setOf(goal), moves));
             case SetOrder.Walk(State from) -> sweeps.then(() -> walk(from));
-            case SetOrder.Count(int set) -> {
+            case SetOrder.Sample(int set, int most) -> {
+StateSample sample = new StateSample(ground, setOf(set), (int) Math.ceil(most * ground.share()));
+sweeps.forEach(sample::offer);
+sweeps.then(() -> answers.add(SetOrder.Answer.of(sample.states())));
+}
+case SetOrder.Count(int set) -> {
                 IntUnaryOperator states = setOf(set);
                 reduce(marking -> diagrams.size(states.applyAsInt(marking)), Math::addExact);
             }

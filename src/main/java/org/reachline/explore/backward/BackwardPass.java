@@ -46,16 +46,18 @@ abstract class BackwardPass implements ClockSets.Roots {
     /** How many own markings may still have their turn in this round, or -1 if that is yet to be fixed. */
     private int turnsLeft = Integer.MAX_VALUE;
 
-    /** What all passes of an owner work on. */
+    /** What all passes of an owner work on, who has some share of the shards. */
     record Ground(
             SetGraph graph,
             MarkingGraph markings,
             MovePreimages preimages,
             MoveLabels labels,
             Moves moves,
-            boolean ownsAll,
+            double share,
             MemoryAccount memory) {
-        MoveFilter steps() {
+        boolean ownsAll() { return share == 1; }
+
+MoveFilter steps() {
             return MoveFilter.stepsOf(graph.codec().nets().task().model());
         }
     }

@@ -1,5 +1,7 @@
 package org.reachline.explore.backward;
 
+import java.util.List;
+import org.reachline.model.Switch;
 import static org.reachline.states.clocks.Sets.EMPTY;
 import static org.reachline.states.symbolic.MovePreimages.EVERYTHING;
 
@@ -10,14 +12,14 @@ import org.reachline.property.MoveFilter;
 
 /**
  * Finds the markings that {@link ExploredSets#computeStepping may take steps for ever}. It never looks at clocks. For each marking it
- * counts the steps of the longest path, which a cycle of switches alone does not lengthen. A longer path is news.
+ * counts the steps and urgent switches of the longest path, which a cycle of other switches does not lengthen. A longer path is news.
  */
 final class StepRowPass extends BackwardPass {
     /** A path with so many steps is taken to go round a cycle. Each marking before a real one may have as many turns. */
     private static final int ENDLESS = 100;
 
     private final IntUnaryOperator within;
-    private final MemoryAccount memory;
+    private final MemoryAccount memory; private final List<Switch> switches;
 
     /** One more than the steps from each marking and copy, as far as is known, or 0 outside the set. */
     private final int[] rows;
@@ -25,7 +27,7 @@ final class StepRowPass extends BackwardPass {
     StepRowPass(Ground ground, IntUnaryOperator within, MoveFilter moves) {
         super(ground, moves, within);
         this.within = within;
-        memory = ground.memory();
+        memory = ground.memory(); switches = ground.graph().codec().nets().task().model().switches();
         rows = memory.newInts(markings.count());
     }
 
@@ -39,7 +41,7 @@ final class StepRowPass extends BackwardPass {
     @Override
     void follow(int source, int effect, int target, int news) {
         if (rows[source] != 0) {
-            lengthen(source, Math.min(ENDLESS, rows[target] + (preimages.isSwitch(effect) ? 0 : 1)));
+            lengthen(source, Math.min(ENDLESS, rows[target] + (counts(effect) ? 1 : 0)));
         }
     }
 
@@ -53,7 +55,9 @@ final class StepRowPass extends BackwardPass {
         lengthen(copy, layer);
     }
 
-    private void lengthen(int marking, int row) {
+    private boolean counts(int effect) { return !preimages.isSwitch(effect) || switches.get(preimages.switchOf(effect)).urgent(); }
+
+private void lengthen(int marking, int row) {
         if (row > rows[marking]) {
             rows[marking] = row;
             offer(marking, EVERYTHING);

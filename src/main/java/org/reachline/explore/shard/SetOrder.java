@@ -80,7 +80,10 @@ public sealed interface SetOrder {
     /** Asks the owner of a state for the next few on its path. It answers with none at the goal, and where it has forgotten the way. */
     record Walk(State from) implements SetOrder {}
 
-    /** Asks for the number of a set's states. */
+    /** See {@link org.reachline.property.ExploredSets#sample}. Each owner answers with its share. */
+record Sample(int set, int most) implements SetOrder {}
+
+/** Asks for the number of a set's states. */
     record Count(int set) implements SetOrder {}
 
     /** Asks for 1 if some state of a set has no time among some stays. */

@@ -1,5 +1,6 @@
 package org.reachline.explore.coordinator;
 
+import org.reachline.testing.WatchedStations;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.HashMultiset;
@@ -84,8 +85,30 @@ class OwnedSetsTest {
         }
     }
 
-    @ParameterizedTest
-    @ValueSource(ints = {3, 40_000, 2_000_000_000})
+    @Test
+void aStationsResponseIsOftenProvedOnItsModulesAndAlwaysJudgedAsTheDefinitionsDo() {
+int proved = 0;
+int searched = 0;
+for (long seed = 0; seed < SEEDS / 2; seed++) {
+Task task = WatchedStations.task(seed);
+for (Claim claim : task.claims()) {
+Task one = new Task(task.model(), task.entries(), false, List.of(claim));
+try (Owners owners = new Owners(one, 1 + (int) (seed % 3))) {
+List<Verdict> verdicts = ClaimJudge.judge(one, owners.sets);
+PlainVerdicts.assertRight(one, verdicts);
+if (verdicts.getFirst().holds() && verdicts.getFirst().value().signum() > 0) {
+boolean hasCone = owners.given.stream().anyMatch(SetOrder.Cone.class::isInstance);
+proved += hasCone ? 0 : 1;
+searched += hasCone ? 1 : 0;
+}
+}
+}
+}
+assertThat(proved).isGreaterThan(SEEDS / 8);
+assertThat(searched).isGreaterThan(SEEDS / 8);
+}
+
+@ParameterizedTest @ValueSource(ints = {3, 40_000, 2_000_000_000})
     void theShortestTimeCostsNothingForTheLengthOfATimer(int timer) {
         ParsedModel parsed = ModelReader.parse(Models.sources("""
                 module Oven { place cold = 1, hot, done, door = 1, open
@@ -156,7 +179,7 @@ class OwnedSetsTest {
      * search, or ended the one before.
      */
     private static final class Owners implements AutoCloseable {
-        final OwnedSets sets;
+        final OwnedSets sets; final List<SetOrder> given = new ArrayList<>();
         private final List<BackwardShards> owners = new ArrayList<>();
         private final List<MemoryPool> pools = new ArrayList<>();
 
@@ -179,7 +202,7 @@ class OwnedSetsTest {
         }
 
         private List<SetOrder.Answer> run(List<SetOrder> orders) {
-            owners.forEach(owner -> owner.obey(orders));
+            given.addAll(orders); owners.forEach(owner -> owner.obey(orders));
             List<MemoryAccount> ballast = pools.stream().map(MemoryAccount::new).toList();
             if (orders.getLast() instanceof SetOrder.Seek) {
                 ballast.forEach(account -> account.take(Math.max(0, account.roomBytes() - roomToSeekBytes)));

@@ -9,8 +9,8 @@ import org.reachline.model.Transition;
 /**
  * Shows with one search on clocks that every wait for a response ends, and finds how long it can take.
  *
- * <p>A path that counts and waits for ever ends at rest, or takes steps for ever in no time, or is trapped among switches, or takes
- * ever more time. The first two are ruled out beforehand, and the search for the longest stays meets the other two. To switch back and
+ * <p>A path that counts and waits for ever takes steps for ever in no time, or ends at rest, or is trapped among switches, or takes
+ * ever more time. The first is ruled out beforehand, and the search for the longest stays meets the others. To switch back and
  * forth adds no time, so it needs no care.
  */
 final class BoundedWaits {
@@ -21,8 +21,7 @@ final class BoundedWaits {
         SetAlgebra algebra = formulas.algebra;
         int waiting = avoidance.waiting;
         
-        if (algebra.meet(waiting, algebra.atRest())
-                || mayRunInNoTime(sets, algebra, formulas.model, waiting, wait.moves())) {
+        if ( mayRunInNoTime(sets, algebra, formulas.model, waiting, wait.moves())) {
             return null;
         }
         int ends = avoidance.answered;

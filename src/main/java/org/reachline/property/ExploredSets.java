@@ -31,8 +31,8 @@ List<State> sample(int set, int most);
 
     /**
      * Tries to find the {@link #longestStays} in a set of which nothing is known. A stay may also end in one of {@code ends}, which
-     * include the states outside the set that the moves lead to. Returns null if the stay from some state cannot end or has no
-     * bound, and may do so if the search takes long.
+     * include the states outside the set that the moves lead to. Returns null if the stay from some state cannot end, or has no
+ * bound as at rest, and may do so if the search takes long.
      */
     @Nullable
     LongestStays tryLongestStays(int within, int ends, MoveFilter moves);

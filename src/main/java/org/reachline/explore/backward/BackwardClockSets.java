@@ -160,6 +160,10 @@ StateSample sample = new StateSample(ground, setOf(set), (int) Math.ceil(most * 
 sweeps.forEach(sample::offer);
 sweeps.then(() -> answers.add(SetOrder.Answer.of(sample.states())));
 }
+case SetOrder.Any(int set) -> {
+IntColumn states = columnOf(set);
+sweeps.then(() -> answers.add(SetOrder.Answer.of(states.isZero() ? 0 : 1)));
+}
 case SetOrder.Count(int set) -> {
                 IntUnaryOperator states = setOf(set);
                 reduce(marking -> diagrams.size(states.applyAsInt(marking)), Math::addExact);
@@ -191,7 +195,7 @@ case SetOrder.Count(int set) -> {
     /** An owner of all markings then numbers them as its passes will meet them, so that those seldom wait for memory. */
 private void link() {
 sweeps.inSteps(linker::link);
-if (ground.ownsAll() && !Boolean.getBoolean("noren")) {
+if (ground.ownsAll() ) {
 Supplier<TargetsFirst> search = Suppliers.memoize(() -> new TargetsFirst(markings, _ -> true, _ -> true, memory));
 sweeps.repeat(() -> search.get().prepare());
 sweeps.then(() -> {
@@ -213,24 +217,43 @@ private void compute(int set, SetOperation operation) {
                 begin(set, new SomePathPass(ground, setOf(through), setOf(goal), moves));
             case SetOperation.EveryPath(int through, int goal, MoveFilter moves) ->
                 begin(set, new EveryPathPass(ground, setOf(through), setOf(goal), moves));
-            default -> fill(set, local.of(operation));
+            case SetOperation.Intersection(int left, int right) -> combine(set, left, right, SetCombination.INTERSECTION);
+case SetOperation.Union(int left, int right) -> combine(set, left, right, SetCombination.UNION);
+case SetOperation.Difference(int left, int right) -> combine(set, left, right, SetCombination.DIFFERENCE);
+default -> fill(set, local.of(operation));
         }
     }
 
     /** The set need not be made until the function is first asked. */
     private IntUnaryOperator setOf(int set) {
-        IntColumn column = set == ReachableSets.ALL ? markings.visited : sets.get(set);
-        return marking -> column.cells[marking];
-    }
+        IntColumn column = columnOf(set);
+return marking -> column.cells[marking];
+}
 
-    private void fill(int set, IntUnaryOperator states) {
-        IntColumn column = new IntColumn(memory);
-        sets.put(set, column);
-        sweeps.then(() -> column.allocate(markings.ownCount()));
-        sweeps.forEach(marking -> column.cells[marking] = diagrams.intern(states.applyAsInt(marking)));
-    }
+private IntColumn columnOf(int set) {
+return set == ReachableSets.ALL ? markings.visited : sets.get(set);
+}
 
-    private void reduce(IntToLongFunction numberOf, LongBinaryOperator combine) {
+private IntColumn newSet(int set) {
+IntColumn column = new IntColumn(memory);
+sets.put(set, column);
+sweeps.then(() -> column.allocate(markings.ownCount()));
+return column;
+}
+
+private void fill(int set, IntUnaryOperator states) {
+IntColumn column = newSet(set);
+sweeps.forEach(marking -> column.cells[marking] = diagrams.intern(states.applyAsInt(marking)));
+}
+
+private void combine(int set, int left, int right, SetCombination combination) {
+IntColumn one = columnOf(left);
+IntColumn other = columnOf(right);
+IntColumn result = newSet(set);
+sweeps.inSteps(first -> combination.apply(one.cells, other.cells, result.cells, first, markings.ownCount(), diagrams));
+}
+
+private void reduce(IntToLongFunction numberOf, LongBinaryOperator combine) {
         long[] total = {0};
         sweeps.forEach(marking -> total[0] = combine.applyAsLong(total[0], numberOf.applyAsLong(marking)));
         sweeps.then(() -> answers.add(SetOrder.Answer.of(total)));
@@ -262,7 +285,7 @@ private void compute(int set, SetOperation operation) {
     }
 
     private long longestTime(int timed, int states) {
-        return ground.preimages().longestTime(diagrams.backward().intersection(timed, states));
+        return timed == EMPTY || states == EMPTY ? 0 : ground.preimages().longestTime(diagrams.backward().intersection(timed, states));
     }
 
     private long lookUp(int set, State state) {
@@ -340,7 +363,7 @@ private void compute(int set, SetOperation operation) {
     private void update(IntUnaryOperator keep) {
         ground.preimages().forgetSets();
         for (IntColumn column : Iterables.concat(List.of(markings.visited), sets.values())) {
-            Arrays.setAll(column.cells, marking -> keep.applyAsInt(column.cells[marking]));
+            IntColumn.update(column.cells, keep);
         }
         ending.forEach(earlier -> earlier.update(keep));
         Stream.of(pass, mail).filter(Objects::nonNull).forEach(holder -> holder.update(keep));

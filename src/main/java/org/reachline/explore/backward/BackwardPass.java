@@ -213,7 +213,7 @@ MoveFilter steps() {
 
     @Override
     public void update(IntUnaryOperator keep) {
-        columns.forEach(column -> Arrays.setAll(column, marking -> keep.applyAsInt(column[marking])));
+        columns.forEach(column -> IntColumn.update(column, keep));
     }
 
     void free() {

@@ -1,5 +1,7 @@
 package org.reachline.explore.backward;
 
+import java.util.function.IntUnaryOperator;
+import org.reachline.states.clocks.Sets;
 import org.reachline.platform.memory.MemoryAccount;
 
 /** A list of ints whose room is taken from an account. One thread uses it at a time. */
@@ -37,5 +39,15 @@ moved[(ranks[row] - 1) * width + cell] = cells[row * width + cell];
 replace(moved);
 }
 
-    void free() { replace(new int[0]); }
+    boolean isZero() {
+for (int index = 0; index < size; index++) { if (cells[index] != 0) { return false; } }
+return true;
+}
+
+/** Follows some sets through a collection. Most are empty. */
+static void update(int[] sets, IntUnaryOperator keep) {
+for (int index = 0; index < sets.length; index++) { if (sets[index] != Sets.EMPTY) { sets[index] = keep.applyAsInt(sets[index]); } }
+}
+
+void free() { replace(new int[0]); }
 }

@@ -43,11 +43,7 @@ final class LocalOperations {
             case SetOperation.Fires(List<List<Integer>> transitions) -> firing(transitions);
             case SetOperation.AtRest() -> marking -> preimages.atRest(all(marking), markings.shapeOf(marking));
             case SetOperation.Frozen(int among) -> frozen(sets.apply(among));
-            case SetOperation.Intersection(int left, int right) -> combining(left, right, backward::intersection);
-            case SetOperation.Union(int left, int right) ->
-                combining(left, right, graph.sets().diagrams()::union);
-            case SetOperation.Difference(int left, int right) -> combining(left, right, backward::difference);
-            default -> throw new IllegalArgumentException("it needs a backward pass: " + operation);
+            default -> throw new IllegalArgumentException("it is computed elsewhere: " + operation);
         };
     }
 
@@ -65,7 +61,8 @@ final class LocalOperations {
 
     /** Does the same for the states that are not in a set. */
     IntUnaryOperator outside(int set) {
-        return combining(ReachableSets.ALL, set, backward::difference);
+        IntUnaryOperator states = sets.apply(set);
+return marking -> backward.difference(all(marking), states.applyAsInt(marking));
     }
 
     private IntUnaryOperator frozen(IntUnaryOperator states) {
@@ -86,12 +83,6 @@ final class LocalOperations {
                         .map(Switch::guard)
                         .toList()))
                 .toList());
-    }
-
-    private IntUnaryOperator combining(int left, int right, IntBinaryOperator combine) {
-        IntUnaryOperator one = sets.apply(left);
-        IntUnaryOperator other = sets.apply(right);
-        return marking -> combine.applyAsInt(one.applyAsInt(marking), other.applyAsInt(marking));
     }
 
     private IntUnaryOperator satisfying(List<Formula> formulas) {

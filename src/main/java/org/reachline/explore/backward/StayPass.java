@@ -30,7 +30,7 @@ final class StayPass extends BackwardPass {
 
     private final int[] stays = newColumn();
 
-    private long turnsAllowed = SPARE_TURNS;
+    private long turnsAllowed = SPARE_TURNS; private boolean mayRest;
 
     /** See {@link SetOrder.Stays}. */
     StayPass(
@@ -49,7 +49,8 @@ final class StayPass extends BackwardPass {
         int inside = within.applyAsInt(marking);
         int ending = ends.applyAsInt(marking);
         turnsAllowed += inside != EMPTY ? MOST_TURNS_PER_MARKING : ending != EMPTY ? 1 : 0;
-        offer(marking, ending == EMPTY ? EMPTY : preimages.withTime(ending, ended));
+        mayRest |= !bounded && inside != EMPTY && preimages.atRest(inside, markings.shapeOf(marking)) != EMPTY;
+offer(marking, ending == EMPTY ? EMPTY : preimages.withTime(ending, ended));
         MarkingGraph.Lists leaving = markings.leaving();
         for (int at = leaving.first()[marking];
                 inside != EMPTY && at < leaving.first()[marking + 1];
@@ -86,6 +87,6 @@ long added = diagrams.addNew(stays[marking], states);
     }
 
     private boolean hasGivenUp() {
-        return !bounded && turnsAllowed < 0;
+        return mayRest || (!bounded && turnsAllowed < 0);
     }
 }

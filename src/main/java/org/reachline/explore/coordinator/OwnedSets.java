@@ -84,6 +84,8 @@ final class OwnedSets implements ExploredSets {
 return ask(new SetOrder.Sample(set, most)).stream().flatMap(answer -> answer.states().stream()).toList();
 }
 
+@Override public boolean isEmpty(int set) { return numbers(new SetOrder.Any(set), Math::max)[0] == 0; }
+
 @Override public BitSet members(int set, List<State> states) {
         long[] found = numbers(new SetOrder.LookUp(set, List.copyOf(states)), Math::max);
         BitSet members = new BitSet();

@@ -15,7 +15,7 @@ final class PreimageMemo {
     private static final int ANSWER = 4;
     private static final int ROW_INTS = 5;
     private static final int FIRST_BITS = 8;
-    private static final int MOST_BITS = Integer.getInteger("memo", 21);
+    private static final int MOST_BITS = 21;
 
     private final MemoryAccount memory;
     private int[] rows;

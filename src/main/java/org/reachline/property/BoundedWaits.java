@@ -20,8 +20,8 @@ final class BoundedWaits {
     static @Nullable WaitTimes find(ExploredSets sets, FormulaSets formulas, Avoidance avoidance, WaitMoves wait) {
         SetAlgebra algebra = formulas.algebra;
         int waiting = avoidance.waiting;
-        
-        if ( mayRunInNoTime(sets, algebra, formulas.model, waiting, wait.moves())) {
+
+        if (mayRunInNoTime(sets, algebra, formulas.model, waiting, wait.moves())) {
             return null;
         }
         int ends = avoidance.answered;
@@ -34,12 +34,12 @@ final class BoundedWaits {
     }
 
     /** False if no path of some moves within a set takes steps or urgent switches for ever while no time passes. */
-static boolean mayRunInNoTime(ExploredSets sets, SetAlgebra algebra, Model model, int within, MoveFilter moves) {
-MoveFilter inNoTime = moves.avoiding(delayedTransitions(model));
-return !algebra.isEmpty(algebra.define(set -> sets.computeStepping(set, within, inNoTime)));
-}
+    static boolean mayRunInNoTime(ExploredSets sets, SetAlgebra algebra, Model model, int within, MoveFilter moves) {
+        MoveFilter inNoTime = moves.avoiding(delayedTransitions(model));
+        return !algebra.isEmpty(algebra.define(set -> sets.computeStepping(set, within, inNoTime)));
+    }
 
-/** Each of these resets a clock that was above 0. Only time raises a clock, so they lie on no cycle that takes none. */
+    /** Each of these resets a clock that was above 0. Only time raises a clock, so they lie on no cycle that takes none. */
     private static StateFormula.Fires delayedTransitions(Model model) {
         return new StateFormula.Fires(model.configurations().stream()
                 .map(net -> IntStream.range(0, net.transitions().size())

@@ -26,7 +26,8 @@ public final class ClaimJudge {
     private final List<Verdict> verdicts;
     private final Observer observer;
     private final ShortestTraces<Integer> traces = new ShortestTraces<>();
-    private final HomeStates homes; private final ModuleProofs proofs;
+    private final HomeStates homes;
+    private final ModuleProofs proofs;
     private int lastSet = ReachableSets.ALL;
 
     /** Hears how far the judge has come, on the judge's thread. Each list is a view, which changes as it goes on. */
@@ -46,7 +47,8 @@ public final class ClaimJudge {
         this.sets = sets;
         this.task = task;
         interpreter = new Interpreter(task.model());
-        proofs = new ModuleProofs(task, sets); homes = new HomeStates(task, sets, () -> ++lastSet);
+        proofs = new ModuleProofs(task, sets);
+        homes = new HomeStates(task, sets, () -> ++lastSet);
     }
 
     /** Returns a verdict for each claim, in order. The shortest traces are kept. It blocks while the sets do. */

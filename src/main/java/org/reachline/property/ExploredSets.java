@@ -1,8 +1,8 @@
 package org.reachline.property;
 
 import java.util.List;
-import org.reachline.model.State;
 import org.jspecify.annotations.Nullable;
+import org.reachline.model.State;
 
 /** Sets that list the moves between their markings, and so have some quicker searches. */
 public interface ExploredSets extends ReachableSets {
@@ -16,15 +16,15 @@ public interface ExploredSets extends ReachableSets {
 
     /**
      * Makes a part of a set that holds all its states from which some moves can go on within it, with steps or urgent switches again
- * and again. It is found without clocks, so it is cheap, and may be larger than it need be.
+     * and again. It is found without clocks, so it is cheap, and may be larger than it need be.
      */
     void computeStepping(int set, int within, MoveFilter moves);
 
     /** Returns about so many states of a set, or fewer. They have different markings, and their clocks are low. */
-List<State> sample(int set, int most);
+    List<State> sample(int set, int most);
 
-/**
- * Makes the largest part of a set in which each state leads, by at most {@code row} switches within it, to one of the
+    /**
+     * Makes the largest part of a set in which each state leads, by at most {@code row} switches within it, to one of the
      * ends, or to a state with a step or a switch after a wait into the part. Only the moves of a filter count.
      */
     void computeProgressing(int set, int within, int ends, MoveFilter moves, int row);
@@ -32,7 +32,7 @@ List<State> sample(int set, int most);
     /**
      * Tries to find the {@link #longestStays} in a set of which nothing is known. A stay may also end in one of {@code ends}, which
      * include the states outside the set that the moves lead to. Returns null if the stay from some state cannot end, or has no
- * bound as at rest, and may do so if the search takes long.
+     * bound as at rest, and may do so if the search takes long.
      */
     @Nullable
     LongestStays tryLongestStays(int within, int ends, MoveFilter moves);

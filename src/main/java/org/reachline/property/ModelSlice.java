@@ -27,7 +27,7 @@ import org.reachline.semantics.interpreter.SearchBudget;
 final class ModelSlice {
     private static final long WORK_PER_TRANSITION = 16;
 
-final Model model;
+    final Model model;
 
     /** For each configuration, the places of the whole model that it has, in ascending order. */
     private final List<int[]> places;
@@ -46,11 +46,12 @@ final Model model;
                 .filter(change -> change.target() != Switch.OUTSIDE)
                 .toList();
         for (long before = -1; before != size(kept) + size(transitions); ) {
-            
+
             before = size(kept) + size(transitions);
             for (int index = 0; index < kept.size(); index++) {
-                budget.spend(WORK_PER_TRANSITION * whole.configurations().get(index).transitions().size());
-addCauses(whole.configurations().get(index), kept.get(index), transitions.get(index));
+                budget.spend(WORK_PER_TRANSITION
+                        * whole.configurations().get(index).transitions().size());
+                addCauses(whole.configurations().get(index), kept.get(index), transitions.get(index));
             }
             for (Switch change : switches) {
                 change.kept().stream()
@@ -60,7 +61,10 @@ addCauses(whole.configurations().get(index), kept.get(index), transitions.get(in
         }
         places = kept.stream().map(set -> set.stream().toArray()).toList();
         List<Configuration> nets = IntStream.range(0, kept.size())
-                .mapToObj(index -> cut(whole.configurations().get(index), places.get(index), transitions.get(index).stream().toArray()))
+                .mapToObj(index -> cut(
+                        whole.configurations().get(index),
+                        places.get(index),
+                        transitions.get(index).stream().toArray()))
                 .toList();
         model = new Model(nets, Lists.transform(switches, this::cut), whole.rules(), whole.initial());
     }
@@ -106,17 +110,28 @@ addCauses(whole.configurations().get(index), kept.get(index), transitions.get(in
                     .toList();
             kept.add(new Transition(
                     whole.name(),
-                    Lists.transform(whole.takes(), take -> new Transition.Take(indexOf(take.place(), places), take.weight(), take.earliest(), take.latest())),
-                    Lists.transform(whole.puts(), put -> new Transition.Put(indexOf(put.place(), places), put.weight())),
+                    Lists.transform(
+                            whole.takes(),
+                            take -> new Transition.Take(
+                                    indexOf(take.place(), places), take.weight(), take.earliest(), take.latest())),
+                    Lists.transform(
+                            whole.puts(), put -> new Transition.Put(indexOf(put.place(), places), put.weight())),
                     guard,
-                    Lists.transform(whole.triggers(), drivers -> Lists.transform(drivers, driver -> indexOf(driver, transitions))),
+                    Lists.transform(
+                            whole.triggers(),
+                            drivers -> Lists.transform(drivers, driver -> indexOf(driver, transitions))),
                     whole.needsAllTriggers(),
                     whole.anytime() || guard.size() < whole.guard().size(),
                     whole.location()));
         }
         kept.add(new Transition("rest", List.of(), List.of(), List.of(), List.of(), false, true, net.location()));
         return new Configuration(
-                net.name(), Arrays.stream(places).mapToObj(net.places()::get).toList(), kept, List.of(), List.of(), net.location());
+                net.name(),
+                Arrays.stream(places).mapToObj(net.places()::get).toList(),
+                kept,
+                List.of(),
+                List.of(),
+                net.location());
     }
 
     private Switch cut(Switch change) {
@@ -129,7 +144,8 @@ addCauses(whole.configurations().get(index), kept.get(index), transitions.get(in
                 cut(change.guard(), from, true),
                 change.kept().stream()
                         .filter(kept -> indexOf(kept.target(), to) >= 0)
-                        .map(kept -> new Switch.KeptPlace(indexOf(kept.source(), from), indexOf(kept.target(), to), kept.keepsClock()))
+                        .map(kept -> new Switch.KeptPlace(
+                                indexOf(kept.source(), from), indexOf(kept.target(), to), kept.keepsClock()))
                         .toList(),
                 false,
                 change.urgent() && change.guard().places().allMatch(place -> indexOf(place, from) >= 0),
@@ -143,7 +159,8 @@ addCauses(whole.configurations().get(index), kept.get(index), transitions.get(in
             case Formula.Not not -> new Formula.Not(cut(not.operand(), places, !value));
             case Formula.And and -> new Formula.And(cut(and.operands(), places, value));
             case Formula.Or or -> new Formula.Or(cut(or.operands(), places, value));
-            case Formula.Comparison test when test.places().allMatch(place -> indexOf(place, places) >= 0) ->
+            case Formula.Comparison test
+            when test.places().allMatch(place -> indexOf(place, places) >= 0) ->
                 new Formula.Comparison(cut(test.left(), places), test.relation(), cut(test.right(), places));
             case Formula.Comparison _ -> value ? Formula.always() : new Formula.Not(Formula.always());
         };
@@ -154,7 +171,8 @@ addCauses(whole.configurations().get(index), kept.get(index), transitions.get(in
     }
 
     private static Formula.Sum cut(Formula.Sum sum, int[] places) {
-        return new Formula.Sum(sum.places().stream().map(place -> indexOf(place, places)).toList(), sum.constant());
+        return new Formula.Sum(
+                sum.places().stream().map(place -> indexOf(place, places)).toList(), sum.constant());
     }
 
     private static int indexOf(int member, int[] ascending) {

@@ -1,10 +1,9 @@
 package org.reachline.property;
 
-import java.util.Comparator;
-import org.reachline.semantics.interpreter.Edge;
 import java.math.BigInteger;
 import java.util.ArrayDeque;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.Deque;
 import java.util.HashSet;
 import java.util.List;
@@ -18,6 +17,7 @@ import org.reachline.model.Switch;
 import org.reachline.model.task.Task;
 import org.reachline.model.task.Verdict;
 import org.reachline.platform.failure.NoVerdictException;
+import org.reachline.semantics.interpreter.Edge;
 import org.reachline.semantics.interpreter.Interpreter;
 import org.reachline.semantics.interpreter.SearchBudget;
 
@@ -33,9 +33,9 @@ final class ModuleProofs {
     private static final long MOST_WORK = 200_000_000;
 
     /** This takes about a millisecond. */
-private static final long LEAST_WORK = 200_000;
+    private static final long LEAST_WORK = 200_000;
 
-private static final int SAMPLES = 512;
+    private static final int SAMPLES = 512;
 
     /** The search from one sample visits at most this many states for each unit of the wait, and as many besides. */
     private static final int VISITS_PER_UNIT = 16;
@@ -51,29 +51,43 @@ private static final int SAMPLES = 512;
     }
 
     /** Returns the verdict of a claim that holds, or nothing. It spends a unit of work for each state, far less than a search. */
-    Optional<Verdict> prove(Claim any, SetAlgebra algebra) { if (!(any instanceof Claim.LeadsTo claim) || !(sets instanceof ExploredSets explored) || claim.scope().isLocal()
-|| claim.least() != Claim.LeadsTo.NO_LEAST
+    Optional<Verdict> prove(Claim any, SetAlgebra algebra) {
+        if (!(any instanceof Claim.LeadsTo claim)
+                || !(sets instanceof ExploredSets explored)
+                || claim.scope().isLocal()
+                || claim.least() != Claim.LeadsTo.NO_LEAST
                 || Boolean.FALSE.equals(timeGoesOn)
                 || !(claim.trigger() instanceof StateFormula.Marking trigger)
                 || !(claim.response() instanceof StateFormula.Marking response)) {
             return Optional.empty();
         }
-        if (work == null) { work = sets.count(ReachableSets.ALL).min(BigInteger.valueOf(MOST_WORK)).longValue(); }
-SearchBudget budget = new SearchBudget(Math.max(LEAST_WORK, work));
-try { SliceWaits waits = new SliceWaits(task.model(), task.entries(), trigger, response, budget);
+        if (work == null) {
+            work = sets.count(ReachableSets.ALL)
+                    .min(BigInteger.valueOf(MOST_WORK))
+                    .longValue();
+        }
+        SearchBudget budget = new SearchBudget(Math.max(LEAST_WORK, work));
+        try {
+            SliceWaits waits = new SliceWaits(task.model(), task.entries(), trigger, response, budget);
             if (!waits.endWithin(claim.limit())) {
                 return Optional.empty();
             }
             long[] bounds = waits.longestByConfiguration();
             long bound = Arrays.stream(bounds).max().orElseThrow();
-            StateFormula worst = StateFormula.and(List.of(trigger, StateFormula.not(response), StateFormula.in(bounds.length, index -> bounds[index] == bound)));
+            StateFormula worst = StateFormula.and(List.of(
+                    trigger,
+                    StateFormula.not(response),
+                    StateFormula.in(bounds.length, index -> bounds[index] == bound)));
             boolean exact = bound == 0
                     || explored.sample(algebra.where((StateFormula.Marking) worst), SAMPLES).stream()
                             .anyMatch(start -> waits.from(start) == bound && waitsAsLong(start, waits, budget));
-            return exact && timeGoesOn(explored, algebra) ? Optional.of(new Verdict(true, BigInteger.valueOf(bound), null)) : Optional.empty();
+            return exact && timeGoesOn(explored, algebra)
+                    ? Optional.of(new Verdict(true, BigInteger.valueOf(bound), null))
+                    : Optional.empty();
         } catch (NoVerdictException failure) {
             // A slice may overflow a place that the whole model keeps small.
-            if (failure.reason() == NoVerdictException.Reason.OVER_BUDGET || failure.reason() == NoVerdictException.Reason.TOKEN_OVERFLOW) {
+            if (failure.reason() == NoVerdictException.Reason.OVER_BUDGET
+                    || failure.reason() == NoVerdictException.Reason.TOKEN_OVERFLOW) {
                 return Optional.empty();
             }
             throw failure;
@@ -105,7 +119,8 @@ try { SliceWaits waits = new SliceWaits(task.model(), task.entries(), trigger, r
     /** Whether no path takes steps or urgent switches for ever in no time. Other switches cannot keep time from passing. */
     private boolean timeGoesOn(ExploredSets explored, SetAlgebra algebra) {
         if (timeGoesOn == null) {
-            timeGoesOn = !BoundedWaits.mayRunInNoTime(explored, algebra, task.model(), ReachableSets.ALL, MoveFilter.ALL);
+            timeGoesOn =
+                    !BoundedWaits.mayRunInNoTime(explored, algebra, task.model(), ReachableSets.ALL, MoveFilter.ALL);
         }
         return timeGoesOn;
     }

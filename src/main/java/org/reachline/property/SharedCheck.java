@@ -19,12 +19,15 @@ import org.reachline.model.task.Verdict;
  */
 final class SharedCheck implements AutoCloseable {
     private final Claim shared;
-    private final ReachableSets sets; private final ModuleProofs proofs;
+    private final ReachableSets sets;
+    private final ModuleProofs proofs;
     private final Supplier<FormulaSets> formulas;
     private @Nullable ResponseCheck responses;
 
     /** It makes no sets until it is asked. */
-    SharedCheck(Model model, Claim claim, ReachableSets sets, SetAlgebra algebra, ModuleProofs proofs) { this.sets = sets; this.proofs = proofs;
+    SharedCheck(Model model, Claim claim, ReachableSets sets, SetAlgebra algebra, ModuleProofs proofs) {
+        this.sets = sets;
+        this.proofs = proofs;
         shared = sharedPart(claim);
         formulas = Suppliers.memoize(() -> new FormulaSets(model, shared.scope(), algebra));
     }

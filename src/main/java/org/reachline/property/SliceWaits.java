@@ -46,7 +46,12 @@ final class SliceWaits {
         }
     }
 
-    SliceWaits(Model whole, List<Integer> entries, StateFormula.Marking trigger, StateFormula.Marking response, SearchBudget budget) {
+    SliceWaits(
+            Model whole,
+            List<Integer> entries,
+            StateFormula.Marking trigger,
+            StateFormula.Marking response,
+            SearchBudget budget) {
         this.budget = budget;
         slice = new ModelSlice(whole, List.of(trigger, response), budget);
         this.response = slice.project(response);
@@ -57,7 +62,9 @@ final class SliceWaits {
             expand(listed.get(next));
         }
         StateFormula.Marking begins = slice.project(trigger);
-        starts = listed.stream().filter(moment -> moment.waits && holds(begins, moment.state)).toList();
+        starts = listed.stream()
+                .filter(moment -> moment.waits && holds(begins, moment.state))
+                .toList();
     }
 
     /** Works out the longest waits, and returns whether each ends within a limit. Cycles that take no time are left aside. */
@@ -93,7 +100,8 @@ final class SliceWaits {
     /** Returns the longest wait that begins in each configuration. */
     long[] longestByConfiguration() {
         long[] longest = new long[switchesFrom.size()];
-        starts.forEach(start -> longest[start.state.configuration()] = Math.max(longest[start.state.configuration()], start.longest));
+        starts.forEach(start ->
+                longest[start.state.configuration()] = Math.max(longest[start.state.configuration()], start.longest));
         return longest;
     }
 
@@ -115,8 +123,15 @@ final class SliceWaits {
         for (int index : switchesFrom.get(state.configuration())) {
             interpreter.follow(state, new Move.Reconfigure(0, index)).ifPresent(atOnce);
         }
-        int rest = slice.model.configurations().get(state.configuration()).transitions().size() - 1;
-        interpreter.follow(state, new Move.Fire(1, List.of(rest))).ifPresent(target -> link(moment, target, moment.later));
+        int rest = slice.model
+                        .configurations()
+                        .get(state.configuration())
+                        .transitions()
+                        .size()
+                - 1;
+        interpreter
+                .follow(state, new Move.Fire(1, List.of(rest)))
+                .ifPresent(target -> link(moment, target, moment.later));
     }
 
     private void link(Moment source, State target, List<Moment> targets) {

@@ -12,16 +12,18 @@ import org.reachline.model.task.Task;
  * them, hurry them, or keep them away for ever.
  */
 public final class WatchedStations {
-private static final List<String> GUARDS = List.of("", "", "", "", "", "when may", "when not may");
-private static final List<String> WINDOWS = List.of("[1, 2]", "[1, inf]", "[2, 3]", "[0, 2]", "");
-private static final List<String> KEEPS = List.of("keep m, c, n", "keep m, c, n", "keep all", "keep m, c", "keep n");
-private static final List<String> OPENINGS = List.of("c.ready", "c.ready and n.up", "n.down", "not n.down and c.alarm", "c.ready or n.down", "m.working");
+    private static final List<String> GUARDS = List.of("", "", "", "", "", "when may", "when not may");
+    private static final List<String> WINDOWS = List.of("[1, 2]", "[1, inf]", "[2, 3]", "[0, 2]", "");
+    private static final List<String> KEEPS =
+            List.of("keep m, c, n", "keep m, c, n", "keep all", "keep m, c", "keep n");
+    private static final List<String> OPENINGS = List.of(
+            "c.ready", "c.ready and n.up", "n.down", "not n.down and c.alarm", "c.ready or n.down", "m.working");
 
-private WatchedStations() {}
+    private WatchedStations() {}
 
-public static Task task(long seed) {
-Dice dice = new Dice(31 * seed + 7);
-String text = """
+    public static Task task(long seed) {
+        Dice dice = new Dice(31 * seed + 7);
+        String text = """
         %s
         module Machine(time) { input event start, clear  input condition may  output event done = finish
           place idle = 1, working, jammed
@@ -53,15 +55,33 @@ String text = """
         property back : not c.ready leads to c.ready or in B
         property rises : n.down leads to n.up within 3
         """.formatted(
-dice.of(List.of("", "", "", "firing concurrent", "timing earliest")),
-dice.of(GUARDS), dice.of(GUARDS), dice.of(GUARDS),
-dice.of(WINDOWS), dice.of(GUARDS), dice.of(GUARDS), dice.of(GUARDS),
-dice.of(List.of("", "anytime")), dice.of(WINDOWS), dice.of(List.of("", "when calm", "when not calm")), dice.of(WINDOWS),
-dice.between(2, 4), dice.chance(0.1) ? "connect n.fell -> c.poke" : "", dice.between(2, 4),
-dice.chance(0.2) ? "urgent" : "", dice.of(OPENINGS), dice.of(KEEPS),
-dice.chance(0.2) ? "urgent" : "", dice.of(OPENINGS), dice.of(KEEPS),
-dice.between(3, 9));
-ParsedModel parsed = ModelReader.parse(Models.sources(text));
-return new Task(parsed.model(), List.of(parsed.model().initial()), false, List.copyOf(Lists.transform(parsed.properties(), Property::claim)));
-}
+                        dice.of(List.of("", "", "", "firing concurrent", "timing earliest")),
+                        dice.of(GUARDS),
+                        dice.of(GUARDS),
+                        dice.of(GUARDS),
+                        dice.of(WINDOWS),
+                        dice.of(GUARDS),
+                        dice.of(GUARDS),
+                        dice.of(GUARDS),
+                        dice.of(List.of("", "anytime")),
+                        dice.of(WINDOWS),
+                        dice.of(List.of("", "when calm", "when not calm")),
+                        dice.of(WINDOWS),
+                        dice.between(2, 4),
+                        dice.chance(0.1) ? "connect n.fell -> c.poke" : "",
+                        dice.between(2, 4),
+                        dice.chance(0.2) ? "urgent" : "",
+                        dice.of(OPENINGS),
+                        dice.of(KEEPS),
+                        dice.chance(0.2) ? "urgent" : "",
+                        dice.of(OPENINGS),
+                        dice.of(KEEPS),
+                        dice.between(3, 9));
+        ParsedModel parsed = ModelReader.parse(Models.sources(text));
+        return new Task(
+                parsed.model(),
+                List.of(parsed.model().initial()),
+                false,
+                List.copyOf(Lists.transform(parsed.properties(), Property::claim)));
+    }
 }

@@ -1,10 +1,9 @@
 package org.reachline.explore.backward;
 
-import com.google.common.base.Suppliers;
-import java.util.function.Supplier;
 import static java.util.Objects.requireNonNull;
 import static org.reachline.states.clocks.Sets.EMPTY;
 
+import com.google.common.base.Suppliers;
 import com.google.common.collect.Iterables;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
@@ -12,13 +11,13 @@ import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.Queue;
 import java.util.function.IntToLongFunction;
 import java.util.function.IntUnaryOperator;
 import java.util.function.LongBinaryOperator;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -105,14 +104,17 @@ public final class BackwardClockSets implements BackwardShards {
         MarkingGraph markings = new MarkingGraph(graph.codec(), memory);
         markings.addOwn(store);
         short[] owners = map.owners();
-        long shards = IntStream.range(0, owners.length).filter(shard -> owners[shard] == self).count();
-MovePreimages preimages = graph.newPreimages();
+        long shards = IntStream.range(0, owners.length)
+                .filter(shard -> owners[shard] == self)
+                .count();
+        MovePreimages preimages = graph.newPreimages();
         BackwardPass.Ground ground = new BackwardPass.Ground(
                 graph,
                 markings,
                 preimages,
                 new MoveLabels(graph, preimages, memory),
-                graph.newMoves(), (double) shards / owners.length,
+                graph.newMoves(),
+                (double) shards / owners.length,
                 memory);
         return new BackwardClockSets(counted, ground, owners, self, portions);
     }
@@ -156,15 +158,15 @@ MovePreimages preimages = graph.newPreimages();
                 begin(ReachableSets.ALL, new PathPass(ground, start, setOf(through), setOf(goal), moves));
             case SetOrder.Walk(State from) -> sweeps.then(() -> walk(from));
             case SetOrder.Sample(int set, int most) -> {
-StateSample sample = new StateSample(ground, setOf(set), (int) Math.ceil(most * ground.share()));
-sweeps.forEach(sample::offer);
-sweeps.then(() -> answers.add(SetOrder.Answer.of(sample.states())));
-}
-case SetOrder.Any(int set) -> {
-IntColumn states = columnOf(set);
-sweeps.then(() -> answers.add(SetOrder.Answer.of(states.isZero() ? 0 : 1)));
-}
-case SetOrder.Count(int set) -> {
+                StateSample sample = new StateSample(ground, setOf(set), (int) Math.ceil(most * ground.share()));
+                sweeps.forEach(sample::offer);
+                sweeps.then(() -> answers.add(SetOrder.Answer.of(sample.states())));
+            }
+            case SetOrder.Any(int set) -> {
+                IntColumn states = columnOf(set);
+                sweeps.then(() -> answers.add(SetOrder.Answer.of(states.isZero() ? 0 : 1)));
+            }
+            case SetOrder.Count(int set) -> {
                 IntUnaryOperator states = setOf(set);
                 reduce(marking -> diagrams.size(states.applyAsInt(marking)), Math::addExact);
             }
@@ -193,19 +195,20 @@ case SetOrder.Count(int set) -> {
     }
 
     /** An owner of all markings then numbers them as its passes will meet them, so that those seldom wait for memory. */
-private void link() {
-sweeps.inSteps(linker::link);
-if (ground.ownsAll() ) {
-Supplier<TargetsFirst> search = Suppliers.memoize(() -> new TargetsFirst(markings, _ -> true, _ -> true, memory));
-sweeps.repeat(() -> search.get().prepare());
-sweeps.then(() -> {
-markings.renumber(search.get().ranks(), sets.values());
-search.get().free();
-});
-}
-}
+    private void link() {
+        sweeps.inSteps(linker::link);
+        if (ground.ownsAll()) {
+            Supplier<TargetsFirst> search =
+                    Suppliers.memoize(() -> new TargetsFirst(markings, _ -> true, _ -> true, memory));
+            sweeps.repeat(() -> search.get().prepare());
+            sweeps.then(() -> {
+                markings.renumber(search.get().ranks(), sets.values());
+                search.get().free();
+            });
+        }
+    }
 
-private void compute(int set, SetOperation operation) {
+    private void compute(int set, SetOperation operation) {
         switch (operation) {
             case SetOperation.Predecessors(int targets, MoveFilter moves) ->
                 begin(set, new PredecessorPass(ground, setOf(targets), moves));
@@ -217,43 +220,45 @@ private void compute(int set, SetOperation operation) {
                 begin(set, new SomePathPass(ground, setOf(through), setOf(goal), moves));
             case SetOperation.EveryPath(int through, int goal, MoveFilter moves) ->
                 begin(set, new EveryPathPass(ground, setOf(through), setOf(goal), moves));
-            case SetOperation.Intersection(int left, int right) -> combine(set, left, right, SetCombination.INTERSECTION);
-case SetOperation.Union(int left, int right) -> combine(set, left, right, SetCombination.UNION);
-case SetOperation.Difference(int left, int right) -> combine(set, left, right, SetCombination.DIFFERENCE);
-default -> fill(set, local.of(operation));
+            case SetOperation.Intersection(int left, int right) ->
+                combine(set, left, right, SetCombination.INTERSECTION);
+            case SetOperation.Union(int left, int right) -> combine(set, left, right, SetCombination.UNION);
+            case SetOperation.Difference(int left, int right) -> combine(set, left, right, SetCombination.DIFFERENCE);
+            default -> fill(set, local.of(operation));
         }
     }
 
     /** The set need not be made until the function is first asked. */
     private IntUnaryOperator setOf(int set) {
         IntColumn column = columnOf(set);
-return marking -> column.cells[marking];
-}
+        return marking -> column.cells[marking];
+    }
 
-private IntColumn columnOf(int set) {
-return set == ReachableSets.ALL ? markings.visited : sets.get(set);
-}
+    private IntColumn columnOf(int set) {
+        return set == ReachableSets.ALL ? markings.visited : sets.get(set);
+    }
 
-private IntColumn newSet(int set) {
-IntColumn column = new IntColumn(memory);
-sets.put(set, column);
-sweeps.then(() -> column.allocate(markings.ownCount()));
-return column;
-}
+    private IntColumn newSet(int set) {
+        IntColumn column = new IntColumn(memory);
+        sets.put(set, column);
+        sweeps.then(() -> column.allocate(markings.ownCount()));
+        return column;
+    }
 
-private void fill(int set, IntUnaryOperator states) {
-IntColumn column = newSet(set);
-sweeps.forEach(marking -> column.cells[marking] = diagrams.intern(states.applyAsInt(marking)));
-}
+    private void fill(int set, IntUnaryOperator states) {
+        IntColumn column = newSet(set);
+        sweeps.forEach(marking -> column.cells[marking] = diagrams.intern(states.applyAsInt(marking)));
+    }
 
-private void combine(int set, int left, int right, SetCombination combination) {
-IntColumn one = columnOf(left);
-IntColumn other = columnOf(right);
-IntColumn result = newSet(set);
-sweeps.inSteps(first -> combination.apply(one.cells, other.cells, result.cells, first, markings.ownCount(), diagrams));
-}
+    private void combine(int set, int left, int right, SetCombination combination) {
+        IntColumn one = columnOf(left);
+        IntColumn other = columnOf(right);
+        IntColumn result = newSet(set);
+        sweeps.inSteps(
+                first -> combination.apply(one.cells, other.cells, result.cells, first, markings.ownCount(), diagrams));
+    }
 
-private void reduce(IntToLongFunction numberOf, LongBinaryOperator combine) {
+    private void reduce(IntToLongFunction numberOf, LongBinaryOperator combine) {
         long[] total = {0};
         sweeps.forEach(marking -> total[0] = combine.applyAsLong(total[0], numberOf.applyAsLong(marking)));
         sweeps.then(() -> answers.add(SetOrder.Answer.of(total)));
@@ -285,7 +290,9 @@ private void reduce(IntToLongFunction numberOf, LongBinaryOperator combine) {
     }
 
     private long longestTime(int timed, int states) {
-        return timed == EMPTY || states == EMPTY ? 0 : ground.preimages().longestTime(diagrams.backward().intersection(timed, states));
+        return timed == EMPTY || states == EMPTY
+                ? 0
+                : ground.preimages().longestTime(diagrams.backward().intersection(timed, states));
     }
 
     private long lookUp(int set, State state) {

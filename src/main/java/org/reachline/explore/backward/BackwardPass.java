@@ -5,7 +5,6 @@ import static org.reachline.states.clocks.Sets.EMPTY;
 import static org.reachline.states.symbolic.MovePreimages.EVERYTHING;
 
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.IntUnaryOperator;
@@ -55,9 +54,11 @@ abstract class BackwardPass implements ClockSets.Roots {
             Moves moves,
             double share,
             MemoryAccount memory) {
-        boolean ownsAll() { return share == 1; }
+        boolean ownsAll() {
+            return share == 1;
+        }
 
-MoveFilter steps() {
+        MoveFilter steps() {
             return MoveFilter.stepsOf(graph.codec().nets().task().model());
         }
     }

@@ -4,14 +4,12 @@ import static org.reachline.states.clocks.Sets.EMPTY;
 
 import java.util.BitSet;
 import java.util.List;
-import java.util.function.IntBinaryOperator;
 import java.util.function.IntFunction;
 import java.util.function.IntUnaryOperator;
 import org.reachline.model.Formula;
 import org.reachline.model.StateFormula;
 import org.reachline.model.Switch;
 import org.reachline.property.MoveFilter;
-import org.reachline.property.ReachableSets;
 import org.reachline.property.SetOperation;
 import org.reachline.states.clocks.BackwardSets;
 import org.reachline.states.symbolic.MovePreimages;
@@ -62,7 +60,7 @@ final class LocalOperations {
     /** Does the same for the states that are not in a set. */
     IntUnaryOperator outside(int set) {
         IntUnaryOperator states = sets.apply(set);
-return marking -> backward.difference(all(marking), states.applyAsInt(marking));
+        return marking -> backward.difference(all(marking), states.applyAsInt(marking));
     }
 
     private IntUnaryOperator frozen(IntUnaryOperator states) {

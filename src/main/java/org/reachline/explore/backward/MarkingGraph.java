@@ -2,17 +2,16 @@ package org.reachline.explore.backward;
 
 import com.google.common.collect.Iterables;
 import java.util.List;
-import org.reachline.states.clocks.Prefetch;
-import org.reachline.states.symbolic.KeySearches;
-import org.reachline.states.symbolic.marking.PackedWords;
-
 import org.jspecify.annotations.Nullable;
 import org.reachline.explore.tables.MarkingStore;
 import org.reachline.explore.tables.StoreCursor;
 import org.reachline.model.State;
 import org.reachline.platform.memory.MemoryAccount;
+import org.reachline.states.clocks.Prefetch;
+import org.reachline.states.symbolic.KeySearches;
 import org.reachline.states.symbolic.KeyTable;
 import org.reachline.states.symbolic.marking.MarkingCodec;
+import org.reachline.states.symbolic.marking.PackedWords;
 
 /**
  * One owner's counted markings, numbered from 0, and the moves between them. One thread uses it at a time.
@@ -45,7 +44,8 @@ final class MarkingGraph {
     private final IntColumn firstLeaving;
     private final IntColumn leaving;
     private final IntColumn subscriptions;
-    private final KeyTable numbers; private final KeySearches searches;
+    private final KeyTable numbers;
+    private final KeySearches searches;
     private final MemoryAccount memory;
     private @Nullable Lists entering;
     private @Nullable Lists subscribers;
@@ -65,7 +65,8 @@ final class MarkingGraph {
         leaving = new IntColumn(memory);
         subscriptions = new IntColumn(memory);
         numbers = new KeyTable(words, SEED, memory);
-        searches = new KeySearches(words); firstLeaving.add(0);
+        searches = new KeySearches(words);
+        firstLeaving.add(0);
     }
 
     int ownCount() {
@@ -98,12 +99,12 @@ final class MarkingGraph {
             visited.cells[marking] = cursor.visited;
         }
         numbers.reserve(count);
-for (int marking = 0; marking < count; marking++) {
-if (marking % Prefetch.AT_ONCE == 0) {
-prefetch(markings.cells, marking, count);
-}
-number(markings.cells, marking * words);
-}
+        for (int marking = 0; marking < count; marking++) {
+            if (marking % Prefetch.AT_ONCE == 0) {
+                prefetch(markings.cells, marking, count);
+            }
+            number(markings.cells, marking * words);
+        }
     }
 
     /** Adds another owner's marking that it lacks, and returns its number. */
@@ -117,16 +118,16 @@ number(markings.cells, marking * words);
     }
 
     /** Fetches what it takes to find the numbers of the next few markings of an array. See {@link Prefetch}. */
-void prefetch(int[] source, int first, int limit) {
-int count = Math.min(Prefetch.AT_ONCE, limit - first);
-for (int index = 0, at = first * words; index < count; index++, at += words) {
-searches.set(index, numbers, source[at], PackedWords.hash(source, at, words));
-}
-searches.fetch(count);
-searches.end(count);
-}
+    void prefetch(int[] source, int first, int limit) {
+        int count = Math.min(Prefetch.AT_ONCE, limit - first);
+        for (int index = 0, at = first * words; index < count; index++, at += words) {
+            searches.set(index, numbers, source[at], PackedWords.hash(source, at, words));
+        }
+        searches.fetch(count);
+        searches.end(count);
+    }
 
-private void number(int[] source, int at) {
+    private void number(int[] source, int at) {
         numbers.add(numbers.find(source, at), source, at, count() + 1);
     }
 
@@ -161,32 +162,32 @@ private void number(int[] source, int at) {
     }
 
     /**
- * Gives each marking its rank, less 1, as its number. There are no copies, and no list but of the leaving moves has been asked for.
- *
- * @param others further columns with a cell for each marking
- */
-void renumber(int[] ranks, Iterable<IntColumn> others) {
-Iterables.concat(List.of(visited, shapes), others).forEach(column -> column.permute(ranks, 1));
-markings.permute(ranks, words);
-numbers.replaceValues(value -> value == 0 ? 0 : ranks[value - 1]);
-int[] first = memory.newInts(ownCount() + 1L);
-for (int marking = 0; marking < ownCount(); marking++) {
-first[ranks[marking]] = firstLeaving.cells[marking + 1] - firstLeaving.cells[marking];
-}
-accumulate(first);
-int[] moves = memory.newInts(leaving.size);
-for (int marking = 0; marking < ownCount(); marking++) {
-int to = first[ranks[marking] - 1];
-for (int at = firstLeaving.cells[marking]; at < firstLeaving.cells[marking + 1]; at += PAIR, to += PAIR) {
-moves[to] = ranks[leaving.cells[at]] - 1;
-moves[to + 1] = leaving.cells[at + 1];
-}
-}
-firstLeaving.replace(first);
-leaving.replace(moves);
-}
+     * Gives each marking its rank, less 1, as its number. There are no copies, and no list but of the leaving moves has been asked for.
+     *
+     * @param others further columns with a cell for each marking
+     */
+    void renumber(int[] ranks, Iterable<IntColumn> others) {
+        Iterables.concat(List.of(visited, shapes), others).forEach(column -> column.permute(ranks, 1));
+        markings.permute(ranks, words);
+        numbers.replaceValues(value -> value == 0 ? 0 : ranks[value - 1]);
+        int[] first = memory.newInts(ownCount() + 1L);
+        for (int marking = 0; marking < ownCount(); marking++) {
+            first[ranks[marking]] = firstLeaving.cells[marking + 1] - firstLeaving.cells[marking];
+        }
+        accumulate(first);
+        int[] moves = memory.newInts(leaving.size);
+        for (int marking = 0; marking < ownCount(); marking++) {
+            int to = first[ranks[marking] - 1];
+            for (int at = firstLeaving.cells[marking]; at < firstLeaving.cells[marking + 1]; at += PAIR, to += PAIR) {
+                moves[to] = ranks[leaving.cells[at]] - 1;
+                moves[to + 1] = leaving.cells[at + 1];
+            }
+        }
+        firstLeaving.replace(first);
+        leaving.replace(moves);
+    }
 
-void addSubscriber(int marking, int owner, int copy) {
+    void addSubscriber(int marking, int owner, int copy) {
         subscriptions.add(marking);
         subscriptions.add(owner);
         subscriptions.add(copy);
@@ -237,16 +238,16 @@ void addSubscriber(int marking, int owner, int copy) {
             ends[records.cells[at]] += PAIR;
         }
         accumulate(ends);
-return ends;
-}
+        return ends;
+    }
 
-private static void accumulate(int[] counts) {
-for (int index = 1; index < counts.length; index++) {
-counts[index] += counts[index - 1];
-}
-}
+    private static void accumulate(int[] counts) {
+        for (int index = 1; index < counts.length; index++) {
+            counts[index] += counts[index - 1];
+        }
+    }
 
-/** Fills a list from its end, which so becomes its beginning. */
+    /** Fills a list from its end, which so becomes its beginning. */
     private static void put(int[] first, int[] cells, int marking, int one, int other) {
         first[marking] -= PAIR;
         cells[first[marking]] = one;

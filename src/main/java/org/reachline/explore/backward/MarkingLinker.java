@@ -1,11 +1,11 @@
 package org.reachline.explore.backward;
 
 import it.unimi.dsi.fastutil.ints.IntArrays;
-import org.reachline.states.clocks.Prefetch;
 import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.Arrays;
 import org.reachline.explore.shard.WorkLimits;
 import org.reachline.explore.tables.ShardFunction;
+import org.reachline.states.clocks.Prefetch;
 import org.reachline.states.symbolic.MovePreimages;
 import org.reachline.states.symbolic.Moves;
 import org.reachline.states.symbolic.SetGraph;
@@ -21,7 +21,8 @@ final class MarkingLinker {
     private final StateSets sources;
     private final Moves moves;
     private long[] bySource = {};
-    private int[] targets = {}; private int atOnce = 1;
+    private int[] targets = {};
+    private int atOnce = 1;
 
     MarkingLinker(BackwardPass.Ground ground, short[] owners, BackwardMail mail) {
         this.owners = owners;
@@ -45,18 +46,19 @@ final class MarkingLinker {
         graph.findImages(sources, moves);
         bySource = LongArrays.grow(bySource, moves.size);
         targets = IntArrays.grow(targets, moves.size);
-for (int move = 0; move < moves.size; move++) {
-if (move % Prefetch.AT_ONCE == 0) {
-markings.prefetch(moves.targets, move, moves.size);
-}
-targets[move] = targetOf(move);
+        for (int move = 0; move < moves.size; move++) {
+            if (move % Prefetch.AT_ONCE == 0) {
+                markings.prefetch(moves.targets, move, moves.size);
+            }
+            targets[move] = targetOf(move);
             bySource[move] = (long) moves.sources[move] << Integer.SIZE | move;
         }
         Arrays.sort(bySource, 0, moves.size);
         for (int source = 0, index = 0; source < sources.size; source++) {
             for (; index < moves.size && bySource[index] >>> Integer.SIZE == source; index++) {
                 int move = (int) bySource[index];
-                markings.addMove(targets[move],
+                markings.addMove(
+                        targets[move],
                         labels.labelOf(
                                 sources.configuration(source), moves.step(move), MovePreimages.effectOf(moves, move)));
             }

@@ -32,13 +32,15 @@ final class MarkingTest {
     }
 
     private void testFrom(int marking) {
-first = marking;
-int configuration = markings.configurationOf(first);
-int most = Math.min(markings.ownCount() - first, MarkingBlock.CAPACITY);
-block.markings = markings.markings();
-for (block.size = 0; block.size < most && markings.configurationOf(first + block.size) == configuration; block.size++) {
-block.starts[block.size] = (first + block.size) * markings.words;
-}
-holding = conditions[configuration].holdsIn(block);
+        first = marking;
+        int configuration = markings.configurationOf(first);
+        int most = Math.min(markings.ownCount() - first, MarkingBlock.CAPACITY);
+        block.markings = markings.markings();
+        for (block.size = 0;
+                block.size < most && markings.configurationOf(first + block.size) == configuration;
+                block.size++) {
+            block.starts[block.size] = (first + block.size) * markings.words;
+        }
+        holding = conditions[configuration].holdsIn(block);
     }
 }

@@ -13,43 +13,43 @@ import org.reachline.states.symbolic.StateSets;
 
 /** Draws some markings of a set, each as likely as any other and the same in each run, and gives a state of each. */
 final class StateSample {
-private final BackwardPass.Ground ground;
-private final IntUnaryOperator set;
-private final int most;
-private final SplittableRandom random = new SplittableRandom(0);
-private final IntList drawn = new IntArrayList();
-private int offered;
+    private final BackwardPass.Ground ground;
+    private final IntUnaryOperator set;
+    private final int most;
+    private final SplittableRandom random = new SplittableRandom(0);
+    private final IntList drawn = new IntArrayList();
+    private int offered;
 
-StateSample(BackwardPass.Ground ground, IntUnaryOperator set, int most) {
-this.ground = ground;
-this.set = set;
-this.most = most;
-}
+    StateSample(BackwardPass.Ground ground, IntUnaryOperator set, int most) {
+        this.ground = ground;
+        this.set = set;
+        this.most = most;
+    }
 
-void offer(int marking) {
-if (set.applyAsInt(marking) == EMPTY) {
-return;
-}
-int index = random.nextInt(++offered);
-if (drawn.size() < most) {
-drawn.add(marking);
-} else if (index < most) {
-drawn.set(index, marking);
-}
-}
+    void offer(int marking) {
+        if (set.applyAsInt(marking) == EMPTY) {
+            return;
+        }
+        int index = random.nextInt(++offered);
+        if (drawn.size() < most) {
+            drawn.add(marking);
+        } else if (index < most) {
+            drawn.set(index, marking);
+        }
+    }
 
-List<State> states() {
-MarkingGraph markings = ground.markings();
-StateSets source = ground.graph().newSources(1);
-List<State> states = new ArrayList<>();
-for (int marking : drawn) {
-source.size = 0;
-source.add(markings.markings(), marking * markings.words, set.applyAsInt(marking));
-states.add(ground.graph().pick(source, 0, source.sets[0], _ -> true));
-if (states.size() == states.getLast().mostAtOnce(most)) {
-break;
-}
-}
-return states;
-}
+    List<State> states() {
+        MarkingGraph markings = ground.markings();
+        StateSets source = ground.graph().newSources(1);
+        List<State> states = new ArrayList<>();
+        for (int marking : drawn) {
+            source.size = 0;
+            source.add(markings.markings(), marking * markings.words, set.applyAsInt(marking));
+            states.add(ground.graph().pick(source, 0, source.sets[0], _ -> true));
+            if (states.size() == states.getLast().mostAtOnce(most)) {
+                break;
+            }
+        }
+        return states;
+    }
 }

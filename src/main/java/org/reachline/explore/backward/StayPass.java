@@ -30,7 +30,8 @@ final class StayPass extends BackwardPass {
 
     private final int[] stays = newColumn();
 
-    private long turnsAllowed = SPARE_TURNS; private boolean mayRest;
+    private long turnsAllowed = SPARE_TURNS;
+    private boolean mayRest;
 
     /** See {@link SetOrder.Stays}. */
     StayPass(
@@ -50,7 +51,7 @@ final class StayPass extends BackwardPass {
         int ending = ends.applyAsInt(marking);
         turnsAllowed += inside != EMPTY ? MOST_TURNS_PER_MARKING : ending != EMPTY ? 1 : 0;
         mayRest |= !bounded && inside != EMPTY && preimages.atRest(inside, markings.shapeOf(marking)) != EMPTY;
-offer(marking, ending == EMPTY ? EMPTY : preimages.withTime(ending, ended));
+        offer(marking, ending == EMPTY ? EMPTY : preimages.withTime(ending, ended));
         MarkingGraph.Lists leaving = markings.leaving();
         for (int at = leaving.first()[marking];
                 inside != EMPTY && at < leaving.first()[marking + 1];
@@ -70,8 +71,11 @@ offer(marking, ending == EMPTY ? EMPTY : preimages.withTime(ending, ended));
         if (hasGivenUp()) {
             return EMPTY;
         }
-        if (stays[marking] == EMPTY) { stays[marking] = states; return states; }
-long added = diagrams.addNew(stays[marking], states);
+        if (stays[marking] == EMPTY) {
+            stays[marking] = states;
+            return states;
+        }
+        long added = diagrams.addNew(stays[marking], states);
         stays[marking] = ClockSets.unionOf(added);
         return diagrams.intern(backward.intersection(states, preimages.lasting(ClockSets.newOf(added), 0)));
     }

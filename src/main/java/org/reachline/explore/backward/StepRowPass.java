@@ -1,11 +1,11 @@
 package org.reachline.explore.backward;
 
-import java.util.List;
-import org.reachline.model.Switch;
 import static org.reachline.states.clocks.Sets.EMPTY;
 import static org.reachline.states.symbolic.MovePreimages.EVERYTHING;
 
+import java.util.List;
 import java.util.function.IntUnaryOperator;
+import org.reachline.model.Switch;
 import org.reachline.platform.memory.MemoryAccount;
 import org.reachline.property.ExploredSets;
 import org.reachline.property.MoveFilter;
@@ -19,7 +19,8 @@ final class StepRowPass extends BackwardPass {
     private static final int ENDLESS = 100;
 
     private final IntUnaryOperator within;
-    private final MemoryAccount memory; private final List<Switch> switches;
+    private final MemoryAccount memory;
+    private final List<Switch> switches;
 
     /** One more than the steps from each marking and copy, as far as is known, or 0 outside the set. */
     private final int[] rows;
@@ -27,7 +28,8 @@ final class StepRowPass extends BackwardPass {
     StepRowPass(Ground ground, IntUnaryOperator within, MoveFilter moves) {
         super(ground, moves, within);
         this.within = within;
-        memory = ground.memory(); switches = ground.graph().codec().nets().task().model().switches();
+        memory = ground.memory();
+        switches = ground.graph().codec().nets().task().model().switches();
         rows = memory.newInts(markings.count());
     }
 
@@ -55,9 +57,12 @@ final class StepRowPass extends BackwardPass {
         lengthen(copy, layer);
     }
 
-    private boolean counts(int effect) { return !preimages.isSwitch(effect) || switches.get(preimages.switchOf(effect)).urgent(); }
+    private boolean counts(int effect) {
+        return !preimages.isSwitch(effect)
+                || switches.get(preimages.switchOf(effect)).urgent();
+    }
 
-private void lengthen(int marking, int row) {
+    private void lengthen(int marking, int row) {
         if (row > rows[marking]) {
             rows[marking] = row;
             offer(marking, EVERYTHING);

@@ -96,9 +96,12 @@ final class TargetsFirst implements Turns {
     }
 
     /** Returns the new number of each marking, plus 1, if they are to be numbered in this order. All are passable. */
-int[] ranks() { return ranks; }
+    int[] ranks() {
+        return ranks;
+    }
 
-@Override public int size() {
+    @Override
+    public int size() {
         return size;
     }
 

@@ -80,13 +80,20 @@ final class OwnedSets implements ExploredSets {
         return BigInteger.valueOf(numbers(new SetOrder.Count(set), Math::addExact)[0]);
     }
 
-    @Override public List<State> sample(int set, int most) {
-return ask(new SetOrder.Sample(set, most)).stream().flatMap(answer -> answer.states().stream()).toList();
-}
+    @Override
+    public List<State> sample(int set, int most) {
+        return ask(new SetOrder.Sample(set, most)).stream()
+                .flatMap(answer -> answer.states().stream())
+                .toList();
+    }
 
-@Override public boolean isEmpty(int set) { return numbers(new SetOrder.Any(set), Math::max)[0] == 0; }
+    @Override
+    public boolean isEmpty(int set) {
+        return numbers(new SetOrder.Any(set), Math::max)[0] == 0;
+    }
 
-@Override public BitSet members(int set, List<State> states) {
+    @Override
+    public BitSet members(int set, List<State> states) {
         long[] found = numbers(new SetOrder.LookUp(set, List.copyOf(states)), Math::max);
         BitSet members = new BitSet();
         IntStream.range(0, found.length).filter(index -> found[index] != 0).forEach(members::set);

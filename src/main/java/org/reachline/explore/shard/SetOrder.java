@@ -81,15 +81,15 @@ public sealed interface SetOrder {
     record Walk(State from) implements SetOrder {}
 
     /** See {@link org.reachline.property.ExploredSets#sample}. Each owner answers with its share. */
-record Sample(int set, int most) implements SetOrder {}
+    record Sample(int set, int most) implements SetOrder {}
 
-/** Asks for the number of a set's states. */
+    /** Asks for the number of a set's states. */
     record Count(int set) implements SetOrder {}
 
     /** Asks for 1 if a set has a state. */
-record Any(int set) implements SetOrder {}
+    record Any(int set) implements SetOrder {}
 
-/** Asks for 1 if some state of a set has no time among some stays. */
+    /** Asks for 1 if some state of a set has no time among some stays. */
     record Uncovered(int set, int stays) implements SetOrder {}
 
     /** Asks for the longest stay from any state of a subset. */

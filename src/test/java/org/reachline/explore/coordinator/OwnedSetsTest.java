@@ -1,6 +1,5 @@
 package org.reachline.explore.coordinator;
 
-import org.reachline.testing.WatchedStations;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.HashMultiset;
@@ -45,6 +44,7 @@ import org.reachline.testing.Models;
 import org.reachline.testing.Outcomes;
 import org.reachline.testing.PlainExplorer;
 import org.reachline.testing.RandomModels;
+import org.reachline.testing.WatchedStations;
 
 /** Drives real owners without the protocol, which the simulation covers. */
 class OwnedSetsTest {
@@ -86,29 +86,31 @@ class OwnedSetsTest {
     }
 
     @Test
-void aStationsResponseIsOftenProvedOnItsModulesAndAlwaysJudgedAsTheDefinitionsDo() {
-int proved = 0;
-int searched = 0;
-for (long seed = 0; seed < SEEDS / 2; seed++) {
-Task task = WatchedStations.task(seed);
-for (Claim claim : task.claims()) {
-Task one = new Task(task.model(), task.entries(), false, List.of(claim));
-try (Owners owners = new Owners(one, 1 + (int) (seed % 3))) {
-List<Verdict> verdicts = ClaimJudge.judge(one, owners.sets);
-PlainVerdicts.assertRight(one, verdicts);
-if (verdicts.getFirst().holds() && verdicts.getFirst().value().signum() > 0) {
-boolean hasCone = owners.given.stream().anyMatch(SetOrder.Cone.class::isInstance);
-proved += hasCone ? 0 : 1;
-searched += hasCone ? 1 : 0;
-}
-}
-}
-}
-assertThat(proved).isGreaterThan(SEEDS / 8);
-assertThat(searched).isGreaterThan(SEEDS / 8);
-}
+    void aStationsResponseIsOftenProvedOnItsModulesAndAlwaysJudgedAsTheDefinitionsDo() {
+        int proved = 0;
+        int searched = 0;
+        for (long seed = 0; seed < SEEDS / 2; seed++) {
+            Task task = WatchedStations.task(seed);
+            for (Claim claim : task.claims()) {
+                Task one = new Task(task.model(), task.entries(), false, List.of(claim));
+                try (Owners owners = new Owners(one, 1 + (int) (seed % 3))) {
+                    List<Verdict> verdicts = ClaimJudge.judge(one, owners.sets);
+                    PlainVerdicts.assertRight(one, verdicts);
+                    if (verdicts.getFirst().holds()
+                            && verdicts.getFirst().value().signum() > 0) {
+                        boolean hasCone = owners.given.stream().anyMatch(SetOrder.Cone.class::isInstance);
+                        proved += hasCone ? 0 : 1;
+                        searched += hasCone ? 1 : 0;
+                    }
+                }
+            }
+        }
+        assertThat(proved).isGreaterThan(SEEDS / 8);
+        assertThat(searched).isGreaterThan(SEEDS / 8);
+    }
 
-@ParameterizedTest @ValueSource(ints = {3, 40_000, 2_000_000_000})
+    @ParameterizedTest
+    @ValueSource(ints = {3, 40_000, 2_000_000_000})
     void theShortestTimeCostsNothingForTheLengthOfATimer(int timer) {
         ParsedModel parsed = ModelReader.parse(Models.sources("""
                 module Oven { place cold = 1, hot, done, door = 1, open
@@ -179,7 +181,8 @@ assertThat(searched).isGreaterThan(SEEDS / 8);
      * search, or ended the one before.
      */
     private static final class Owners implements AutoCloseable {
-        final OwnedSets sets; final List<SetOrder> given = new ArrayList<>();
+        final OwnedSets sets;
+        final List<SetOrder> given = new ArrayList<>();
         private final List<BackwardShards> owners = new ArrayList<>();
         private final List<MemoryPool> pools = new ArrayList<>();
 
@@ -202,7 +205,8 @@ assertThat(searched).isGreaterThan(SEEDS / 8);
         }
 
         private List<SetOrder.Answer> run(List<SetOrder> orders) {
-            given.addAll(orders); owners.forEach(owner -> owner.obey(orders));
+            given.addAll(orders);
+            owners.forEach(owner -> owner.obey(orders));
             List<MemoryAccount> ballast = pools.stream().map(MemoryAccount::new).toList();
             if (orders.getLast() instanceof SetOrder.Seek) {
                 ballast.forEach(account -> account.take(Math.max(0, account.roomBytes() - roomToSeekBytes)));

@@ -1,5 +1,6 @@
 package org.reachline.property;
 
+import static java.util.Objects.requireNonNull;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -107,7 +108,7 @@ final class SliceWaits {
 
     /** Returns how long a wait can go on at most that passes a state of the whole model. It is 0 where the response holds. */
     long from(State whole) {
-        return moments.get(slice.project(whole)).longest;
+        return requireNonNull(moments.get(slice.project(whole))).longest;
     }
 
     private void expand(Moment moment) {

@@ -210,7 +210,8 @@ public final class BackwardClockSets implements BackwardShards {
 
     private void compute(int set, SetOperation operation) {
         switch (operation) {
-            case SetOperation.Predecessors(int targets, MoveFilter moves) ->
+            case SetOperation.Predecessors(int targets, MoveFilter moves) when targets == ReachableSets.ALL && moves.delay() == MoveFilter.Delay.ANY -> fill(set, local.withMove(moves));
+case SetOperation.Predecessors(int targets, MoveFilter moves) ->
                 begin(set, new PredecessorPass(ground, setOf(targets), moves));
             case SetOperation.TimeLocked(int among) ->
                 begin(set, new TimeLockPass(ground, setOf(among), local.timeIsFree(among)));

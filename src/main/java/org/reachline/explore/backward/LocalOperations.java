@@ -38,7 +38,7 @@ final class LocalOperations {
     IntUnaryOperator of(SetOperation operation) {
         return switch (operation) {
             case SetOperation.Marking(List<Formula> formulas) -> satisfying(formulas);
-            case SetOperation.Fires(List<List<Integer>> transitions) -> firing(transitions);
+            case SetOperation.Fires(List<List<Integer>> transitions) -> withMove(MoveFilter.ALL.firing(new StateFormula.Fires(transitions)));
             case SetOperation.AtRest() -> marking -> preimages.atRest(all(marking), markings.shapeOf(marking));
             case SetOperation.Frozen(int among) -> frozen(sets.apply(among));
             default -> throw new IllegalArgumentException("it is computed elsewhere: " + operation);
@@ -88,20 +88,21 @@ final class LocalOperations {
         return marking -> test.holdsIn(marking) ? all(marking) : EMPTY;
     }
 
-    private IntUnaryOperator firing(List<List<Integer>> transitions) {
-        BitSet others = labels.barredBy(MoveFilter.ALL.firing(new StateFormula.Fires(transitions)));
-        MarkingGraph.Lists leaving = markings.leaving();
+    /** Does as {@link #of} for the states with one of some moves, after any wait. */
+IntUnaryOperator withMove(MoveFilter moves) {
+BitSet others = labels.barredBy(moves);
+MarkingGraph.Lists leaving = markings.leaving();
         return marking -> {
-            int firing = EMPTY;
+            int moving = EMPTY;
             for (int at = leaving.first()[marking];
-                    firing != all(marking) && at < leaving.first()[marking + 1];
+                    moving != all(marking) && at < leaving.first()[marking + 1];
                     at += MarkingGraph.PAIR) {
                 int label = leaving.cells()[at + 1];
                 if (!others.get(label)) {
-                    firing = graph.sets()
+                    moving = graph.sets()
                             .diagrams()
                             .union(
-                                    firing,
+                                    moving,
                                     preimages.sources(
                                             all(marking),
                                             markings.shapeOf(marking),
@@ -110,7 +111,7 @@ final class LocalOperations {
                                             MovePreimages.Delay.ANY));
                 }
             }
-            return firing;
+            return moving;
         };
     }
 

@@ -15,7 +15,7 @@ import org.reachline.states.clocks.WaitEffect;
  */
 final class StayPass extends BackwardPass {
     /** Stays without a bound would grow for ever. A search that may meet them gives up after this many turns for each marking. */
-    private static final int MOST_TURNS_PER_MARKING = 64;
+    private static final int MOST_TURNS_PER_MARKING = Integer.getInteger("k",64);
 
     /** An owner with few markings may have more than its share of the turns. */
     private static final int SPARE_TURNS = 1_024;

@@ -2,6 +2,7 @@ package org.reachline.property;
 
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import org.reachline.model.Claim;
 import org.reachline.model.Model;
 import org.reachline.model.StateFormula;
 import org.reachline.model.Transition;
@@ -16,12 +17,16 @@ import org.reachline.model.Transition;
 final class BoundedWaits {
     private BoundedWaits() {}
 
-    /** Returns null if it cannot show that. Some wait may then be endless, and need not be. */
-    static @Nullable WaitTimes find(ExploredSets sets, FormulaSets formulas, Avoidance avoidance, WaitMoves wait) {
+    /**
+     * Returns null if it cannot show that. Some wait may then be endless, and need not be. It does not try without a limit: times
+     * that grow unchecked make sets that cost many times what the other searches do.
+     */
+    static @Nullable WaitTimes find(
+            ExploredSets sets, FormulaSets formulas, Avoidance avoidance, WaitMoves wait, long limit) {
         SetAlgebra algebra = formulas.algebra;
         int waiting = avoidance.waiting;
 
-        if (mayRunInNoTime(sets, algebra, formulas.model, waiting, wait.moves())) {
+        if (limit == Claim.LeadsTo.NO_LIMIT || mayRunInNoTime(sets, algebra, formulas.model, waiting, wait.moves())) {
             return null;
         }
         int ends = avoidance.answered;
@@ -29,7 +34,7 @@ final class BoundedWaits {
             ends = algebra.union(
                     ends, algebra.intersection(waiting, algebra.where(wait.endingSwitchOpen(formulas.model))));
         }
-        ReachableSets.LongestStays stays = sets.tryLongestStays(waiting, ends, wait.moves());
+        ReachableSets.LongestStays stays = sets.tryLongestStays(waiting, ends, wait.moves(), limit);
         return stays == null ? null : new WaitTimes(sets, stays, true, waiting, wait.moves());
     }
 

@@ -87,15 +87,18 @@ final class ModelSlice {
 
     /** A forced transition joins a step just if its guard holds, so it cannot lose a part of that. Constant places cost nothing. */
     private static void addCauses(Configuration net, BitSet places, BitSet transitions) {
-BitSet changing = new BitSet();
-net.transitions().forEach(transition -> transition.touchedPlaces().forEach(changing::set));
+        BitSet changing = new BitSet();
+        net.transitions().forEach(transition -> transition.touchedPlaces().forEach(changing::set));
         for (int index = 0; index < net.transitions().size(); index++) {
             Transition transition = net.transitions().get(index);
             if (transitions.get(index) || transition.touchedPlaces().anyMatch(places::get)) {
                 transitions.set(index);
                 transition.touchedPlaces().forEach(places::set);
                 transition.triggers().forEach(drivers -> drivers.forEach(transitions::set));
-                transition.testedPlaces().filter(place -> !transition.spontaneous() || !changing.get(place)).forEach(places::set);
+                transition
+                        .testedPlaces()
+                        .filter(place -> !transition.spontaneous() || !changing.get(place))
+                        .forEach(places::set);
             }
         }
     }

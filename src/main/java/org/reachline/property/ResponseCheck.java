@@ -36,7 +36,7 @@ final class ResponseCheck implements AutoCloseable {
     private @Nullable WaitTimes latest;
     private @Nullable WaitTimes earliest;
 
-    /** {@code shared} is judged wherever its property is. */
+    /** {@code shared} is judged wherever its property is. Its limit only guides the search. */
     ResponseCheck(FormulaSets formulas, ReachableSets sets, Claim.LeadsTo shared) {
         this(formulas, sets, shared, ReachableSets.ALL, false);
     }
@@ -56,7 +56,7 @@ final class ResponseCheck implements AutoCloseable {
             avoidance = new Avoidance(formulas, sets, anywhere, shared.response(), wait, among);
             anyWaits = anywhere.beginsIn(avoidance.waiting);
             if (anyWaits && sets instanceof ExploredSets explored) {
-                latest = BoundedWaits.find(explored, formulas, avoidance, wait);
+                latest = BoundedWaits.find(explored, formulas, avoidance, wait, shared.limit());
             }
             boolean allEnd = allBounded || !anyWaits || latest != null;
             anyMayAvoid = !allEnd && anywhere.beginsIn(avoidance.onSomePath());

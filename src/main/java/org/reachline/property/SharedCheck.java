@@ -84,7 +84,8 @@ final class SharedCheck implements AutoCloseable {
                     if (verdict.isPresent()) {
                         return verdict.orElseThrow();
                     }
-                    responses = forward == null ? new ResponseCheck(formulas(), sets, sides) : forward.checkOfAll();
+                    Claim.LeadsTo limited = new Claim.LeadsTo(sides.trigger(), sides.response(), sides.least(), own.limit(), sides.scope());
+responses = forward == null ? new ResponseCheck(formulas(), sets, limited) : forward.checkOfAll();
                 }
             }
             return responses.judge(asked, trace);

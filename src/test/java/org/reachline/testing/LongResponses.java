@@ -1,17 +1,16 @@
 package org.reachline.testing;
 
 import java.util.List;
+import org.reachline.model.Claim;
 import org.reachline.model.language.ModelReader;
 import org.reachline.model.language.ParsedModel;
 import org.reachline.model.task.Task;
 
-/** Seeded lines whose response takes many steps, and which can change modes in no time meanwhile. Some may fumble for ever at first. */
+/** Seeded lines whose response takes many steps, and which can change modes in no time meanwhile. It is asked for without a limit, and with one. */
 public final class LongResponses {
     private static final List<String> WINDOWS = List.of("", "[1, inf]", "[1, inf]", "[0, 1]", "[1, 2]");
     private static final List<String> GUARDS =
             List.of("", "", "", "when o.todo < 3", "when o.todo > 9", "when not t.ready");
-
-    private static final String FUMBLE = "anytime transition fumble : 16 * todo -> 16 * todo";
 
     private LongResponses() {}
 
@@ -20,7 +19,7 @@ public final class LongResponses {
         String keep = dice.of(List.of("all", "all", "o"));
         String text = """
                 module Order { place todo = 16, done  transition make : todo%s -> done
-                  transition next : 16 * done[1, inf] -> 16 * todo %s }
+                  transition next : 16 * done[1, inf] -> 16 * todo }
                 module Tool(time) { place ready = 1, used  transition use : ready[time, inf] -> used }
                 configuration A { instance o : Order  instance t : Tool(1) }
                 configuration B { instance o : Order  instance t : Tool(1) }
@@ -32,18 +31,13 @@ public final class LongResponses {
                 switch ca : C -> A %s keep o, t
                 property p : o.todo > %d leads to not o.todo
                 """.formatted(
-                        dice.of(WINDOWS),
-                        seed % 2 == 0 ? "" : FUMBLE,
-                        dice.of(GUARDS),
-                        keep,
-                        dice.of(GUARDS),
-                        dice.of(GUARDS),
-                        dice.between(0, 15));
+                        dice.of(WINDOWS), dice.of(GUARDS), keep, dice.of(GUARDS), dice.of(GUARDS), dice.between(0, 15));
         ParsedModel parsed = ModelReader.parse(Models.sources(text));
+        Claim.LeadsTo open = (Claim.LeadsTo) parsed.properties().getFirst().claim();
         return new Task(
                 parsed.model(),
                 List.of(parsed.model().initial()),
                 false,
-                List.of(parsed.properties().getFirst().claim()));
+                List.of(open, new Claim.LeadsTo(open.trigger(), open.response(), 40)));
     }
 }

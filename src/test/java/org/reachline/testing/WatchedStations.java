@@ -52,7 +52,7 @@ public final class WatchedStations {
         %s switch ba : B -> A when %s %s
         property cycle : m.working leads to c.ready or c.alarm
         property seen : m.jammed and c.watching leads to c.alarm within %s
-        property back : not c.ready leads to c.ready or in B
+        property back : not c.ready leads to c.ready or in B within 9
         property rises : n.down leads to n.up within 3
         """.formatted(
                         dice.of(List.of("", "", "", "firing concurrent", "timing earliest")),

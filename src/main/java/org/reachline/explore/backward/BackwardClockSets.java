@@ -138,9 +138,9 @@ public final class BackwardClockSets implements BackwardShards {
             case SetOrder.Select(int set, byte[] formulas) ->
                 compute(set, new SetOperation.Marking(FormulaBytes.read(formulas)));
             case SetOrder.Release(int set) -> sweeps.then(() -> sets.remove(set).free());
-            case SetOrder.Stays(int set, int within, int ends, MoveFilter moves, SetOrder.Stays.Kind kind) -> {
+            case SetOrder.Stays(int set, int within, int ends, MoveFilter moves, boolean longest, long limit) -> {
                 timedSets.add(set);
-                begin(set, new StayPass(ground, setOf(within), setOf(ends), moves, kind));
+                begin(set, new StayPass(ground, setOf(within), setOf(ends), moves, longest, limit));
             }
             case SetOrder.Cone cone ->
                 begin(
@@ -210,8 +210,10 @@ public final class BackwardClockSets implements BackwardShards {
 
     private void compute(int set, SetOperation operation) {
         switch (operation) {
-            case SetOperation.Predecessors(int targets, MoveFilter moves) when targets == ReachableSets.ALL && moves.delay() == MoveFilter.Delay.ANY -> fill(set, local.withMove(moves));
-case SetOperation.Predecessors(int targets, MoveFilter moves) ->
+            case SetOperation.Predecessors(int targets, MoveFilter moves)
+            when targets == ReachableSets.ALL && moves.delay() == MoveFilter.Delay.ANY ->
+                fill(set, local.withMove(moves));
+            case SetOperation.Predecessors(int targets, MoveFilter moves) ->
                 begin(set, new PredecessorPass(ground, setOf(targets), moves));
             case SetOperation.TimeLocked(int among) ->
                 begin(set, new TimeLockPass(ground, setOf(among), local.timeIsFree(among)));

@@ -38,7 +38,8 @@ final class LocalOperations {
     IntUnaryOperator of(SetOperation operation) {
         return switch (operation) {
             case SetOperation.Marking(List<Formula> formulas) -> satisfying(formulas);
-            case SetOperation.Fires(List<List<Integer>> transitions) -> withMove(MoveFilter.ALL.firing(new StateFormula.Fires(transitions)));
+            case SetOperation.Fires(List<List<Integer>> transitions) ->
+                withMove(MoveFilter.ALL.firing(new StateFormula.Fires(transitions)));
             case SetOperation.AtRest() -> marking -> preimages.atRest(all(marking), markings.shapeOf(marking));
             case SetOperation.Frozen(int among) -> frozen(sets.apply(among));
             default -> throw new IllegalArgumentException("it is computed elsewhere: " + operation);
@@ -89,9 +90,9 @@ final class LocalOperations {
     }
 
     /** Does as {@link #of} for the states with one of some moves, after any wait. */
-IntUnaryOperator withMove(MoveFilter moves) {
-BitSet others = labels.barredBy(moves);
-MarkingGraph.Lists leaving = markings.leaving();
+    IntUnaryOperator withMove(MoveFilter moves) {
+        BitSet others = labels.barredBy(moves);
+        MarkingGraph.Lists leaving = markings.leaving();
         return marking -> {
             int moving = EMPTY;
             for (int at = leaving.first()[marking];

@@ -1,5 +1,6 @@
 package org.reachline.explore.backward;
 
+import static org.reachline.model.Claim.LeadsTo.NO_LIMIT;
 import static org.reachline.states.clocks.Sets.EMPTY;
 
 import java.util.function.IntUnaryOperator;
@@ -14,15 +15,18 @@ import org.reachline.states.clocks.WaitEffect;
  * for a state is news. For the shortest stays, the time is what a stay leaves of {@link ReachableSets#LONGEST_STAY}.
  */
 final class StayPass extends BackwardPass {
-    /** Stays without a bound would grow for ever. A search that may meet them gives up after this many turns for each marking. */
-    private static final int MOST_TURNS_PER_MARKING = Integer.getInteger("k",64);
+    /** A search with a limit gives up after this many turns for each marking, since a limit may be very far off. */
+    private static final int MOST_TURNS_PER_MARKING = 32;
 
     /** An owner with few markings may have more than its share of the turns. */
     private static final int SPARE_TURNS = 1_024;
 
+    /** Stays without a bound keep coming back, so it is enough to hold some of the news to the limit. */
+    private static final int TURNS_PER_CHECK = 16;
+
     private final IntUnaryOperator within;
     private final IntUnaryOperator ends;
-    private final boolean bounded;
+    private final long limit;
     private final WaitEffect waits;
 
     /** The time of a stay that has ended. */
@@ -31,14 +35,18 @@ final class StayPass extends BackwardPass {
     private final int[] stays = newColumn();
 
     private long turnsAllowed = SPARE_TURNS;
-    private boolean mayRest;
+    private boolean givenUp;
 
     /** See {@link SetOrder.Stays}. */
     StayPass(
-            Ground ground, IntUnaryOperator within, IntUnaryOperator ends, MoveFilter moves, SetOrder.Stays.Kind kind) {
+            Ground ground,
+            IntUnaryOperator within,
+            IntUnaryOperator ends,
+            MoveFilter moves,
+            boolean longest,
+            long limit) {
         super(ground, moves, within);
-        boolean longest = kind != SetOrder.Stays.Kind.SHORTEST;
-        bounded = kind != SetOrder.Stays.Kind.PERHAPS_ENDLESS;
+        this.limit = limit;
         this.ends = ends;
         this.within = within;
         waits = longest ? WaitEffect.ADDS : WaitEffect.SUBTRACTS;
@@ -50,7 +58,7 @@ final class StayPass extends BackwardPass {
         int inside = within.applyAsInt(marking);
         int ending = ends.applyAsInt(marking);
         turnsAllowed += inside != EMPTY ? MOST_TURNS_PER_MARKING : ending != EMPTY ? 1 : 0;
-        mayRest |= !bounded && inside != EMPTY && preimages.atRest(inside, markings.shapeOf(marking)) != EMPTY;
+        givenUp |= limit != NO_LIMIT && inside != EMPTY && preimages.atRest(inside, markings.shapeOf(marking)) != EMPTY;
         offer(marking, ending == EMPTY ? EMPTY : preimages.withTime(ending, ended));
         MarkingGraph.Lists leaving = markings.leaving();
         for (int at = leaving.first()[marking];
@@ -67,8 +75,10 @@ final class StayPass extends BackwardPass {
 
     @Override
     int accept(int marking, int states) {
-        turnsAllowed--;
-        if (hasGivenUp()) {
+        if (limit != NO_LIMIT && !givenUp && --turnsAllowed % TURNS_PER_CHECK == 0) {
+            givenUp = turnsAllowed <= 0 || preimages.longestTime(states) > limit;
+        }
+        if (givenUp) {
             return EMPTY;
         }
         if (stays[marking] == EMPTY) {
@@ -87,10 +97,6 @@ final class StayPass extends BackwardPass {
 
     @Override
     int result(int marking) {
-        return hasGivenUp() ? EMPTY : stays[marking];
-    }
-
-    private boolean hasGivenUp() {
-        return mayRest || (!bounded && turnsAllowed < 0);
+        return givenUp ? EMPTY : stays[marking];
     }
 }

@@ -11,6 +11,7 @@ import java.util.function.LongBinaryOperator;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.reachline.explore.shard.SetOrder;
+import org.reachline.model.Claim;
 import org.reachline.model.Formula;
 import org.reachline.model.Model;
 import org.reachline.model.Move;
@@ -140,27 +141,27 @@ final class OwnedSets implements ExploredSets {
     public LongestStays longestStays(int within, MoveFilter moves) {
         int cone = --lastOwnSet;
         computeCone(cone, within, null, within, moves);
-        LongestStays stays = staysAmong(cone, within, moves, SetOrder.Stays.Kind.LONGEST);
+        LongestStays stays = staysAmong(cone, within, moves, true);
         release(cone);
         return stays;
     }
 
     @Override
     public Stays shortestStays(int within, MoveFilter moves) {
-        return staysAmong(ALL, within, moves, SetOrder.Stays.Kind.SHORTEST);
+        return staysAmong(ALL, within, moves, false);
     }
 
-    private OwnedStays staysAmong(int states, int within, MoveFilter moves, SetOrder.Stays.Kind kind) {
+    private OwnedStays staysAmong(int states, int within, MoveFilter moves, boolean longest) {
         int outside = --lastOwnSet;
         compute(outside, new SetOperation.Difference(states, within));
-        OwnedStays stays = new OwnedStays(within, outside, moves, kind);
+        OwnedStays stays = new OwnedStays(within, outside, moves, longest, Claim.LeadsTo.NO_LIMIT);
         release(outside);
         return stays;
     }
 
     @Override
-    public @Nullable LongestStays tryLongestStays(int within, int ends, MoveFilter moves) {
-        OwnedStays found = new OwnedStays(within, ends, moves, SetOrder.Stays.Kind.PERHAPS_ENDLESS);
+    public @Nullable LongestStays tryLongestStays(int within, int ends, MoveFilter moves, long limit) {
+        OwnedStays found = new OwnedStays(within, ends, moves, true, limit);
         if (numbers(new SetOrder.Uncovered(within, found.stays), Math::max)[0] == 0) {
             return found;
         }
@@ -172,9 +173,9 @@ final class OwnedSets implements ExploredSets {
         private final int stays = --lastOwnSet;
         private final boolean longest;
 
-        OwnedStays(int within, int ends, MoveFilter moves, SetOrder.Stays.Kind kind) {
-            longest = kind != SetOrder.Stays.Kind.SHORTEST;
-            tell(new SetOrder.Stays(stays, within, ends, moves, kind));
+        OwnedStays(int within, int ends, MoveFilter moves, boolean longest, long limit) {
+            this.longest = longest;
+            tell(new SetOrder.Stays(stays, within, ends, moves, longest, limit));
         }
 
         @Override

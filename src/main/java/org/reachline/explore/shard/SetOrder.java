@@ -49,15 +49,11 @@ public sealed interface SetOrder {
     /**
      * Makes a set of the {@code ends}, and the states that lead to them {@code within} another set. Each has the time of its longest
      * stay, or what its shortest stay leaves of {@link org.reachline.property.ReachableSets#LONGEST_STAY}.
+     *
+     * @param limit is {@link org.reachline.model.Claim.LeadsTo#NO_LIMIT} if the stays are known to have a bound. Otherwise an owner may
+     *     give up, as it does on a longer stay, and then leaves its part of the set empty.
      */
-    record Stays(int set, int within, int ends, MoveFilter moves, Kind kind) implements SetOrder {
-        public enum Kind {
-            SHORTEST,
-            LONGEST,
-            /** The longest stays, which may have no bound. An owner that gives up leaves its part of the set empty. */
-            PERHAPS_ENDLESS
-        }
-    }
+    record Stays(int set, int within, int ends, MoveFilter moves, boolean longest, long limit) implements SetOrder {}
 
     /** See {@link org.reachline.property.ExploredSets#computeCone}. */
     record Cone(int set, int from, @Nullable MoveFilter first, int through, MoveFilter moves) implements SetOrder {}

@@ -7,6 +7,7 @@ import static org.reachline.states.symbolic.MovePreimages.EVERYTHING;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.function.IntPredicate;
 import java.util.function.IntUnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.reachline.platform.memory.MemoryAccount;
@@ -90,10 +91,16 @@ abstract class BackwardPass implements ClockSets.Roots {
         backward = diagrams.backward();
         memory = ground.memory();
         pending = newColumn();
-        own = passable != null && ground.ownsAll()
-                ? new TargetsFirst(markings, marking -> passable.applyAsInt(marking) != EMPTY, this::takes, memory)
-                : new IntRing(markings.ownCount(), memory);
+        own = passable == null
+                ? new IntRing(markings.ownCount(), memory)
+                : turnsOf(marking -> passable.applyAsInt(marking) != EMPTY, ground.ownsAll());
         copies = new IntRing(markings.count() - markings.ownCount(), memory);
+    }
+
+    private Turns turnsOf(IntPredicate passable, boolean ownsAll) {
+        return ownsAll
+                ? new TargetsFirst(markings, passable, this::takes, memory)
+                : new PatientTurns(markings, passable, this::takes, memory);
     }
 
     /** Does a small part of the work that comes before {@link #begin}, and returns whether more is left. */
@@ -170,6 +177,10 @@ abstract class BackwardPass implements ClockSets.Roots {
             turnsLeft = (turnsLeft < 0 ? own.size() : turnsLeft) - 1;
         }
         int marking = (copies.size() > 0 ? copies : own).remove();
+        if (marking == Turns.NONE) {
+            return 0;
+        }
+        own.hadTurn(marking);
         int states = pending[marking];
         pending[marking] = EMPTY;
         return takeTurn(marking, states, mail);

@@ -1,0 +1,80 @@
+package org.reachline.explore.backward;
+
+import static org.reachline.explore.backward.MarkingGraph.PAIR;
+
+import java.util.BitSet;
+import java.util.function.IntPredicate;
+import org.reachline.platform.memory.MemoryAccount;
+
+/**
+ * Does for several owners some of what {@link TargetsFirst} does for one, with no message. Turns come in the order of arrival, but a
+ * marking passes up its first few while a target of one of its moves has had no news. On a cycle that wait would never end.
+ */
+final class PatientTurns implements Turns {
+    private static final int MOST_PASSES = 8;
+
+    private final MarkingGraph markings;
+    private final IntPredicate passable;
+    private final IntPredicate takes;
+    private final MemoryAccount memory;
+    private final IntRing ring;
+    private final int[] passes;
+
+    /** The markings and copies that have had news. */
+    private final BitSet heard = new BitSet();
+
+    /** Only {@code passable} markings wait, and only for the moves with labels that it {@code takes}. */
+    PatientTurns(MarkingGraph markings, IntPredicate passable, IntPredicate takes, MemoryAccount memory) {
+        this.markings = markings;
+        this.passable = passable;
+        this.takes = takes;
+        this.memory = memory;
+        ring = new IntRing(markings.ownCount(), memory);
+        passes = memory.newInts(markings.ownCount());
+    }
+
+    @Override
+    public int size() {
+        return ring.size();
+    }
+
+    @Override
+    public void add(int marking) {
+        ring.add(marking);
+    }
+
+    @Override
+    public int remove() {
+        int marking = ring.remove();
+        if (passes[marking] < MOST_PASSES && lacksNews(marking)) {
+            passes[marking]++;
+            ring.add(marking);
+            return NONE;
+        }
+        passes[marking] = MOST_PASSES;
+        return marking;
+    }
+
+    @Override
+    public void hadTurn(int marking) {
+        heard.set(marking);
+    }
+
+    private boolean lacksNews(int marking) {
+        MarkingGraph.Lists leaving = markings.leaving();
+        int limit = passable.test(marking) ? leaving.first()[marking + 1] : 0;
+        for (int at = leaving.first()[marking]; at < limit; at += PAIR) {
+            int target = leaving.cells()[at];
+            if (!heard.get(target) && target != marking && takes.test(leaving.cells()[at + 1])) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    @Override
+    public void free() {
+        ring.free();
+        memory.free(passes);
+    }
+}

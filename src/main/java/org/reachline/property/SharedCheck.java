@@ -84,8 +84,9 @@ final class SharedCheck implements AutoCloseable {
                     if (verdict.isPresent()) {
                         return verdict.orElseThrow();
                     }
-                    Claim.LeadsTo limited = new Claim.LeadsTo(sides.trigger(), sides.response(), sides.least(), own.limit(), sides.scope());
-responses = forward == null ? new ResponseCheck(formulas(), sets, limited) : forward.checkOfAll();
+                    Claim.LeadsTo limited = new Claim.LeadsTo(
+                            sides.trigger(), sides.response(), sides.least(), own.limit(), sides.scope());
+                    responses = forward == null ? new ResponseCheck(formulas(), sets, limited) : forward.checkOfAll();
                 }
             }
             return responses.judge(asked, trace);

@@ -22,6 +22,7 @@ packages as they were called at the time; [twelve-packages.md](twelve-packages.m
 - [Where the night's gain comes from](where-the-nights-gain-comes-from.md)
 - [What a night spends beside composing](a-nights-overheads.md)
 - [Exporting graphs](exporting-graphs.md)
+- [The graph in parts](graph-in-parts.md)
 
 ## Properties and traces
 

@@ -1,5 +1,7 @@
 # Exporting graphs
 
+This is how export worked up to 0.4.0. [The graph in parts](graph-in-parts.md) has replaced it.
+
 An export needs every edge with its label and the number of its target. The engine has none of these: it leaves out
 successors that are sure to come from another state, keeps no labels, and its tables give no numbers. Composition does
 not visit states at all.

@@ -48,7 +48,7 @@ So `RunColumn` spells its own runs, and a column costs nothing while its value s
 
 | Model | States | Edges | Parts | Export, processor s | Edges a processor s | Bytes an edge, with the states |
 |---|---|---|---|---|---|---|
-@TRANSFER@
+| `giants/transfer` | 1.3e9 | 5.6e9 | 28 MB | 1,059 | 5.3e6 | 0.72 |
 | The same, first version | | | | 1,198 | 4.7e6 | 0.72 |
 | `transfer_8` | 7.9e7 | 3.2e8 | | 46 to 61 | 5.3e6 to 7.0e6 | 0.35 |
 | `pallets_8`, first version | 7.4e7 | 1.2e8 | 14 MB | 55 | 2.2e6 | 0.80 |
@@ -73,13 +73,13 @@ Making it a job was the alternative. That would share the cores fairly, but a re
 
 | Processor seconds | Count | With parts | With parts and the diagram of markings, as `--keep-graph` has it |
 |---|---|---|---|
-@KEEP@
+| `giants/transfer` | | | 156, where a default check takes 150 |
 | `pallets_8` | 21 | 28 | 33, where a default check takes 26 |
 | `kanban7` | 9 | | 42, before unpacking lost a fifth of that |
 
 The aim of 1.3 times is missed for untimed tasks, which find a state in 200 ns. Unpacking, packing and sorting it takes longer. Tables from each `PackedField` straight to the key's words would spare the first two.
 
-A query with `EF AG` on `pallets_8` takes 40 s from the parts, and 41 s with a search. That plant visits each marking about once, so loading and counting cost two thirds of its search, and the backward search is half of all. @QUERY@
+A query with `EF AG` on `pallets_8` takes 40 s from the parts, and 41 s with a search. That plant visits each marking about once, so loading and counting cost two thirds of its search, and the backward search is half of all. On `giants/transfer` it takes 28 s in place of 125, and 10 s in place of 51 on the clock.
 The count is repeated for the sake of the goals. The counts themselves could come from the manifest.
 
 ## Not done, and how
@@ -93,4 +93,4 @@ The count is repeated for the sake of the goals. The counts themselves could com
 4. **A lost part costs an exploration of the whole model.** The manifest knows its task, so a job could name the tasks to run again.
 5. **Every node of an export loads the whole graph**, and one thread merges each configuration's runs. Splitters from a sample of keys would divide both. All files pass through one member.
 6. **A graph must fit the store**: `--store-limit`, or 2 GiB a node, in two copies. A local export pins its parts in a temporary file, and so has no such limit.
-7. **Nothing ran on 32 cores**, so the 90 s for the giant transfer line are a division, not a measurement.
+7. **Nothing ran on 32 cores**, so the 90 s for the giant transfer line are not measured. Four busy cores took 298 s, of which about 4 s loaded the graph.

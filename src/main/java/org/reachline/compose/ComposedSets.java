@@ -39,16 +39,16 @@ final class ComposedSets implements ForwardSets {
     /** The filter for a formula can need a relation for each mix of its comparisons' values. */
     private static final int MOST_PLACES_IN_A_FILTER = 64;
 
-    /** A search backwards costs about as much as the count, so a funnel that fails adds little. */
-    private static final int COUNT_WORK_PER_FUNNEL_WORK = 3;
-
     final SymbolicTask task;
     final EdgePreimages preimages;
     final SetPaths paths;
 
     private final Forest forest;
     private final Map<Integer, TaskSet> sets = new HashMap<>();
+
+    /** As much as the count has had. A search backwards costs more. */
     private final long funnelWork;
+
     private final Supplier<TaskSet> resting;
     private final Supplier<Boolean> waitsTakeTime;
 
@@ -58,7 +58,7 @@ final class ComposedSets implements ForwardSets {
         preimages = new EdgePreimages(task, reachability);
         paths = new SetPaths(task, reachability, preimages, tuning);
         sets.put(ALL, preimages.states);
-        funnelWork = forest.meter.work() / COUNT_WORK_PER_FUNNEL_WORK;
+        funnelWork = forest.meter.work();
         resting = Suppliers.memoize(() -> new TaskSet(task, this::resting));
         waitsTakeTime = Suppliers.memoize(() -> InstantLoops.areHarmless(task, preimages, resting()));
     }

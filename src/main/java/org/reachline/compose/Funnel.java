@@ -17,6 +17,11 @@ import org.reachline.property.MoveFilter;
 final class Funnel {
     private static final long FIRST_TURN_WORK = 100_000;
 
+    /** A line whose delays have no windows keeps its phases apart. It shows in a large set that hardly shrinks. */
+    private static final int FEW_MOMENTS = 20_000;
+
+    private static final double SLOWEST_SHRINKING = 0.9;
+
     private final ComposedSets sets;
     private final ConfinedWalks walks;
     private final SymbolicTask task;
@@ -46,11 +51,14 @@ final class Funnel {
             if (InstantLoops.canOnlySwitch(task, preimages, sets.resting())) {
                 return false;
             }
-            for (BigInteger before = left.size(); !left.isEmpty(); ) {
+            for (BigInteger before = sets.preimages.moments.size(); !left.isEmpty(); ) {
                 if (workLeft() < 0 || !runOn(left, moves, preimages, leading)) {
                     return false;
                 }
                 BigInteger size = left.size();
+                if (size.doubleValue() > Math.max(FEW_MOMENTS, SLOWEST_SHRINKING * before.doubleValue())) {
+                    return false;
+                }
                 if (size.signum() > 0 && size.compareTo(before) >= 0 && !leadOne(left, leading)) {
                     return false;
                 }

@@ -1,17 +1,17 @@
 package org.reachline.compose;
 
-import java.util.stream.Stream;
-import java.util.stream.Collectors;
-import java.util.Comparator;
+import com.google.common.collect.Streams;
 import com.google.common.graph.SuccessorsFunction;
 import com.google.common.graph.Traverser;
-import com.google.common.collect.Streams;
-import java.util.stream.IntStream;
-import java.util.TreeSet;
-import java.util.Set;
-import java.util.BitSet;
 import java.math.BigInteger;
+import java.util.BitSet;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.reachline.compose.diagram.Forest;
 import org.reachline.compose.diagram.TimeSaturation;
 
@@ -80,9 +80,8 @@ final class Reachability {
         List<SymbolicConfiguration> order = nearestFirst();
         int[] ranks = new int[task.modes.size()];
         IntStream.range(0, order.size()).forEach(rank -> ranks[order.get(rank).index()] = rank);
-        List<Set<Integer>> uncrossed = order.stream()
-                .<Set<Integer>>map(_ -> new TreeSet<>())
-                .toList();
+        List<Set<Integer>> uncrossed =
+                order.stream().<Set<Integer>>map(_ -> new TreeSet<>()).toList();
         BitSet due = new BitSet();
         due.set(0, order.size());
         for (int rank = 0; rank >= 0; rank = due.nextSetBit(0)) {
@@ -116,7 +115,8 @@ final class Reachability {
                 .collect(Collectors.toSet());
         Comparator<SymbolicSwitch> closestFirst = Comparator.<SymbolicSwitch, Boolean>comparing(
                         passage -> !joined.contains(List.of(passage.target(), passage.source())))
-                .thenComparing(passage -> !task.model.switches().get(passage.index()).urgent());
+                .thenComparing(
+                        passage -> !task.model.switches().get(passage.index()).urgent());
         SuccessorsFunction<Integer> targets = index -> task.leaving(task.modes.get(index)).stream()
                 .filter(passage -> passage.carry().isPresent())
                 .sorted(closestFirst)

@@ -66,6 +66,7 @@ Nearly all of that comparison is needless when an old copy has the seed's digest
 | `RestoredCatalogTest`: the lost history's writes are absent | The opposite is now promised | They are served |
 | "Nothing was set aside", in many tests | Every founding sets copies aside | The writes are read back. `TortureTest` waits until sound disks have no leftover, and its chain of writes is never merged, so it must hold by the founding alone. |
 | `ForeignCopyTest`: a member on such a folder counts as down. `UnknownPastTest`: `recover` refuses copies in doubt. | It counts as empty, and copies in doubt are merged | The foreign copy is untouched and unmerged. The catalog's writes are served. |
+| `UnknownPastTest`: a foreign folder beside copies of 0.3.0 stalls the start | **Weaker than before.** Nothing tells it from a whole copy after a change of secret, beside disks from before the upgrade. Its newer list wins, and jobs are denied until the merge. Preferring the other list would leave a true copy unmerged. | A known issue. The jobs are served in the end. |
 | `DamageTest`: a sole member without its label waits; `damaged-log` is written; a crash while that is cut | It starts by itself, and no damage is cut | The same writes are read back |
 | `RecoveryDiskTest`: nothing changes while a member's reads hang; a member without room for the whole catalog is left out | The recovery goes on. A member needs room only for what it lacks. | Its writes are merged once its disk answers |
 | `GuardTest` without the guard, `ResumedElectionTest`, undoing a recovery by moving folders, the date of members that changed back | No run starts unadmitted, and no list is dated by the log | The guarded halves of `GuardTest` are as they were |

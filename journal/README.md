@@ -27,6 +27,7 @@ packages as they were called at the time; [twelve-packages.md](twelve-packages.m
 ## Properties and traces
 
 - [Searching backwards](searching-backwards.md)
+- [All properties for two counts, by exploration](cones-and-module-proofs.md)
 - [Properties by composition](composing-properties.md)
 - [Steps, least times, fairness and local properties](requirements.md)
 - [Finding standstills](finding-standstills.md)

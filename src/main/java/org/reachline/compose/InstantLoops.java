@@ -39,10 +39,8 @@ final class InstantLoops {
 
     /** After n rounds, it has the states that n steps in a row lead to, with only switches between them. */
     private static boolean hasStepCycle(SymbolicTask task, EdgePreimages preimages) {
-        // These reset a clock that is above 0, and only a wait can raise one.
-        MoveFilter instant = MoveFilter.ALL.avoiding(
-                task.model, transition -> transition.takes().stream().anyMatch(take -> take.earliest() > 0));
-        try (FilteredActions actions = new FilteredActions(task, instant);
+        MoveFilter instant = MoveFilter.ALL.inNoTime(task.model);
+try (FilteredActions actions = new FilteredActions(task, instant);
                 TaskSet left = new TaskSet(task, preimages.moments::in)) {
             for (boolean shrank = true; shrank && !left.isEmpty(); ) {
                 try (TaskSet next = new TaskSet(task, mode -> task.images.image(left.in(mode), actions.step(mode)))) {

@@ -26,7 +26,7 @@ final class BoundedWaits {
         SetAlgebra algebra = formulas.algebra;
         int waiting = avoidance.waiting;
 
-        if (limit == Claim.LeadsTo.NO_LIMIT || mayRunInNoTime(sets, algebra, formulas.model, waiting, wait.moves())) {
+        if (limit == Claim.LeadsTo.NO_LIMIT || sets.mayStepForEver(waiting, wait.moves().inNoTime(formulas.model))) {
             return null;
         }
         int ends = avoidance.answered;
@@ -36,25 +36,5 @@ final class BoundedWaits {
         }
         ReachableSets.LongestStays stays = sets.tryLongestStays(waiting, ends, wait.moves(), limit);
         return stays == null ? null : new WaitTimes(sets, stays, true, waiting, wait.moves());
-    }
-
-    /** False if no path of some moves within a set takes steps or urgent switches for ever while no time passes. */
-    static boolean mayRunInNoTime(ExploredSets sets, SetAlgebra algebra, Model model, int within, MoveFilter moves) {
-        MoveFilter inNoTime = moves.avoiding(delayedTransitions(model));
-        return !algebra.isEmpty(algebra.define(set -> sets.computeStepping(set, within, inNoTime)));
-    }
-
-    /** Each of these resets a clock that was above 0. Only time raises a clock, so they lie on no cycle that takes none. */
-    private static StateFormula.Fires delayedTransitions(Model model) {
-        return new StateFormula.Fires(model.configurations().stream()
-                .map(net -> IntStream.range(0, net.transitions().size())
-                        .filter(index -> isDelayed(net.transitions().get(index)))
-                        .boxed()
-                        .toList())
-                .toList());
-    }
-
-    private static boolean isDelayed(Transition transition) {
-        return transition.takes().stream().anyMatch(take -> take.earliest() > 0);
     }
 }

@@ -81,7 +81,7 @@ final class ModuleProofs {
             boolean exact = bound == 0
                     || explored.sample(algebra.where((StateFormula.Marking) worst), SAMPLES).stream()
                             .anyMatch(start -> waits.from(start) == bound && waitsAsLong(start, waits, budget));
-            return exact && timeGoesOn(explored, algebra)
+            return exact && timeGoesOn(explored)
                     ? Optional.of(new Verdict(true, BigInteger.valueOf(bound), null))
                     : Optional.empty();
         } catch (NoVerdictException failure) {
@@ -117,10 +117,10 @@ final class ModuleProofs {
     }
 
     /** Whether no path takes steps or urgent switches for ever in no time. Other switches cannot keep time from passing. */
-    private boolean timeGoesOn(ExploredSets explored, SetAlgebra algebra) {
+    private boolean timeGoesOn(ExploredSets explored) {
         if (timeGoesOn == null) {
             timeGoesOn =
-                    !BoundedWaits.mayRunInNoTime(explored, algebra, task.model(), ReachableSets.ALL, MoveFilter.ALL);
+                    !explored.mayStepForEver(ReachableSets.ALL, MoveFilter.ALL.inNoTime(task.model()));
         }
         return timeGoesOn;
     }

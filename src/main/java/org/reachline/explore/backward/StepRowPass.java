@@ -11,19 +11,25 @@ import org.reachline.property.ExploredSets;
 import org.reachline.property.MoveFilter;
 
 /**
- * Finds the markings that {@link ExploredSets#computeStepping may take steps for ever}. It never looks at clocks. For each marking it
+ * Tells whether some markings {@link ExploredSets#mayStepForEver may take steps for ever}. It never looks at clocks. For each it
  * counts the steps and urgent switches of the longest path, which a cycle of other switches does not lengthen. A longer path is news.
+ * An owner at which they do not soon cease gives up, and its result is then its whole part of the set.
  */
 final class StepRowPass extends BackwardPass {
-    /** A path with so many steps is taken to go round a cycle. Each marking before a real one may have as many turns. */
-    private static final int ENDLESS = 100;
+    /** Without a cycle, a marking has one turn or a few. */
+private static final int MOST_TURNS_PER_MARKING = 8;
 
-    private final IntUnaryOperator within;
+/** An owner with few markings may have more than its share of the turns. */
+private static final int SPARE_TURNS = 1_024;
+
+private final IntUnaryOperator within;
     private final MemoryAccount memory;
     private final List<Switch> switches;
 
     /** One more than the steps from each marking and copy, as far as is known, or 0 outside the set. */
     private final int[] rows;
+
+private long turnsAllowed = SPARE_TURNS;
 
     StepRowPass(Ground ground, IntUnaryOperator within, MoveFilter moves) {
         super(ground, moves, within);
@@ -36,14 +42,14 @@ final class StepRowPass extends BackwardPass {
     @Override
     void begin(int marking) {
         if (within.applyAsInt(marking) != EMPTY) {
-            lengthen(marking, 1);
-        }
-    }
+            turnsAllowed += MOST_TURNS_PER_MARKING; lengthen(marking, 1); } }
+
+@Override int accept(int marking, int states) { return --turnsAllowed < 0 ? EMPTY : states; }
 
     @Override
     void follow(int source, int effect, int target, int news) {
         if (rows[source] != 0) {
-            lengthen(source, Math.min(ENDLESS, rows[target] + (counts(effect) ? 1 : 0)));
+            lengthen(source, rows[target] + (counts(effect) ? 1 : 0));
         }
     }
 
@@ -71,7 +77,7 @@ final class StepRowPass extends BackwardPass {
 
     @Override
     int result(int marking) {
-        return rows[marking] == ENDLESS ? within.applyAsInt(marking) : EMPTY;
+        return turnsAllowed < 0 ? within.applyAsInt(marking) : EMPTY;
     }
 
     @Override

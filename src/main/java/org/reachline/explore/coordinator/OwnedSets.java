@@ -67,11 +67,15 @@ final class OwnedSets implements ExploredSets {
     }
 
     @Override
-    public void computeStepping(int set, int within, MoveFilter moves) {
-        tell(new SetOrder.Stepping(set, within, moves));
-    }
+    public boolean mayStepForEver(int within, MoveFilter moves) {
+int suspects = --lastOwnSet;
+tell(new SetOrder.Stepping(suspects, within, moves));
+boolean any = !isEmpty(suspects);
+release(suspects);
+return any;
+}
 
-    @Override
+@Override
     public void release(int set) {
         tell(new SetOrder.Release(set));
     }

@@ -58,7 +58,7 @@ public sealed interface SetOrder {
     /** See {@link org.reachline.property.ExploredSets#computeCone}. */
     record Cone(int set, int from, @Nullable MoveFilter first, int through, MoveFilter moves) implements SetOrder {}
 
-    /** See {@link org.reachline.property.ExploredSets#computeStepping}. */
+    /** Makes a set that has a state if {@link org.reachline.property.ExploredSets#mayStepForEver}. */
     record Stepping(int set, int within, MoveFilter moves) implements SetOrder {}
 
     /** See {@link org.reachline.property.ExploredSets#computeProgressing}. */

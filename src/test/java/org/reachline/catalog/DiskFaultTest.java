@@ -123,6 +123,7 @@ class DiskFaultTest {
             group.wipe(wiped);
             group.start(wiped);
             group.awaitCaughtUp(wiped);
+            assertThat(CopyFiles.aside(group, wiped)).doesNotExist();
         }
     }
 

@@ -75,6 +75,7 @@ class OlderMembersTest {
             writeALongLog(group);
 
             assertThat(group.add("b", "c")).hasSize(3);
+            assertThat(CopyFiles.aside(group, "c")).doesNotExist();
         }
     }
 

@@ -30,6 +30,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.reachline.catalog.FaultyDisks.Operation;
 import org.reachline.catalog.protocol.CatalogRequest;
@@ -218,9 +219,9 @@ class RecoveryDiskTest {
     }
 
     /** Only a has the last writes. */
-    @Test
-    void aRecoveryLeavesOutAMemberWithoutRoomForWhatItLacks() throws Exception {
-        String tight = "b";
+    @ParameterizedTest
+    @CsvSource({"a, a b", "b, a"})
+    void aRecoveryLeavesOutOnlyAMemberWithoutRoomForWhatItLacks(String tight, String members) throws Exception {
         try (TestGroup group = new TestGroup(root, 3)) {
             group.put("early", "kept");
             group.awaitAllCaughtUp();
@@ -239,9 +240,8 @@ class RecoveryDiskTest {
 
             Recovery recovery = new CatalogAdmin(withTightDisk, group.peers()).recover(List.of(), false);
 
-            assertThat(recovery.unwritable()).containsExactly(peer(tight));
-            assertThat(recovery.members())
-                    .containsExactly(peer(group.except("c", tight).getFirst()));
+            assertThat(recovery.unwritable()).isEqualTo(tight.equals("b") ? List.of(peer("b")) : List.of());
+            assertThat(recovery.members()).map(Peer::name).containsExactly(members.split(" "));
             assertThat(group.get("late")).isEqualTo("kept");
         }
     }

@@ -49,8 +49,10 @@ class RestoredCatalogTest {
             group.stop("b");
             group.restore("b");
             group.start(List.of("b", "d"));
-            awaitTrue(() ->
-                    !group.get("lost").equals("absent") && group.get("job-29").equals("new"));
+            awaitTrue(() -> {
+                assertThat(group.get("job-29")).isEqualTo("new");
+                return !group.get("lost").equals("absent");
+            });
             group.put("last", "new");
             group.awaitCaughtUp("b");
             goOnFromTheCopyOf(group, "b");

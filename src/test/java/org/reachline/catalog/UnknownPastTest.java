@@ -14,6 +14,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.reachline.catalog.protocol.Listing;
 import org.reachline.platform.transport.Peer;
+import org.reachline.testing.KnownIssue;
 
 /** A copy whose roster is damaged, or was never stored, knows neither its certificates nor all former members. */
 class UnknownPastTest {
@@ -39,12 +40,22 @@ class UnknownPastTest {
         }
     }
 
+    /** A copy of this release counts as later than any of an earlier one, which then only adds the keys that it lacks. */
     @ParameterizedTest
-    @CsvSource({"DAMAGE, a", "DAMAGE, b", "EARLIER_RELEASE, a", "EARLIER_RELEASE, b"})
-    void aRecoveryWithNewCredentialsKeepsTheMostCompleteCopyAndBothMembers(Cause cause, String ahead) throws Exception {
+    @CsvSource({
+        "DAMAGE, a, a, job",
+        "DAMAGE, a, b, job",
+        "EARLIER_RELEASE, a, a, late",
+        "EARLIER_RELEASE, a b, a, job",
+        "EARLIER_RELEASE, a, b, job"
+    })
+    void aRecoveryWithNewCredentialsKeepsTheMostCompleteCopyAndBothMembers(
+            Cause cause, String unlabelled, String ahead, String key) throws Exception {
         try (TestGroup group = new TestGroup(root, 3)) {
             stopWithOneBehind(group, ahead.equals("a") ? "b" : "a");
-            loseTheRoster(group, "a", cause);
+            for (String name : unlabelled.split(" ")) {
+                loseTheRoster(group, name, cause);
+            }
             startWithNewCredentials(group, List.of("a", "b"));
             await(() -> group.standing("a"));
             await(() -> group.standing("b"));
@@ -53,7 +64,7 @@ class UnknownPastTest {
 
             assertThat(recovery.sources()).contains(peer(ahead));
             assertThat(recovery.members()).containsExactly(peer("a"), peer("b"));
-            assertThat(group.get("job")).isEqualTo("kept");
+            assertThat(group.get(key)).isEqualTo("kept");
         }
     }
 
@@ -221,16 +232,26 @@ class UnknownPastTest {
     }
 
     @Test
+    void oneForeignFolderLosesNothingOfTheCopiesOfAnEarlierRelease() throws IOException {
+        try (TestGroup group = new TestGroup(root, 3)) {
+            upgradeBesideAForeignFolder(group);
+
+            awaitTrue(() -> group.get("job").equals("kept"));
+        }
+    }
+
+    @Test
+    @KnownIssue(
+            because = "an earlier release did not store whose a copy is, so the newer list wins",
+            failsWith = "the members that serve")
     void oneForeignFolderDoesNotSupersedeTheCopiesOfAnEarlierRelease() throws IOException {
         try (TestGroup group = new TestGroup(root, 3)) {
-            stopWithOneBehind(group, "c");
-            loseTheRoster(group, "a", Cause.EARLIER_RELEASE);
-            loseTheRoster(group, "b", Cause.EARLIER_RELEASE);
-            group.wipe("c");
-            group.start(List.of("a", "b"));
+            upgradeBesideAForeignFolder(group);
 
-            ForeignCopyTest.startOnAForeignCopy(group, "c");
-            awaitTrue(() -> group.get("job").equals("kept"));
+            assertThat(group.member(group.leader()).members())
+                    .as("the members that serve")
+                    .isEqualTo(group.peers());
+            assertThat(group.get("job")).isEqualTo("kept");
         }
     }
 
@@ -248,11 +269,21 @@ class UnknownPastTest {
         }
     }
 
+    private static void upgradeBesideAForeignFolder(TestGroup group) throws IOException {
+        stopWithOneBehind(group, "c");
+        loseTheRoster(group, "a", Cause.EARLIER_RELEASE);
+        loseTheRoster(group, "b", Cause.EARLIER_RELEASE);
+        group.wipe("c");
+        group.start(List.of("a", "b"));
+        ForeignCopyTest.startOnAForeignCopy(group, "c");
+    }
+
     private static void stopWithOneBehind(TestGroup group, String behind) {
-        group.put("early", "kept");
+        group.put("job", "early");
         group.awaitAllCaughtUp();
         group.stop(behind);
         group.put("job", "kept");
+        group.put("late", "kept");
         group.awaitAllCaughtUp();
         group.stop(group.runningNames());
     }

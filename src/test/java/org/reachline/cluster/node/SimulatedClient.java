@@ -38,8 +38,10 @@ final class SimulatedClient {
     SimulatedClient(Simulation simulation, String key, String owner, CheckOptions options, List<SimulatedTask> tasks) {
         this.simulation = simulation;
         this.tasks = tasks;
-        job = JobSpec.of(
-                new Submission(key, owner, key, new Sources("main", Map.of("main", Cbor.write(tasks))), options));
+        Map<String, byte[]> files = simulation.paddingBytes == 0
+                ? Map.of("main", Cbor.write(tasks))
+                : Map.of("main", Cbor.write(tasks), "padding", new byte[simulation.paddingBytes]);
+        job = JobSpec.of(new Submission(key, owner, key, new Sources("main", files), options));
         submittedMillis = simulation.time.nowMillis();
         poll();
     }

@@ -48,6 +48,9 @@ final class Simulation {
     /** The processor time that a driver takes to read its model. */
     long readingMillis;
 
+    /** How much text the models of later jobs have beside their tasks. A large one gets no extra seat as a short job. */
+    int paddingBytes;
+
     /** Whether drivers ask for tasks that they will not need. One that finds other answers in the store knows better. */
     boolean speculating = true;
 

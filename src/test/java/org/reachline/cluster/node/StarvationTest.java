@@ -18,9 +18,13 @@ import org.reachline.model.task.CheckOptions;
 import org.reachline.model.task.Estimate;
 import org.reachline.platform.failure.NoVerdictException;
 import org.reachline.platform.store.Cbor;
+import org.reachline.testing.KnownIssue;
 
 /** Every task and every owner gets a turn, whatever the others have queued. */
 class StarvationTest {
+    /** Too much for the extra seats of short jobs, so that the ordinary turns must serve. */
+    private static final int LARGE_MODEL_BYTES = 100_000;
+
     @ParameterizedTest
     @ValueSource(ints = {0, 2})
     void aTaskThatNeedsEveryNodeEndsBesideABacklogOfShortJobs(int spread) {
@@ -174,13 +178,15 @@ class StarvationTest {
                         .states());
     }
 
-    @Test
-    void anOwnersSecondJobGetsADriverFromAnothersBacklogWhichStillEnds() {
+    @ParameterizedTest
+    @ValueSource(ints = {0, LARGE_MODEL_BYTES})
+    void anOwnersSecondJobGetsADriverFromAnothersBacklogWhichStillEnds(int modelBytes) {
         Simulation cluster = Simulation.settled(1);
         IntStream.range(0, 40)
                 .forEach(id -> cluster.submit("bob", options(0), List.of(SimulatedTask.search(id, 100, 1))));
         cluster.submit("ada", options(0), List.of(SimulatedTask.search(50, 100, 1)));
         cluster.time.pass(1_000);
+        cluster.paddingBytes = modelBytes;
         SimulatedClient tiny = cluster.submit("ada", options(0), List.of(SimulatedTask.of(51, 1)));
 
         assertThat(cluster.time.runUntil(tiny::done, 15_000)).isTrue();
@@ -188,8 +194,9 @@ class StarvationTest {
         assertThat(cluster.clients).allMatch(client -> client.result().status() == Status.COMPLETE);
     }
 
-    @Test
-    void anOwnersFirstJobGetsADriverHoweverManyOwnersWait() {
+    @ParameterizedTest
+    @ValueSource(ints = {0, LARGE_MODEL_BYTES})
+    void anOwnersFirstJobGetsADriverHoweverManyOwnersWait(int modelBytes) {
         Simulation cluster = Simulation.settled(1);
         IntStream.range(0, 40)
                 .forEach(id -> cluster.submit(
@@ -197,24 +204,35 @@ class StarvationTest {
                         options(0),
                         List.of(SimulatedTask.search(id, 1e4, 1).forecast(1))));
         cluster.time.pass(1_000);
+        cluster.paddingBytes = modelBytes;
         SimulatedClient tiny = cluster.submit("ada", options(0), List.of(SimulatedTask.of(51, 1)));
 
         assertThat(cluster.time.runUntil(tiny::done, 20_000)).isTrue();
     }
 
-    @Test
-    void largeAnswersThatTheLeaderKeepsDoNotKeepANewOwnerOut() {
-        assertThat(aNewOwnerIsServedBesideLargeAnswers(CheckOptions.DEFAULT)).isTrue();
+    @ParameterizedTest
+    @ValueSource(ints = {0, LARGE_MODEL_BYTES})
+    void largeAnswersThatTheLeaderKeepsDoNotKeepANewOwnerOut(int modelBytes) {
+        assertThat(aNewOwnerIsServedBesideLargeAnswers(CheckOptions.DEFAULT, modelBytes))
+                .isTrue();
     }
 
     @Test
+    void largeAnswersKeepNoSmallModelOutAmongJobsWithoutReuse() {
+        assertThat(aNewOwnerIsServedBesideLargeAnswers(options(0), 0)).isTrue();
+    }
+
+    @Test
+    @KnownIssue(
+            because = "a job whose answers are in no store keeps its seat while the leader could not keep them",
+            failsWith = "the new owner is served")
     void largeAnswersKeepNoNewOwnerOutAmongJobsWithoutReuseEither() {
-        assertThat(aNewOwnerIsServedBesideLargeAnswers(options(0)))
+        assertThat(aNewOwnerIsServedBesideLargeAnswers(options(0), LARGE_MODEL_BYTES))
                 .as("the new owner is served")
                 .isTrue();
     }
 
-    private static boolean aNewOwnerIsServedBesideLargeAnswers(CheckOptions others) {
+    private static boolean aNewOwnerIsServedBesideLargeAnswers(CheckOptions others, int modelBytes) {
         Simulation cluster = Simulation.settled(1);
         byte[] noise = new byte[6 << 20];
         new SplittableRandom(1).nextBytes(noise);
@@ -236,6 +254,7 @@ class StarvationTest {
                         others,
                         List.of(SimulatedTask.search(id, 1e4, 1).forecast(1))));
         cluster.time.pass(1_000);
+        cluster.paddingBytes = modelBytes;
         SimulatedClient tiny = cluster.submit("ada", others, List.of(SimulatedTask.of(51, 1)));
         return cluster.time.runUntil(tiny::done, 60_000);
     }

@@ -662,6 +662,7 @@ final class ComparisonTest {
         "left.b, right.b, false, invariant safe is changed in A",
         "left.b, right.stuck, false, invariant safe is changed in A",
         "left.b, right.b, true,",
+        "left.b, right.stuck, true,",
         "left.b, left.b, true,",
         "left.b, left.stuck, false,"
     })

@@ -16,11 +16,15 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.reachline.model.task.Share;
+import org.reachline.model.task.Task;
 import org.reachline.platform.failure.NoVerdictException;
 import org.reachline.states.numbered.NumberedGraph;
 import org.reachline.testing.ExtremeModels;
 import org.reachline.testing.KeptGraphs;
 import org.reachline.testing.Models;
+import org.reachline.testing.PlainExplorer;
+import org.reachline.testing.RandomModels;
 
 class TextExportTest {
     @TempDir
@@ -35,6 +39,30 @@ class TextExportTest {
             assertThat(graph.states()).isGreaterThan(10_000);
             assertThat(text).startsWith("des (0, " + edges + ", " + graph.states() + ")\n");
             assertThat(export(graph, 5, OptionalLong.of(edges))).isEqualTo(text);
+        }
+    }
+
+    @Test
+    void seededModelsHaveThePlainCountsOnAnyNumberOfThreads() throws IOException {
+        for (int seed = 0; seed < 30; seed++) {
+            try (NumberedGraph graph = KeptGraphs.of(RandomModels.draft(seed).text(), folder)) {
+                List<Share> shares =
+                        PlainExplorer.explore(Task.of(graph.model())).shares();
+                long states = shares.stream()
+                        .mapToLong(share -> share.states().longValue())
+                        .sum();
+                long edges = shares.stream()
+                        .mapToLong(share -> share.edges().longValue())
+                        .sum();
+
+                String text = export(graph, 1, OptionalLong.of(edges));
+
+                assertThat(text)
+                        .as("seed %s", seed)
+                        .startsWith("des (0, " + edges + ", " + states + ")\n")
+                        .isEqualTo(export(graph, 3, OptionalLong.empty()));
+                assertThat(text.lines().distinct()).hasSize((int) edges + 1);
+            }
         }
     }
 

@@ -167,6 +167,17 @@ class SimulationTest {
         assertThat(reached.count(Coverage.Feature.JUDGED_AGAIN)).isGreaterThanOrEqualTo(seeds / 16);
     }
 
+    @Test
+    void everyVerdictOnARequirementIsRightWhateverFails() {
+        assertThat(LongStream.range(FIRST_SEED, FIRST_SEED + SEEDS / 8)
+                        .parallel()
+                        .filter(seed -> seed % 8 == 1)
+                        .mapToObj(seed -> failureOf(
+                                seed, () -> simulate(seed, withRequirements(seed), 0), ConcurrentHashMultiset.create()))
+                        .flatMap(Optional::stream))
+                .isEmpty();
+    }
+
     /** The owners run out of memory while they search or judge. That may cost verdicts, but none is wrong. */
     @Test
     void noVerdictIsWrongWhenMemoryIsShort() {
@@ -204,16 +215,14 @@ class SimulationTest {
 
     /** Simulated messages are slow, and a trace needs some for each move. So there are only a few claims. */
     private static Task withClaims(long seed) {
-        if (seed % 8 == 1) {
-            Task line = CyclingLines.task(seed);
-            return new Task(
-                    line.model(),
-                    line.entries(),
-                    false,
-                    line.claims().reversed().subList(0, 2));
-        }
         Task task = seed % 4 == 0 ? RandomClaims.task(SmallLines.task(seed).model(), seed) : RandomClaims.task(seed);
         return new Task(task.model(), task.entries(), false, task.claims().subList(0, 3));
+    }
+
+    private static Task withRequirements(long seed) {
+        Task line = CyclingLines.task(seed);
+        return new Task(
+                line.model(), line.entries(), false, line.claims().reversed().subList(0, 2));
     }
 
     @Test

@@ -36,6 +36,7 @@ import org.reachline.testing.KeptGraphs;
 import org.reachline.testing.MemoryStore;
 import org.reachline.testing.Models;
 import org.reachline.testing.PlainExplorer;
+import org.reachline.testing.RandomModels;
 import org.reachline.testing.WholeGraph;
 
 class NumberedGraphTest {
@@ -68,6 +69,13 @@ class NumberedGraphTest {
             }
         }
         assertThat(compared).isGreaterThan(SEEDS / 2);
+    }
+
+    @Test
+    void soAreThoseOfLargerSeededModels() {
+        for (int seed = 0; seed < 60; seed++) {
+            assertIsTheInterpreters(RandomModels.draft(seed).text());
+        }
     }
 
     @ParameterizedTest

@@ -1,0 +1,43 @@
+# A check of changed tests
+
+A model that wrote none of the changes read every deleted or changed test from a2030551 to 8f124687. Where an assertion looked looser, it put the old one back and ran it.
+It read new tests only where they stand in for old ones.
+
+## Too loose, and restored
+
+| Test | What had been given up | Now |
+|---|---|---|
+| `UnknownPastTest`, a foreign folder beside copies of 0.3.0 | A stall became "served in the end", under a name that still said "does not supersede" | **The strict test fails:** the foreign member takes over, and denies a job until the merge. The known issues had the row. The test is marked, and a second one holds that nothing is lost. |
+| `UnknownPastTest`, which copy wins | The two copies no longer differed in any key's value, so a merge hid a wrong choice | They differ again. One row failed: a copy of this release outranks a longer one of an earlier release, as the rule of the latest founding says. That row reads a merged key, and a new one has two earlier copies. |
+| `StarvationTest`, three tests of drivers' seats | Their text stayed, but their tiny job can now take an extra seat. So a known issue lost its mark and kept its row. | Each also runs with a large model. The known issue still shows, and is marked again. |
+| `SimulationTest`, verdicts under faults | An eighth of the seeds got another workload | The old seeds, and a test of its own for the new workload |
+| `LongResponses` | Odd seeds got another line, since the old one now stays in its cone and no longer reaches the search that the test names | Its author has put the old lines back, with a further claim that reaches that search |
+| `RecoveryFenceTest`, disks that work again in the middle of a recovery | Dropped with the fences | `RecoveryRaceTest`: those members serve no more, and the recovery ends |
+| `RecoveryDiskTest`, a tight disk on the member that holds all | Dropped | It stays a member |
+| `RestoredCatalogTest`, `SecondCatalogTest`, `DiskFaultTest`, `OlderMembersTest` | A present write could be denied for a while, or take an older value. A new member could set a copy aside. | Asserted again where no founding excuses it |
+| `GraphExportTest` | The larger random models, their equal text on any threads, and a count of states that differs from the check's | `NumberedGraphTest`, `TextExportTest`, `GraphLoaderTest` |
+
+## As strict, or rightly changed
+
+| Test | Judgement |
+|---|---|
+| The other changes to the catalog's tests, which [its entry](catalog-founding.md#tests-that-asserted-the-old-rule) lists | They held copies to be ranked, fenced or never set aside. After two catalogs meet, a key that both wrote has the value of the latest founding, so `OlderMembersTest` reads keys that only one wrote. |
+| `CopySummaryTest`, `DamageTest`: only a known write holds a founding up | A founded group has no mark before its first write. The copy of an earlier release now has that release's label too. |
+| `BusyDriversTest`, 80 owners | Stricter. Short jobs have extra seats, and the test needs all seats full. Its limits are the same. |
+| `StarvationTest`, a task that needs every node | The same 25 s and assertions. A task that fails as a guest is first tried alone, so the test fails that attempt too. |
+| `TracingMemoryTest`, two budgets | The same. Answers so far now come before all verdicts are in, and the budgets count from the first that has all, as they did. |
+| `ComparisonTest`, twins | Twins that only swap names are the same flat model, which the design lets pass. Watching the other twin without a swap is a change, and is newly tested. The dropped row with a swap and a rename is back, as a pure rename. |
+| `ComparisonTest`, the rest; `OwnPropertiesTest`, `EditsTest`, `PnmlTest` | By the comparison's two rules. Only pure renames went from unsure to clean. |
+| `RandomPropertiesTest`, `PlainVerdicts` | Stricter: the expected verdicts come from the listed graph, and no longer from the product's judge. The replay still refuses a trace with a fault. |
+| `ExportCommandTest`, `StateCodecTest`, the export's limit of 1e9 states | Ids follow the tokens, and are still exact. The codec and the limit are gone. |
+| `ReleasedPassesTest`, `ReleasedJobsTest`, `MisreadJobsTest` | A pass under older rules is undecided, and an earlier command is refused. |
+| `LocalExplorerTest` with little memory, the audit's nights | The same claims and models as before, through new switches |
+| `MethodRaceTest`, `SimulatedNightTest`, the marks of known issues | Stricter |
+
+## Known issues
+
+Each marked test has its row. One had lost it, a configuration that counts as changed for a renamed place, and has it again. No row was found whose bug is gone; rows without a marked test were only read.
+
+## What it teaches
+
+A test can be loosened without a line of it changing. A new way round (an extra seat, a merge, a cone) lets it pass without reaching the code that it was written for. Only the test that asserted its coverage noticed.

@@ -53,7 +53,7 @@ class UnknownPastTest {
             Cause cause, String unlabelled, String ahead, String key) throws Exception {
         try (TestGroup group = new TestGroup(root, 3)) {
             stopWithOneBehind(group, ahead.equals("a") ? "b" : "a");
-            for (String name : unlabelled.split(" ")) {
+            for (String name : List.of(unlabelled.split(" "))) {
                 loseTheRoster(group, name, cause);
             }
             startWithNewCredentials(group, List.of("a", "b"));

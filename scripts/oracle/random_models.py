@@ -19,10 +19,11 @@ class Draw:
         self.timed, self.fair, self.required = self.chance(0.9), self.chance(0.65), self.chance(0.4)
         self.local = self.chance(0.75)
         self.anytime_windows = self.chance(0.15)
+        self.with_cell = self.chance(0.6 if self.required else 0.15)
         self.tangle = self.random.choice([0, 0.1, 0.3])
-        for name in ("M0", "M1", "M2")[: self.random.randint(1, 3)]:
+        for name in ("M0", "M1", "M2")[: self.random.randint(1 + self.with_cell, 3)]:
             self.model.modules[name] = self.with_requirements(self.station())
-        if self.chance(0.6 if self.required else 0.15):
+        if self.with_cell:
             self.model.modules["Cell"] = self.with_requirements(self.cell())
         for number in range(self.random.choice([1, 2, 2, 2, 3, 3, 4])):
             self.model.configurations[f"C{number}"] = self.configuration()
@@ -56,8 +57,8 @@ class Draw:
 
     def station(self) -> Block:
         """Draws a ring of places with some side steps. Of its outputs, `ready` reads no input."""
-        random, block = self.random, self.ports(0.25)
-        places = [f"p{number}" for number in range(random.randint(2, 4))]
+        random, block = self.random, self.ports(0 if self.with_cell else 0.4)
+        places = [f"p{number}" for number in range(2 if self.with_cell else random.randint(2, 4))]
         block.places = {**dict.fromkeys(places, 0), "p0": 2 if self.chance(0.12) else 1}
         ring = list(zip(places, places[1:] + places[:1]))
         for number, (source, target) in enumerate(
@@ -87,10 +88,12 @@ class Draw:
                 block.fairness.append(("fair", rule.name))
         if self.chance(0.5 if self.required else 0.1):
             # A step without arcs, which only listens.
-            block.transitions.append(Transition("hear", [], [], on=random.sample(EVENTS, random.randint(1, 2))))
+            block.transitions.append(Transition("hear", [], [], on=random.sample(EVENTS, random.choice([1, 2, 2]))))
         senders = [rule.name for rule in block.transitions] + EVENTS[:1]
         block.event_outputs = {"sent": random.sample(senders, random.randint(1, 2))}
         block.condition_outputs = {"ready": self.guard(places, []), "clear": self.guard(places, ["free"])}
+        if self.fair and self.chance(0.3):
+            block.fairness += [("fair", rule.name) for rule in block.transitions if self.chance(0.7)]
         block.fairness = sorted(set(block.fairness))
         return block
 
@@ -114,7 +117,8 @@ class Draw:
         return block
 
     def instance(self) -> Instance:
-        return Instance(self.random.choice(list(self.model.modules)), self.random.randint(0, 1))
+        modules = list(self.model.modules)
+        return Instance(self.random.choice(modules + modules[-1:]), self.random.randint(0, 1))
 
     def wires(self, names: list[str]) -> list[tuple[str, str]]:
         """Only `ready` may lead backwards, so that no signal is defined through itself."""
@@ -143,6 +147,9 @@ class Draw:
             block.instances = {
                 n: old.instances[n] if n in old.instances and self.chance(0.85) else self.instance() for n in names
             }
+            if self.with_cell and self.required and not old.instances:
+                # A cell behind a sender, so that one event has several receivers.
+                names, block.instances = ["a", "b"], {"a": Instance("M0", 0), "b": Instance("Cell", 0)}
             block.connections = self.wires(names)
             words = self.vocabulary(block)
         claims = {claim.name: claim for claim in words.claims("mode", 5)} if self.local and self.chance(0.8) else {}
@@ -161,6 +168,7 @@ class Draw:
     def add_switches(self) -> None:
         random, names = self.random, list(self.model.configurations)
         pairs = [(random.choice(names[:number]), names[number]) for number in range(1, len(names))]
+        pairs += [(name, name) for name in names if self.chance(0.15)]
         keeping = random.choice([0, 0.6, 0.9, 1])
         for source, target in pairs + [random.choices(names, k=2) for _ in range(random.randint(0, len(names)))]:
             old, new = self.model.configuration(source), self.model.configuration(target)
@@ -177,8 +185,8 @@ class Draw:
         model = self.model
         blocks = {name: model.configuration(name) for name in model.configurations}
         words = Vocabulary(self.random, model, list(blocks.values()), top_level=True)
-        if not self.local or self.chance(0.4):
-            model.properties = words.claims("top", self.random.choice([1, 3, 10]))
+        if not self.local or self.chance(0.5):
+            model.properties = words.claims("top", self.random.choice([1, 5, 12]))
         if self.fair and self.chance(0.5):
             model.fairness = words.fairness(3)
         for name, block in blocks.items():

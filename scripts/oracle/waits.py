@@ -104,7 +104,8 @@ class Waits:
         if self.waiting & self.graph.at_rest or any(max(edge.waits) for loop in loops(self.going_on) for edge in loop):
             return None
         known = times(self.starts, self.going_on, max)
-        return max((known[edge.source] + max(edge.waits) for edge in self.responses + self.cuts), default=0)
+        ends = [known[edge.source] + max(edge.waits) for edge in self.responses + self.cuts]
+        return max([0, *known.values(), *ends])
 
     def shortest(self) -> int | None:
         known = times(self.starts, self.going_on, min)

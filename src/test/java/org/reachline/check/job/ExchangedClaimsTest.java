@@ -85,6 +85,10 @@ final class ExchangedClaimsTest {
             # A wait can circle through all lines in no time. Only the whole graph tells whether time can pass too, which fails.
             [1, 2] | property p : a.idle leads to a.busy or b.busy or c.busy | 6
             [0, 0] | property p : a.idle leads to a.busy or b.busy or c.busy | 6
+            # The trace must not take the way back, though the goal can be reached from there too.
+            [1, 2] | switch ba : B -> A when b.idle  property p : not E[not a.broken U c.busy] | 1
+            # Only the whole graph tells that a circle through all lines is unfair.
+            [1, 2] | fair a.start  property p : AF (a.busy or b.busy or c.busy) | 6
             # Fairness joins nothing while no waiting path leaves its line.
             [1, 2] | fair a.finish  property p : a.start leads to a.finish after 1  property q : AG (a.busy implies AF a.idle) | 2
             """)

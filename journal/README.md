@@ -28,6 +28,7 @@ packages as they were called at the time; [twelve-packages.md](twelve-packages.m
 
 - [Searching backwards](searching-backwards.md)
 - [All properties for two counts, by exploration](cones-and-module-proofs.md)
+- [Properties across tasks](properties-across-tasks.md)
 - [Properties by composition](composing-properties.md)
 - [Steps, least times, fairness and local properties](requirements.md)
 - [Finding standstills](finding-standstills.md)

@@ -65,7 +65,7 @@ final class Conclusion {
         faults = new OpenFaults(parsed, agenda.traces());
         lostEvents = new LostEvents(parsed, agenda, answers);
         crowded = new CrowdedPaths(agenda, answers);
-        exchanged = new ExchangedClaims(agenda, answers);
+        exchanged = new ExchangedClaims(parsed.properties(), agenda, answers);
         PlannedEnds.Standstills standstills = properties.reported(
                 answers.stream().flatMap(PartAnswer::findings).toList(), agenda.withUnknownStandstills(answers));
         reported.addAll(standstills.witnesses());

@@ -2,8 +2,6 @@ package org.reachline.check.job;
 
 import static java.util.Objects.requireNonNullElse;
 
-import com.google.common.collect.LinkedHashMultimap;
-import com.google.common.collect.SetMultimap;
 import com.google.common.collect.Streams;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -11,6 +9,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import org.reachline.check.exchange.ClaimExchange;
@@ -19,6 +18,7 @@ import org.reachline.check.exchange.TaskQuestion;
 import org.reachline.check.exchange.TaskRegion;
 import org.reachline.model.Claim;
 import org.reachline.model.Model;
+import org.reachline.model.Property;
 import org.reachline.model.task.Verdict;
 
 /**
@@ -27,6 +27,7 @@ import org.reachline.model.task.Verdict;
  */
 final class ExchangedClaims {
     private final Model model;
+    private final List<Property> properties;
 
     /** By the index of their claims. */
     private final Map<Integer, ClaimExchange> open;
@@ -40,7 +41,8 @@ final class ExchangedClaims {
     private @Nullable String whyUnanswered;
 
     /** The answers cover the model's graph. */
-    ExchangedClaims(TaskPlan agenda, List<PartAnswer> cover) {
+    ExchangedClaims(List<Property> properties, TaskPlan agenda, List<PartAnswer> cover) {
+        this.properties = properties;
         PartClaims claims = agenda.claims();
         model = claims.model();
         open = new TreeMap<>(claims.exchanges());
@@ -66,16 +68,19 @@ final class ExchangedClaims {
 
     /** Returns the next round, once each question of the last has been answered or given up. There is none when all is done. */
     List<FollowUps.Question> nextRound() {
-        SetMultimap<QuestionSetting, TaskQuestion> asked = LinkedHashMultimap.create();
+        Map<QuestionSetting, Map<TaskQuestion, String>> asked = new LinkedHashMap<>();
         List<TaskRegion> regions = List.copyOf(parts.keySet());
         open.entrySet().removeIf(claim -> {
             ClaimExchange.Standing standing = claim.getValue().judge(regions, known);
             verdicts.put(claim.getKey(), standing.verdict());
-            standing.open().forEach(question -> asked.put(question.setting(), question));
+            standing.open()
+                    .forEach(question -> asked.computeIfAbsent(question.setting(), _ -> new LinkedHashMap<>())
+                            .putIfAbsent(
+                                    question, properties.get(claim.getKey()).title()));
             return standing.open().isEmpty();
         });
-        return asked.keySet().stream()
-                .map(setting -> put(setting, List.copyOf(asked.get(setting))))
+        return asked.entrySet().stream()
+                .map(task -> put(task.getKey(), task.getValue()))
                 .toList();
     }
 
@@ -88,7 +93,8 @@ final class ExchangedClaims {
         return Optional.ofNullable(whyUnanswered);
     }
 
-    private FollowUps.Question put(QuestionSetting setting, List<TaskQuestion> questions) {
+    private FollowUps.Question put(QuestionSetting setting, Map<TaskQuestion, String> titles) {
+        Set<TaskQuestion> questions = titles.keySet();
         List<Claim> claims = questions.stream().map(TaskQuestion::claim).toList();
         ModelPart counted = setting.isPlain() ? parts.get(setting.region()) : null;
         return new FollowUps.Question(
@@ -100,6 +106,8 @@ final class ExchangedClaims {
                 cause -> {
                     whyUnanswered = requireNonNullElse(whyUnanswered, cause);
                     questions.forEach(question -> known.putIfAbsent(question, Verdict.UNDECIDED));
-                });
+                },
+                null,
+                List.copyOf(titles.values()));
     }
 }

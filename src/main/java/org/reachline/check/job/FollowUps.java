@@ -47,12 +47,22 @@ final class FollowUps {
      * in turn, if the answer leaves claims undecided.
      *
      * @param settledBy tells whether an answer so far has all that is asked, so that the task's other paths are not waited for
+     * @param titles the property that each claim serves, or none at all
      */
     record Question(
             Supplier<ModelPart> cut,
             Consumer<PartAnswer> answered,
             Consumer<String> unanswered,
-            @Nullable Predicate<PartAnswer> settledBy) {
+            @Nullable Predicate<PartAnswer> settledBy,
+            List<String> titles) {
+        Question(
+                Supplier<ModelPart> cut,
+                Consumer<PartAnswer> answered,
+                Consumer<String> unanswered,
+                @Nullable Predicate<PartAnswer> settledBy) {
+            this(cut, answered, unanswered, settledBy, List.of());
+        }
+
         Question(Supplier<ModelPart> cut, Consumer<PartAnswer> answered, Consumer<String> unanswered) {
             this(cut, answered, unanswered, null);
         }
@@ -64,6 +74,10 @@ final class FollowUps {
         /** It is cut when it is first needed, which can be interrupted. */
         ModelPart part() {
             return cut.get();
+        }
+
+        List<String> claimNames() {
+            return titles.isEmpty() ? titles : part().canonical().inOrderOfClaims(titles);
         }
     }
 
@@ -83,7 +97,7 @@ final class FollowUps {
         refill();
         while (!waiting.isEmpty() && underWay.size() < MOST_UNDER_WAY) {
             Question question = waiting.element();
-            TaskRun run = runner.start(question.part().canonical().bytes(), options);
+            TaskRun run = runner.start(question.part().canonical().bytes(), options, question.claimNames());
             underWay.put(run, waiting.remove());
             run.confirm();
             var _ = run.answer()
@@ -124,7 +138,9 @@ final class FollowUps {
     }
 
     Stream<Progress> progress() {
-        return underWay.keySet().stream().map(TaskRun::progress);
+        return underWay.entrySet().stream()
+                .map(task ->
+                        task.getKey().progress().withClaimNames(task.getValue().claimNames()));
     }
 
     Work work() {

@@ -7,6 +7,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -24,11 +25,15 @@ import org.reachline.model.Model;
 import org.reachline.model.State;
 import org.reachline.model.language.ModelReader;
 import org.reachline.model.language.ParsedModel;
+import org.reachline.model.language.text.Allowance;
 import org.reachline.model.task.CheckOptions;
 import org.reachline.model.task.Outcome;
 import org.reachline.model.task.Task;
+import org.reachline.model.task.Verdict;
+import org.reachline.platform.failure.NoVerdictException;
 import org.reachline.property.ClaimJudge;
 import org.reachline.property.InterpretedSets;
+import org.reachline.property.PlainVerdicts;
 import org.reachline.semantics.interpreter.Interpreter;
 import org.reachline.testing.MemoryStore;
 import org.reachline.testing.Models;
@@ -118,6 +123,40 @@ final class ExchangedClaimsTest {
                 .allMatch(run -> run.task().model().configurations().size() == 1);
     }
 
+    /** A guess never becomes a verdict: whichever tasks fail, the model is counted, and each property is right or undecided. */
+    @Test
+    void aQuestionWithoutAnAnswerLeavesOnlyItsPropertiesUndecided() {
+        int undecided = 0;
+        int decided = 0;
+        for (long seed = 0; seed < 4L * SEEDS; seed++) {
+            Task task = task(seed, 0);
+            SplittableRandom random = new SplittableRandom(seed);
+            Result.Complete result = (Result.Complete) check(
+                    RandomPropertiesTest.withProperties(task), new ScriptedRunner(seed, asked -> {
+                        if (!asked.claims().isEmpty() && random.nextInt(4) == 0) {
+                            throw new NoVerdictException(NoVerdictException.Reason.OUT_OF_MEMORY, "no room");
+                        }
+                        return judged(asked);
+                    }));
+
+            List<Verdict> expected = PlainVerdicts.of(task);
+            for (PropertyResult own : result.properties()) {
+                if (Allowance.named(own.name()).isEmpty()) {
+                    Verdict right = expected.get(Integer.parseInt(own.name().substring(1)));
+                    assertThat(own)
+                            .as("seed %d", seed)
+                            .returns(right.holds(), PropertyResult::holds)
+                            .returns(right.value(), PropertyResult::value);
+                    decided++;
+                }
+            }
+            assertThat(result.undecided())
+                    .allSatisfy(open -> assertThat(open.toString()).contains("no room"));
+            undecided += result.undecided().size();
+        }
+        assertThat(List.of(decided, undecided)).allMatch(count -> count > SEEDS);
+    }
+
     @Test
     void anEditToOneLineLeavesTheOthersReused(@TempDir Path data) {
         try (LocalChecker checker = new LocalChecker(data, new MemoryStore(), 2, 1 << 28)) {
@@ -141,11 +180,15 @@ final class ExchangedClaimsTest {
     /** Holds a check by the plain interpreter to the listed graph, and returns its tasks. */
     private static List<ScriptedRunner.Run> checkPlainly(ParsedModel parsed, long seed) {
         ScriptedRunner runner = new ScriptedRunner(seed, ExchangedClaimsTest::judged);
+        var _ = RandomPropertiesTest.assertRight(parsed, check(parsed, runner), seed);
+        return runner.answered();
+    }
+
+    private static Result check(ParsedModel parsed, ScriptedRunner runner) {
         Job job = JobDriver.start(
                 JobLabel.of("ring", "1", Duration.ZERO), parsed, CheckOptions.DEFAULT, runner, Runnable::run);
         runner.answerAll(_ -> true);
-        var _ = RandomPropertiesTest.assertRight(parsed, job.result().getNow(null), seed);
-        return runner.answered();
+        return job.result().getNow(null);
     }
 
     private static ParsedModel ring(int time) {

@@ -137,19 +137,24 @@ final class EdgePreimages implements AutoCloseable {
                         mode -> forest.difference(
                                 candidates.in(mode), forest.difference(states.in(mode), through.in(mode))));
                 TaskSet leading = new TaskSet(task, _ -> Forest.EMPTY)) {
-            while (addAll(leading, mode -> {
+            task.turns.backwardsFrom(index -> goal.in(index) != Forest.EMPTY).run((mode, _) -> {
+                boolean grew = false;
                 int left = forest.difference(candidates.in(mode), leading.in(mode));
-                return forest.union(actingInto(mode, left, found), unitBefore(mode, left, leading.in(mode)));
-            })) {
-                addAll(
-                        leading,
-                        mode -> new BackwardTimeSaturation(forest, actions.backward(mode))
-                                .close(
-                                        safe.in(mode),
-                                        forest.intersection(safe.in(mode), leading.in(mode)),
-                                        actions.tick(mode)));
-                addAll(found, mode -> forest.intersection(through.in(mode), leading.in(mode)));
-            }
+                for (int more = actingInto(mode, left, found); leading.add(mode, more); ) {
+                    leading.add(
+                            mode,
+                            new BackwardTimeSaturation(forest, actions.backward(mode))
+                                    .close(
+                                            safe.in(mode),
+                                            forest.intersection(safe.in(mode), leading.in(mode)),
+                                            actions.tick(mode)));
+                    grew |= found.add(mode, forest.intersection(through.in(mode), leading.in(mode)));
+                    forest.tidy();
+                    left = forest.difference(candidates.in(mode), leading.in(mode));
+                    more = forest.union(steppingInto(mode, left, found), unitBefore(mode, left, leading.in(mode)));
+                }
+                return grew;
+            });
         }
         return found;
     }

@@ -72,62 +72,13 @@ final class Reachability {
         passOn(mode);
     }
 
-    /**
-     * Always goes on with the configuration that is nearest to an entry. So a cycle of near ones is complete before any beyond it
-     * gets a turn. Complete sets have far smaller diagrams than those on the way, and the others begin from these.
-     */
     void run() {
-        List<SymbolicConfiguration> order = nearestFirst();
-        int[] ranks = new int[task.modes.size()];
-        IntStream.range(0, order.size()).forEach(rank -> ranks[order.get(rank).index()] = rank);
-        List<Set<Integer>> uncrossed =
-                order.stream().<Set<Integer>>map(_ -> new TreeSet<>()).toList();
-        BitSet due = new BitSet();
-        due.set(0, order.size());
-        for (int rank = 0; rank >= 0; rank = due.nextSetBit(0)) {
-            due.clear(rank);
-            SymbolicConfiguration mode = order.get(rank);
-            int arriving = entered(mode);
-            for (int index : uncrossed.get(rank)) {
-                SymbolicSwitch passage = task.passages.get(index);
-                arriving = forest.union(arriving, task.cross(passage, moments(task.modes.get(passage.source()))));
-            }
-            uncrossed.get(rank).clear();
-            if (extend(mode, arriving)) {
-                for (SymbolicSwitch passage : task.leaving(mode)) {
-                    if (passage.carry().isPresent()) {
-                        uncrossed.get(ranks[passage.target()]).add(passage.index());
-                        due.set(ranks[passage.target()]);
-                    }
-                }
-            }
-        }
+        task.turns.run((mode, news) -> extend(
+                mode,
+                news.stream()
+                        .mapToInt(passage -> task.cross(passage, moments(task.modes.get(passage.source()))))
+                        .reduce(entered(mode), forest::union)));
         task.modes.forEach(this::passOn);
-    }
-
-    /**
-     * Returns the configurations by the fewest switches from an entry. Of one's targets, those that switch straight back come
-     * first, and then those that it must switch to: they belong to its normal running.
-     */
-    private List<SymbolicConfiguration> nearestFirst() {
-        Set<List<Integer>> joined = task.passages.stream()
-                .map(passage -> List.of(passage.source(), passage.target()))
-                .collect(Collectors.toSet());
-        Comparator<SymbolicSwitch> closestFirst = Comparator.<SymbolicSwitch, Boolean>comparing(
-                        passage -> !joined.contains(List.of(passage.target(), passage.source())))
-                .thenComparing(
-                        passage -> !task.model.switches().get(passage.index()).urgent());
-        SuccessorsFunction<Integer> targets = index -> task.leaving(task.modes.get(index)).stream()
-                .filter(passage -> passage.carry().isPresent())
-                .sorted(closestFirst)
-                .map(SymbolicSwitch::target)
-                .toList();
-        return Stream.concat(
-                        Streams.stream(Traverser.forGraph(targets).breadthFirst(task.entries)),
-                        IntStream.range(0, task.modes.size()).boxed())
-                .distinct()
-                .map(task.modes::get)
-                .toList();
     }
 
     private void passOn(SymbolicConfiguration mode) {

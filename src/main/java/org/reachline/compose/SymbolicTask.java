@@ -41,6 +41,7 @@ final class SymbolicTask {
     final boolean seeksStandstill;
     final List<SymbolicConfiguration> modes = new ArrayList<>();
     final List<SymbolicSwitch> passages = new ArrayList<>();
+    final ConfigurationTurns turns;
 
     private final List<List<Integer>> switchesBySource;
     private int openTracings;
@@ -86,6 +87,7 @@ final class SymbolicTask {
             Relation guard = modes.get(change.source()).filters().of(change.guard());
             passages.add(new SymbolicSwitch(passages.size(), change.source(), change.target(), guard, carry));
         }
+        turns = ConfigurationTurns.forwards(this);
     }
 
     /** Runs a search on sets whose only purpose is a path. */
@@ -184,23 +186,18 @@ final class SymbolicTask {
      * @param arriving gives what to add for some states by which a configuration is entered, and must not tidy the forest
      */
     void spread(TaskSet set, MoveFilter moves, ToIntBiFunction<SymbolicConfiguration, Integer> arriving) {
-        BitSet grown = new BitSet();
-        modes.forEach(mode -> grown.set(mode.index(), set.in(mode) != Forest.EMPTY));
-        while (!grown.isEmpty()) {
-            for (int index = grown.nextSetBit(0); index >= 0; index = grown.nextSetBit(index + 1)) {
-                grown.clear(index);
-                for (SymbolicSwitch passage : leaving(modes.get(index))) {
-                    int entered = moves.takesSwitch(passage.index()) ? cross(passage, set.in(index)) : Forest.EMPTY;
-                    if (entered != Forest.EMPTY) {
-                        SymbolicConfiguration target = modes.get(passage.target());
-                        if (set.add(target, arriving.applyAsInt(target, entered))) {
-                            grown.set(target.index());
-                        }
-                    }
-                }
-                forest.tidy();
-            }
-        }
+        BitSet begun = new BitSet();
+        turns.run((mode, news) -> {
+            boolean grew = !begun.get(mode.index()) && set.in(mode) != Forest.EMPTY;
+            begun.set(mode.index());
+            int entered = news.stream()
+                    .filter(passage -> moves.takesSwitch(passage.index()))
+                    .mapToInt(passage -> cross(passage, set.in(passage.source())))
+                    .reduce(Forest.EMPTY, forest::union);
+            grew |= entered != Forest.EMPTY && set.add(mode, arriving.applyAsInt(mode, entered));
+            forest.tidy();
+            return grew;
+        });
     }
 
     /** Returns a root for each configuration, or holds none if the function throws. It must not tidy the forest. */

@@ -1,20 +1,18 @@
 package org.reachline.compose;
 
-import java.util.Objects;
 import com.google.common.collect.ImmutableListMultimap;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Lists;
-import com.google.common.collect.Multimaps;
 import com.google.common.collect.Streams;
 import com.google.common.graph.SuccessorsFunction;
 import com.google.common.graph.Traverser;
-import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.IntPredicate;
 import java.util.function.ToIntFunction;
@@ -71,7 +69,8 @@ final class ConfigurationTurns {
                 .collect(Collectors.toSet());
         Comparator<SymbolicSwitch> closestFirst = Comparator.<SymbolicSwitch, Boolean>comparing(
                         passage -> !joined.contains(List.of(passage.target(), passage.source())))
-                .thenComparing(passage -> !task.model.switches().get(passage.index()).urgent());
+                .thenComparing(
+                        passage -> !task.model.switches().get(passage.index()).urgent());
         return new ConfigurationTurns(task, task.entries, closestFirst, SymbolicSwitch::source, SymbolicSwitch::target);
     }
 

@@ -1,17 +1,7 @@
 package org.reachline.compose;
 
-import com.google.common.collect.Streams;
-import com.google.common.graph.SuccessorsFunction;
-import com.google.common.graph.Traverser;
 import java.math.BigInteger;
-import java.util.BitSet;
-import java.util.Comparator;
 import java.util.List;
-import java.util.Set;
-import java.util.TreeSet;
-import java.util.stream.Collectors;
-import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.reachline.compose.diagram.Forest;
 import org.reachline.compose.diagram.TimeSaturation;
 

@@ -132,13 +132,10 @@ final class ComposedSets implements ForwardSets {
         if (!canGoForwards(waiting)) {
             return Optional.empty();
         }
-        try (WaitingMoves going = new WaitingMoves(task, preimages.moments, waiting, moves);
-                TaskSet begun = beginning == null
-                        ? new TaskSet(task, get(starts)::in)
-                        : taking(beginning, taken -> taken.stepTargets(get(starts)))) {
-            TaskSet first = new TaskSet(task, mode -> going.waiting(mode, begun.in(mode)));
-            return Optional.of(new WaitLayers(this, first, going, moves));
-        }
+        TaskSet begun = beginning == null
+                ? new TaskSet(task, get(starts)::in)
+                : taking(beginning, taken -> taken.stepTargets(get(starts)));
+        return Optional.of(new WaitLayers(this, begun, waiting, moves));
     }
 
     @Override

@@ -1,5 +1,6 @@
 package org.reachline.compose;
 
+import org.jspecify.annotations.Nullable;
 import com.google.common.math.LongMath;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -32,6 +33,9 @@ final class SetPaths {
     private final EdgePreimages preimages;
     private final CompositionTuning tuning;
     private final Interpreter interpreter;
+    private @Nullable Path nearest;
+
+    private record Path(List<Move> moves, State end) {}
 
     SetPaths(SymbolicTask task, Reachability reachability, EdgePreimages preimages, CompositionTuning tuning) {
         this.task = task;
@@ -42,11 +46,34 @@ final class SetPaths {
         interpreter = new Interpreter(task.model);
     }
 
+    /**
+     * Returns a new set with one state of a set, to which it has found a path from the task's only entry; or else an empty one. The
+     * path is kept for {@link #find}, until the next call.
+     */
+    TaskSet nearestOf(TaskSet set) {
+        State entry = State.declared(task.model, task.entries.getFirst());
+        nearest = null;
+        Optional<List<Move>> found =
+                task.entries.size() == 1 ? find(entry, preimages.states, set, MoveFilter.ALL) : Optional.empty();
+        Path path = found.map(moves -> new Path(moves, interpreter.replay(entry, moves).end()))
+                .filter(whole -> set.contains(whole.end()))
+                .orElse(null);
+        nearest = path;
+        return new TaskSet(
+                task,
+                mode -> path != null && path.end().configuration() == mode.index()
+                        ? forest.singleton(mode.vectorOf(path.end()))
+                        : Forest.EMPTY);
+    }
+
     Optional<List<Move>> find(State start, TaskSet through, TaskSet goal, MoveFilter moves) {
         boolean guided = through == preimages.states
                 && moves.equals(MoveFilter.ALL)
                 && task.entries.size() == 1
                 && start.equals(State.declared(task.model, task.entries.getFirst()));
+        if (guided && nearest != null && goal.contains(nearest.end())) {
+            return Optional.of(nearest.moves());
+        }
         List<TaskSet> rings = new ArrayList<>(List.of(new TaskSet(task, goal::in)));
         try {
             widen(rings, start, through, moves, RING_WORK_FACTOR * tuning.nearWitnessWork());

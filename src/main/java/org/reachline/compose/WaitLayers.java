@@ -1,5 +1,6 @@
 package org.reachline.compose;
 
+import org.reachline.model.Formula;
 import java.util.ArrayList;
 import java.util.List;
 import org.reachline.compose.diagram.Forest;
@@ -18,6 +19,7 @@ final class WaitLayers implements ForwardSets.Waits {
     private final SymbolicTask task;
     private final Forest forest;
     private final TaskSet starts;
+    private final List<Formula> waiting;
     private final MoveFilter moves;
     private final List<TaskSet> layers = new ArrayList<>();
     private boolean rests;
@@ -25,16 +27,19 @@ final class WaitLayers implements ForwardSets.Waits {
     /** The index of a layer whose moments all come again in later ones, so that each lies on or after a cycle. */
     private int recurring = -1;
 
-    /** It closes {@code starts}, which are waiting states. */
-    WaitLayers(ComposedSets sets, TaskSet starts, WaitingMoves waiting, MoveFilter moves) {
+    /** It takes {@code starts} over. {@code waiting} has the markings that lack the response. */
+    WaitLayers(ComposedSets sets, TaskSet starts, List<Formula> waiting, MoveFilter moves) {
         this.sets = sets;
         this.starts = starts;
+        this.waiting = waiting;
         this.moves = moves;
         task = sets.task;
         forest = task.forest;
-        layers.add(waiting.atOnce(starts));
         int anchor = 0;
-        try (TaskSet unseen = new TaskSet(task, _ -> Forest.EMPTY)) {
+        try (WaitingMoves going = new WaitingMoves(task, sets.preimages.moments, waiting, moves);
+                TaskSet unseen = new TaskSet(task, _ -> Forest.EMPTY)) {
+            task.modes.forEach(mode -> starts.root(mode).set(going.waiting(mode, starts.in(mode))));
+            layers.add(going.atOnce(starts));
             while (!layers.getLast().isEmpty() && !mayLast()) {
                 TaskSet last = layers.getLast();
                 int index = layers.size() - 1;
@@ -47,7 +52,7 @@ final class WaitLayers implements ForwardSets.Waits {
                     task.modes.forEach(mode -> unseen.root(mode).set(last.in(mode)));
                 }
                 if (!mayLast()) {
-                    layers.add(waiting.afterOneUnit(last));
+                    layers.add(going.afterOneUnit(last));
                 }
             }
         }
@@ -76,23 +81,49 @@ final class WaitLayers implements ForwardSets.Waits {
         putStates(set, all);
     }
 
+    /**
+     * A trace must get to where the wait begins, and a path to just any state can cost far more than the count. So it first seeks
+     * a path to any of the starts that lead to the last layer, and follows the waits of that one.
+     */
     @Override
     public void computeWorst(int set) {
+        try (TaskSet lasting = startsLeadingToEnds();
+                TaskSet near = sets.paths.nearestOf(lasting);
+                WaitLayers own = new WaitLayers(sets, new TaskSet(task, near::in), waiting, moves)) {
+            putStates(set, (own.mayLast() == mayLast() && !near.isEmpty() ? own : this).retraced());
+        }
+    }
+
+    private TaskSet startsLeadingToEnds() {
+        try (EdgePreimages preimages = sets.preimages.taking(moves);
+                TaskSet leading = new TaskSet(task, this::ends)) {
+            for (int index = layers.size() - 1; index > 0; index--) {
+                TaskSet earlier = layers.get(index - 1);
+                preimages.closeUnderActions(leading, layers.get(index), preimages.states);
+                task.modes.forEach(mode ->
+                        leading.root(mode).set(preimages.unitBefore(mode, earlier.in(mode), leading.in(mode))));
+            }
+            preimages.closeUnderActions(leading, layers.getFirst(), preimages.states);
+            return new TaskSet(task, mode -> forest.intersection(starts.in(mode), leading.in(mode)));
+        }
+    }
+
+    private int ends(SymbolicConfiguration mode) {
+        int last = layers.getLast().in(mode);
+        return rests ? forest.intersection(last, sets.resting().in(mode)) : last;
+    }
+
+    private TaskSet retraced() {
         TaskSet passed = new TaskSet(task, _ -> Forest.EMPTY);
-        if (!layers.isEmpty()) {
-            try (EdgePreimages preimages = sets.preimages.taking(moves)) {
-                WaitRetracer retracer = new WaitRetracer(task, preimages, starts, layers, passed);
-                if (recurring >= 0) {
-                    retracer.retraceCycle(recurring);
-                } else {
-                    TaskSet last = layers.getLast();
-                    retracer.retraceLast(mode -> rests
-                            ? forest.intersection(last.in(mode), sets.resting().in(mode))
-                            : last.in(mode));
-                }
+        try (EdgePreimages preimages = sets.preimages.taking(moves)) {
+            WaitRetracer retracer = new WaitRetracer(task, preimages, starts, layers, passed);
+            if (recurring >= 0) {
+                retracer.retraceCycle(recurring);
+            } else {
+                retracer.retraceLast(this::ends);
             }
         }
-        putStates(set, passed);
+        return passed;
     }
 
     private void putStates(int set, TaskSet moments) {

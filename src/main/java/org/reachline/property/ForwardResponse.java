@@ -1,5 +1,7 @@
 package org.reachline.property;
 
+import static com.google.common.base.Preconditions.checkState;
+
 import java.math.BigInteger;
 import java.util.Collections;
 import java.util.List;
@@ -52,10 +54,13 @@ final class ForwardResponse implements AutoCloseable {
         if (!waits.mayLast() && waits.longest() <= claim.limit()) {
             return Optional.of(new Verdict(true, BigInteger.valueOf(waits.longest()), null));
         }
-        int worst = formulas.algebra.define(waits::computeWorst);
-        try (ResponseCheck check = new ResponseCheck(formulas, sets, shared, worst, !waits.mayLast())) {
-            return Optional.of(check.judge(claim, trace));
-        }
+        Verdict failure = new Verdict(false, waits.mayLast() ? null : BigInteger.valueOf(waits.longest()), null);
+        return Optional.of(trace.showing(failure, () -> {
+            int worst = formulas.algebra.define(waits::computeWorst);
+            try (ResponseCheck check = new ResponseCheck(formulas, sets, shared, worst, !waits.mayLast())) {
+                checkState(!check.judge(claim, trace).holds(), "the worst wait does not fail");
+            }
+        }));
     }
 
     /** Returns a check for any claim of this property. */

@@ -31,7 +31,7 @@ public interface ForwardSets extends ReachableSets {
         /** Returns the longest time of any, if none may last. */
         long longest();
 
-        /** Makes a small set of waiting states, within which one wait lasts, or else takes the longest time. */
+        /** Makes a small set of waiting states, within which one wait lasts, or else takes the longest time, which is above 0. */
         void computeWorst(int set);
 
         /** Makes a set of waiting states that has all those of the waits, if none may last. */

@@ -41,6 +41,7 @@ final class TraceBuilder {
      */
     private final Map<HashCode, Integer> rounds = new HashMap<>();
 
+    private boolean begun;
     private long firings;
     private int entry;
     private State end;
@@ -81,14 +82,19 @@ final class TraceBuilder {
         entry = end.configuration();
     }
 
-    /** Returns a verdict with the trace that some calls of this builder make, if it may begin. */
+    /** Returns a verdict with the trace that some calls of this builder make, if it may begin. Within such calls, it only goes on. */
     Verdict showing(Verdict verdict, Runnable pieces) {
+        if (begun) {
+            pieces.run();
+            return verdict;
+        }
         Verdict untraced = verdict.withTrace(Verdict.Trace.leftOut(Witness.Path.NOT_FOUND));
         return mayBegin.test(untraced) ? verdict.withTrace(build(pieces)) : untraced;
     }
 
     /** Returns the trace that some calls of this builder make. */
     Verdict.Trace build(Runnable pieces) {
+        begun = true;
         try {
             pieces.run();
             return new Verdict.Trace(entry, List.copyOf(moves), loop, Witness.Path.WHOLE);

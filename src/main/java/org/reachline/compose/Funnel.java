@@ -17,6 +17,9 @@ import org.reachline.property.MoveFilter;
 final class Funnel {
     private static final long FIRST_TURN_WORK = 100_000;
 
+    /** A moment that has no path must not use up all the work. */
+    private static final int LONGEST_TURNS_IN_WORK = 12;
+
     /** A line whose delays have no windows keeps its phases apart. It shows in a large set that hardly shrinks. */
     private static final int FEW_MOMENTS = 20_000;
 
@@ -91,7 +94,8 @@ final class Funnel {
                 .findFirst()
                 .orElseThrow();
         int[] moment = forest.first(left.in(mode));
-        for (long turn = Math.min(FIRST_TURN_WORK, workLeft()); turn > 0; turn = Math.min(2 * turn, workLeft())) {
+        long most = workLeft() / LONGEST_TURNS_IN_WORK;
+        for (long turn = Math.min(FIRST_TURN_WORK, most); turn > 0 && turn <= most; turn *= 2) {
             if (walks.join(mode, moment, leading, turn)
                     || ConfinedPaths.find(task, mode, moment, through, goal, turn / 2)
                             .isPresent()) {
@@ -99,8 +103,6 @@ final class Funnel {
                 left.root(mode).set(forest.difference(left.in(mode), leading.in(mode)));
                 return true;
             }
-            // A search that ends at once must not get turns for ever.
-            forest.meter.spend(Math.toIntExact(Math.min(turn, FIRST_TURN_WORK) / 8 + 1));
         }
         return false;
     }

@@ -1,6 +1,5 @@
 package org.reachline.compose;
 
-import org.jspecify.annotations.Nullable;
 import com.google.common.math.LongMath;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -8,6 +7,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.function.ToIntBiFunction;
+import org.jspecify.annotations.Nullable;
 import org.reachline.compose.diagram.Forest;
 import org.reachline.compose.diagram.Relation;
 import org.reachline.compose.diagram.RelationImages;
@@ -55,7 +55,8 @@ final class SetPaths {
         nearest = null;
         Optional<List<Move>> found =
                 task.entries.size() == 1 ? find(entry, preimages.states, set, MoveFilter.ALL) : Optional.empty();
-        Path path = found.map(moves -> new Path(moves, interpreter.replay(entry, moves).end()))
+        Path path = found.map(moves ->
+                        new Path(moves, interpreter.replay(entry, moves).end()))
                 .filter(whole -> set.contains(whole.end()))
                 .orElse(null);
         nearest = path;

@@ -1,9 +1,9 @@
 package org.reachline.compose;
 
-import org.reachline.model.Formula;
 import java.util.ArrayList;
 import java.util.List;
 import org.reachline.compose.diagram.Forest;
+import org.reachline.model.Formula;
 import org.reachline.property.ForwardSets;
 import org.reachline.property.MoveFilter;
 
@@ -100,8 +100,8 @@ final class WaitLayers implements ForwardSets.Waits {
             for (int index = layers.size() - 1; index > 0; index--) {
                 TaskSet earlier = layers.get(index - 1);
                 preimages.closeUnderActions(leading, layers.get(index), preimages.states);
-                task.modes.forEach(mode ->
-                        leading.root(mode).set(preimages.unitBefore(mode, earlier.in(mode), leading.in(mode))));
+                task.modes.forEach(
+                        mode -> leading.root(mode).set(preimages.unitBefore(mode, earlier.in(mode), leading.in(mode))));
             }
             preimages.closeUnderActions(leading, layers.getFirst(), preimages.states);
             return new TaskSet(task, mode -> forest.intersection(starts.in(mode), leading.in(mode)));

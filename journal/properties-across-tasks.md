@@ -53,9 +53,12 @@ Processor seconds of single runs, on a machine with two to four times as many bu
 | The base; then the revisions | Without properties | With | Ratio |
 |---|---|---|---|
 | Medium night, seed 3, 300 revisions | 15; 394 | 47; 891 | 2.3 |
+| Medium night, seed 7, 120 revisions | 28; 173 | 62; 587 | 3.4 |
+| The same, with later engines | 176 for the revisions | 531 | 3.0 |
 | Small night, seed 3, 60 revisions | 8; 22 | 37 for the revisions | 1.7 |
 
 The last release took 187 s for the first 22 of those small revisions, with equal answers. Nothing was tuned on any seed.
+Seed 7 misses the aim of 2.5. No explored line of it had its states found twice, so the rest is the searches on the edited lines, chiefly a pallet loop and a PLC line.
 
 On the small line in 40 modes, whose cold check took 5.7 s, storing verdicts alone gives: a deleted property or a changed bound 2.1 s with the start of the JVM, about as a comment does; an added `leads to` 3.9 s.
 

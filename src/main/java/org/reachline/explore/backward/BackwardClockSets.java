@@ -3,6 +3,7 @@ package org.reachline.explore.backward;
 import static java.util.Objects.requireNonNull;
 import static org.reachline.states.clocks.Sets.EMPTY;
 
+import com.google.common.base.Suppliers;
 import com.google.common.collect.Iterables;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
@@ -16,6 +17,7 @@ import java.util.Queue;
 import java.util.function.IntToLongFunction;
 import java.util.function.IntUnaryOperator;
 import java.util.function.LongBinaryOperator;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -131,7 +133,7 @@ public final class BackwardClockSets implements BackwardShards {
 
     private void plan(SetOrder order) {
         switch (order) {
-            case SetOrder.Link _ -> sweeps.inSteps(linker::link);
+            case SetOrder.Link _ -> link();
             case SetOrder.Compute(int set, SetOperation operation) -> compute(set, operation);
             case SetOrder.Select(int set, byte[] formulas) ->
                 compute(set, new SetOperation.Marking(FormulaBytes.read(formulas)));
@@ -189,6 +191,20 @@ public final class BackwardClockSets implements BackwardShards {
             case SetOrder.LookUp(int set, List<State> states) ->
                 sweeps.then(() -> answers.add(SetOrder.Answer.of(
                         states.stream().mapToLong(state -> lookUp(set, state)).toArray())));
+        }
+    }
+
+    /** An owner of all markings then numbers them as its passes will meet them, so that those seldom wait for memory. */
+    private void link() {
+        sweeps.inSteps(linker::link);
+        if (ground.ownsAll()) {
+            Supplier<TargetsFirst> search =
+                    Suppliers.memoize(() -> new TargetsFirst(markings, _ -> true, _ -> true, memory));
+            sweeps.repeat(() -> search.get().prepare());
+            sweeps.then(() -> {
+                markings.renumber(search.get().ranks(), sets.values());
+                search.get().free();
+            });
         }
     }
 

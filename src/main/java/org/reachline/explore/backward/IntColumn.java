@@ -23,8 +23,25 @@ final class IntColumn {
 
     /** Fills an empty list with zeros. */
     void allocate(long length) {
-        cells = memory.newInts(length);
-        size = cells.length;
+        replace(memory.newInts(length));
+    }
+
+    /** The new cells are from its account. */
+    void replace(int[] full) {
+        memory.free(cells);
+        cells = full;
+        size = full.length;
+    }
+
+    /** Moves each row of some width to its rank, which counts from 1. */
+    void permute(int[] ranks, int width) {
+        int[] moved = memory.newInts(size);
+        for (int row = 0; row < size / width; row++) {
+            for (int cell = 0; cell < width; cell++) {
+                moved[(ranks[row] - 1) * width + cell] = cells[row * width + cell];
+            }
+        }
+        replace(moved);
     }
 
     boolean isZero() {
@@ -46,8 +63,6 @@ final class IntColumn {
     }
 
     void free() {
-        memory.free(cells);
-        cells = new int[0];
-        size = 0;
+        replace(new int[0]);
     }
 }

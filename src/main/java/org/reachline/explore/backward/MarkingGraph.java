@@ -1,5 +1,7 @@
 package org.reachline.explore.backward;
 
+import com.google.common.collect.Iterables;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.reachline.explore.tables.MarkingStore;
 import org.reachline.explore.tables.StoreCursor;
@@ -157,6 +159,32 @@ final class MarkingGraph {
     void endMoves(int shape) {
         shapes.add(shape);
         firstLeaving.add(leaving.size);
+    }
+
+    /**
+     * Gives each marking its rank, less 1, as its number. There are no copies, and no list but of the leaving moves has been asked for.
+     *
+     * @param others further columns with a cell for each marking
+     */
+    void renumber(int[] ranks, Iterable<IntColumn> others) {
+        Iterables.concat(List.of(visited, shapes), others).forEach(column -> column.permute(ranks, 1));
+        markings.permute(ranks, words);
+        numbers.replaceValues(value -> value == 0 ? 0 : ranks[value - 1]);
+        int[] first = memory.newInts(ownCount() + 1L);
+        for (int marking = 0; marking < ownCount(); marking++) {
+            first[ranks[marking]] = firstLeaving.cells[marking + 1] - firstLeaving.cells[marking];
+        }
+        accumulate(first);
+        int[] moves = memory.newInts(leaving.size);
+        for (int marking = 0; marking < ownCount(); marking++) {
+            int to = first[ranks[marking] - 1];
+            for (int at = firstLeaving.cells[marking]; at < firstLeaving.cells[marking + 1]; at += PAIR, to += PAIR) {
+                moves[to] = ranks[leaving.cells[at]] - 1;
+                moves[to + 1] = leaving.cells[at + 1];
+            }
+        }
+        firstLeaving.replace(first);
+        leaving.replace(moves);
     }
 
     void addSubscriber(int marking, int owner, int copy) {

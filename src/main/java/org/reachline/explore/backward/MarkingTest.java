@@ -34,15 +34,12 @@ final class MarkingTest {
     private void testFrom(int marking) {
         first = marking;
         int configuration = markings.configurationOf(first);
-        int limit = first + Math.min(markings.ownCount() - first, MarkingBlock.CAPACITY);
-        // The markings of a configuration lie together.
-        while (markings.configurationOf(limit - 1) != configuration) {
-            limit--;
-        }
+        int most = Math.min(markings.ownCount() - first, MarkingBlock.CAPACITY);
         block.markings = markings.markings();
-        block.size = limit - first;
-        for (int index = 0; index < block.size; index++) {
-            block.starts[index] = (first + index) * markings.words;
+        for (block.size = 0;
+                block.size < most && markings.configurationOf(first + block.size) == configuration;
+                block.size++) {
+            block.starts[block.size] = (first + block.size) * markings.words;
         }
         holding = conditions[configuration].holdsIn(block);
     }

@@ -95,6 +95,11 @@ final class TargetsFirst implements Turns {
         ranks[marking] = ordered;
     }
 
+    /** Returns the new number of each marking, plus 1, if they are to be numbered in this order. All are passable. */
+    int[] ranks() {
+        return ranks;
+    }
+
     @Override
     public int size() {
         return size;

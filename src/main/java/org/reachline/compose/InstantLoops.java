@@ -40,7 +40,7 @@ final class InstantLoops {
     /** After n rounds, it has the states that n steps in a row lead to, with only switches between them. */
     private static boolean hasStepCycle(SymbolicTask task, EdgePreimages preimages) {
         MoveFilter instant = MoveFilter.ALL.inNoTime(task.model);
-try (FilteredActions actions = new FilteredActions(task, instant);
+        try (FilteredActions actions = new FilteredActions(task, instant);
                 TaskSet left = new TaskSet(task, preimages.moments::in)) {
             for (boolean shrank = true; shrank && !left.isEmpty(); ) {
                 try (TaskSet next = new TaskSet(task, mode -> task.images.image(left.in(mode), actions.step(mode)))) {

@@ -1,11 +1,7 @@
 package org.reachline.property;
 
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.reachline.model.Claim;
-import org.reachline.model.Model;
-import org.reachline.model.StateFormula;
-import org.reachline.model.Transition;
 
 /**
  * Shows with one search on clocks that every wait for a response ends, and finds how long it can take.
@@ -26,7 +22,8 @@ final class BoundedWaits {
         SetAlgebra algebra = formulas.algebra;
         int waiting = avoidance.waiting;
 
-        if (limit == Claim.LeadsTo.NO_LIMIT || sets.mayStepForEver(waiting, wait.moves().inNoTime(formulas.model))) {
+        if (limit == Claim.LeadsTo.NO_LIMIT
+                || sets.mayStepForEver(waiting, wait.moves().inNoTime(formulas.model))) {
             return null;
         }
         int ends = avoidance.answered;

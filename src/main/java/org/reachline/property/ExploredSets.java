@@ -15,12 +15,12 @@ public interface ExploredSets extends ReachableSets {
     void computeCone(int set, int from, @Nullable MoveFilter first, int through, MoveFilter moves);
 
     /**
- * False if no path of some moves within a set takes steps or urgent switches again and again. It is found without clocks, so it is
- * cheap, and may be true where there is no such path.
- */
-boolean mayStepForEver(int within, MoveFilter moves);
+     * False if no path of some moves within a set takes steps or urgent switches again and again. It is found without clocks, so it is
+     * cheap, and may be true where there is no such path.
+     */
+    boolean mayStepForEver(int within, MoveFilter moves);
 
-/** Returns about so many states of a set, or fewer. They have different markings, and their clocks are low. */
+    /** Returns about so many states of a set, or fewer. They have different markings, and their clocks are low. */
     List<State> sample(int set, int most);
 
     /**

@@ -1,6 +1,5 @@
 package org.reachline.property;
 
-import org.reachline.model.Transition;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -14,6 +13,7 @@ import org.reachline.model.Invariant;
 import org.reachline.model.Model;
 import org.reachline.model.StateFormula;
 import org.reachline.model.Switch;
+import org.reachline.model.Transition;
 import org.reachline.model.task.Goal;
 import org.reachline.model.task.ShortestTraces;
 import org.reachline.model.task.Task;
@@ -60,9 +60,11 @@ public final class GoalSearch {
     private Map<Goal, Integer> locks(SetAlgebra algebra, List<Integer> configurations) {
         int among = where(algebra, index -> configurations.contains(index) ? Formula.always() : never());
         // In a time lock something is always due, so steps that fall due go on for ever.
-MoveFilter due = MoveFilter.stepsOf(model).inNoTime(model).avoiding(model, Transition::anytime);
-if (sets instanceof ExploredSets explored && !explored.mayStepForEver(among, due)) { return Map.of(); }
-int locked = algebra.of(new SetOperation.TimeLocked(among));
+        MoveFilter due = MoveFilter.stepsOf(model).inNoTime(model).avoiding(model, Transition::anytime);
+        if (sets instanceof ExploredSets explored && !explored.mayStepForEver(among, due)) {
+            return Map.of();
+        }
+        int locked = algebra.of(new SetOperation.TimeLocked(among));
         Map<Goal, Integer> locks = new LinkedHashMap<>();
         for (int configuration : sets.isEmpty(locked) ? List.<Integer>of() : configurations) {
             int own = algebra.intersection(locked, within(algebra, configuration, Formula.always()));

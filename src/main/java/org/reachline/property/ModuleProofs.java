@@ -119,8 +119,7 @@ final class ModuleProofs {
     /** Whether no path takes steps or urgent switches for ever in no time. Other switches cannot keep time from passing. */
     private boolean timeGoesOn(ExploredSets explored) {
         if (timeGoesOn == null) {
-            timeGoesOn =
-                    !explored.mayStepForEver(ReachableSets.ALL, MoveFilter.ALL.inNoTime(task.model()));
+            timeGoesOn = !explored.mayStepForEver(ReachableSets.ALL, MoveFilter.ALL.inNoTime(task.model()));
         }
         return timeGoesOn;
     }

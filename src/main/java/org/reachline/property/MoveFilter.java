@@ -62,11 +62,11 @@ public record MoveFilter(
     }
 
     /** Takes what can lie on a cycle that takes no time. A delayed transition resets a clock that is above 0, and only a wait raises one. */
-public MoveFilter inNoTime(Model model) {
-return avoiding(model, transition -> transition.takes().stream().anyMatch(take -> take.earliest() > 0));
-}
+    public MoveFilter inNoTime(Model model) {
+        return avoiding(model, transition -> transition.takes().stream().anyMatch(take -> take.earliest() > 0));
+    }
 
-/** Takes no step with a transition that a test accepts. */
+    /** Takes no step with a transition that a test accepts. */
     public MoveFilter avoiding(Model model, Predicate<Transition> unwanted) {
         return avoiding(new Fires(model.configurations().stream()
                 .map(net -> IntStream.range(0, net.transitions().size())

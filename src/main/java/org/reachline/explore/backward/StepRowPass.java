@@ -17,19 +17,19 @@ import org.reachline.property.MoveFilter;
  */
 final class StepRowPass extends BackwardPass {
     /** Without a cycle, a marking has one turn or a few. */
-private static final int MOST_TURNS_PER_MARKING = 8;
+    private static final int MOST_TURNS_PER_MARKING = 8;
 
-/** An owner with few markings may have more than its share of the turns. */
-private static final int SPARE_TURNS = 1_024;
+    /** An owner with few markings may have more than its share of the turns. */
+    private static final int SPARE_TURNS = 1_024;
 
-private final IntUnaryOperator within;
+    private final IntUnaryOperator within;
     private final MemoryAccount memory;
     private final List<Switch> switches;
 
     /** One more than the steps from each marking and copy, as far as is known, or 0 outside the set. */
     private final int[] rows;
 
-private long turnsAllowed = SPARE_TURNS;
+    private long turnsAllowed = SPARE_TURNS;
 
     StepRowPass(Ground ground, IntUnaryOperator within, MoveFilter moves) {
         super(ground, moves, within);
@@ -42,9 +42,15 @@ private long turnsAllowed = SPARE_TURNS;
     @Override
     void begin(int marking) {
         if (within.applyAsInt(marking) != EMPTY) {
-            turnsAllowed += MOST_TURNS_PER_MARKING; lengthen(marking, 1); } }
+            turnsAllowed += MOST_TURNS_PER_MARKING;
+            lengthen(marking, 1);
+        }
+    }
 
-@Override int accept(int marking, int states) { return --turnsAllowed < 0 ? EMPTY : states; }
+    @Override
+    int accept(int marking, int states) {
+        return --turnsAllowed < 0 ? EMPTY : states;
+    }
 
     @Override
     void follow(int source, int effect, int target, int news) {

@@ -68,14 +68,14 @@ final class OwnedSets implements ExploredSets {
 
     @Override
     public boolean mayStepForEver(int within, MoveFilter moves) {
-int suspects = --lastOwnSet;
-tell(new SetOrder.Stepping(suspects, within, moves));
-boolean any = !isEmpty(suspects);
-release(suspects);
-return any;
-}
+        int suspects = --lastOwnSet;
+        tell(new SetOrder.Stepping(suspects, within, moves));
+        boolean any = !isEmpty(suspects);
+        release(suspects);
+        return any;
+    }
 
-@Override
+    @Override
     public void release(int set) {
         tell(new SetOrder.Release(set));
     }

@@ -278,9 +278,6 @@ final class ConclusionTest {
     }
 
     @Test
-    @KnownIssue(
-            because = "the longest time also stands for all that were cut to it",
-            failsWith = "expected: 4294967294 but was: null")
     void aResponseOfJustTheLongestTimeIsExact() {
         String text = KILN.replace("1500000003", "1294967291") + "property whole : k.heat leads to k.busy";
 

@@ -30,6 +30,7 @@ packages as they were called at the time; [twelve-packages.md](twelve-packages.m
 - [All properties for two counts, by exploration](cones-and-module-proofs.md)
 - [Properties across tasks](properties-across-tasks.md)
 - [Properties by composition](composing-properties.md)
+- [A line with many modes, by composition](composing-modes.md)
 - [Steps, least times, fairness and local properties](requirements.md)
 - [Finding standstills](finding-standstills.md)
 - [Finding time locks](finding-time-locks.md)

@@ -22,7 +22,7 @@ I had expected the bound by the reachable set to keep the rounds' sets small. It
 
 ## What is still slow
 
-`AF` and `leads to` need *all* edges of a state, which saturation cannot give. They go back one edge a round. A longest time keeps one diagram for each unit:
+(`leads to` has since been [turned round](composing-modes.md).) `AF` and `leads to` need *all* edges of a state, which saturation cannot give. They go back one edge a round. A longest time keeps one diagram for each unit:
 30 s for a response of 45 units on `faults`, where exploration takes 20 s. Timers in the thousands without a common factor make that quadratic.
 The [race](choosing-a-method.md) leaves such a task to exploration if that is faster.
 

@@ -61,14 +61,26 @@ On the lines of `night.py`, whose delays have no windows, it failed every time, 
 
 One core of a machine with a load of 80, the whole command, start-up included.
 
-MEASURED
+| Check | Before | Now |
+|---|---|---|
+| Medium, composed, without properties; three runs in turns with 0.4.0 | 11.4, 11.1, 12.1 | 5.4, 6.7, 7.3 |
+| Medium, composed, 40 properties | no verdict | 10.2, 12.0, 11.4 |
+| Medium, default method | no verdict after 1,949 | 12.8 |
+| Full (1.2e10 states), default method, `--memory 3g` | not run | 37 |
+| Twelve small revisions after their base | 781 | 20 |
+| Full revisions of seeds not tuned on: two tightened bounds; a sixfold audit counter | not run | 42, 52; 44 |
+| The same, with mistakes that need traces | not run | 35, 63, 93, 104, 129, and one unfinished (see below) |
+| The lines of a small `night.py --properties --modes 8`, not tuned on, composed | 9.8 | 8.6 |
+
+All answers equal 0.4.0's on the 13 small models, on 100 tiny revisions of another seed (3,255 properties, of which 34 fail), and on that `night.py`. 0.4.0 has none at medium and full size.
 
 ## Next steps
 
 At full size the count now has 189M, the `leads to` 280M, the funnels 70M, and ruling out cycles without time 18M.
 
 1. **Traces of mistakes** are the dearest part of a night: one search for a deep counterexample took 912M, and one for a failed `E[.. U ..]` 636M. `QuickestPaths` and the rings of `SetPaths` should get the order of turns, or use walks.
-   A claim that needs a trace is also judged twice.
+   A claim that needs a trace is also judged twice. Seed 7's r081, whose watchdog is too short, was **not finished**: composed, it had its verdicts after about 60 s and was then still seeking paths at 72 s, when I stopped it.
+   With the default method, exploration was working alone after 130 s, in `MethodRace.awaitTrial`. I did not find out why.
 2. `ModuleProofs` could spare composition the stations' `leads to`, which are over half of the 280M. It needs sample states, and `InstantLoops` for the undisturbed line.
 3. `AF`, `A[.. U ..]` and fairness still go back edge by edge. `AG (p implies AF q)` could be followed forwards.
 4. A line that never returns to its first state has no home unless it has exits. A state from the funnel's end could be one.

@@ -141,6 +141,34 @@ class HungDiskTest {
         }
     }
 
+    /** Its old copy is deleted, and the operator restarts the next member, once it has caught up. */
+    @Test
+    void aMemberHasNotCaughtUpWhileItsLogIsOnlyInMemory() throws Exception {
+        try (FaultyDisks disks = new FaultyDisks(root, new SplittableRandom(1));
+                TestGroup group = new TestGroup(root, 3)) {
+            group.awaitAllCaughtUp();
+            String slow = group.except(group.leader()).getFirst();
+            group.stop(slow);
+            group.wipe(slow);
+            group.put("job", "kept");
+            long goal = group.run(group.leader()).orElseThrow().last().index();
+            disks.hang((operation, file) -> operation == Operation.FORCE
+                    && file.startsWith(group.folder(slow))
+                    && file.getFileName().toString().startsWith("log_"));
+            try {
+                group.start(slow);
+                awaitTrue(() -> group.run(slow)
+                        .filter(run -> run.last().index() >= goal)
+                        .isPresent());
+
+                assertThat(group.run(slow).orElseThrow().caughtUp()).isFalse();
+            } finally {
+                disks.mend();
+            }
+            group.awaitCaughtUp(slow);
+        }
+    }
+
     /** In memory the next leader's entries replace the deposed one's, which its files keep. */
     @Test
     void aMemberThatHangsBeforeItCutsItsLogLendsWhatItsFilesHold() throws Exception {

@@ -143,12 +143,23 @@ public final class Replica implements AutoCloseable {
         return leadingTerm().isPresent() ? membership.committed() : Optional.empty();
     }
 
-    /** Tells whether this member has had a leader, and holds all that it may have held before it started. */
+    /** Tells whether this member has had a leader, and has synced all that it may have held before it started. */
     public boolean hasCaughtUp() {
-        if (!caughtUp && membership.hasReachedFloor() && leader().isPresent()) {
+        if (!caughtUp && membership.hasReachedFloor() && leader().isPresent() && hasSyncedFloor()) {
             caughtUp = true;
         }
         return caughtUp && failure().isEmpty();
+    }
+
+    /** The log's end is that in memory, which a stop can still take back. A later leader may have cut the log below the floor. */
+    private boolean hasSyncedFloor() {
+        try {
+            long synced = Math.max(
+                    machine.snapshotPosition().index(), division.getRaftLog().getFlushIndex());
+            return synced >= Math.min(guard.floor().log().index(), last().index());
+        } catch (IllegalStateException logHasClosed) {
+            return false;
+        }
     }
 
     /** Returns why this run cannot go on. */

@@ -26,6 +26,7 @@ packages as they were called at the time; [twelve-packages.md](twelve-packages.m
 
 ## Properties and traces
 
+- [Nights with properties: where they stand](nights-with-properties.md)
 - [Searching backwards](searching-backwards.md)
 - [All properties for two counts, by exploration](cones-and-module-proofs.md)
 - [Properties across tasks](properties-across-tasks.md)
@@ -111,6 +112,7 @@ packages as they were called at the time; [twelve-packages.md](twelve-packages.m
 
 ## The project
 
+- [An oracle from the manual alone](oracle.md)
 - [Twelve packages, and one name for each class](twelve-packages.md)
 - [Running the tests in four minutes](quick-tests.md)
 - [Tests of known issues, and three loosened assertions](strict-tests.md)

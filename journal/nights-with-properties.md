@@ -1,0 +1,33 @@
+# Nights with properties: where they stand
+
+The joint effect of [judging task by task](properties-across-tasks.md), [cones and module proofs](cones-and-module-proofs.md) and [composing many modes](composing-modes.md).
+Those entries have each gain alone.
+
+## Method
+
+Release 0.4.0 (ca673bfc) and c43a69ce took turns, three times each, on an idle machine of 32 cores. Six checks ran side by side, each with its own store, and all were stopped after 100 s.
+Figures are processor seconds of the whole command, user and system, JVM start included: the median, and the range. Revisions are of seed 11, which nobody tuned on. The bases of the 40 modes were tuned on.
+
+| Check | Threads | 0.4.0 | Now | Answers |
+|---|---|---|---|---|
+| 40 modes, small base, 40 properties | 1 | 87 (85 to 92) | 12.4 (12.1 to 12.8) | Equal |
+| Its 12 revisions, warm | 4 | At most 2 were done | 40 (40 to 43) | Not compared |
+| 40 modes, medium base, no properties | 1 | 28 (27 to 31) | 17.1 (17.0 to 17.9) | Equal |
+| The same with 40 properties | 1 | No verdict | 22.8 (22.0 to 23.0) | None to compare with |
+| 26 lines, medium, 100 revisions, no properties | 8 | 113 (107 to 127) | 116 (113 to 123) | Equal |
+| The same with properties | 10 | The base had no verdict | 192 (182 to 195) | None to compare with |
+
+So properties add a third to the medium line of modes, and two thirds to this night of many lines. Another seed's night, on a busy machine, took three times its plain night.
+
+On 59 models without properties and with known answers, one thread takes the same processor time as 0.4.0, with no wrong answer. On four node processes, 82 revisions of three generated nights
+had the counts, verdicts and longest times of 0.4.0.
+
+## What stands in the way of a full night
+
+No full night has run, on any number of machines. Known obstacles, the worst first:
+
+1. One full revision whose watchdog is too short was stopped after 348 s without an end ([composing-modes.md](composing-modes.md)). Its verdicts were known after 60 s; the traces and the race of the methods were not.
+2. A deep trace takes 30 to 40 s at full size, and a mistake fails many properties at once.
+3. A revision that only changes a bound is computed again if its parent is still under way.
+4. Thin switches are not cut, and one task's properties use one core.
+5. Medium and full answers have no second source. Exploration now decides the medium base too, and should be compared with composition.

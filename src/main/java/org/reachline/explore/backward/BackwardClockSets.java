@@ -60,6 +60,9 @@ public final class BackwardClockSets implements BackwardShards {
     private final WorkLimits portions;
     private final LocalOperations local;
     private final Int2ObjectMap<IntColumn> sets = new Int2ObjectOpenHashMap<>();
+    /** The sets that have lost their numbers, and that sweeps which were planned before may still use. */
+    private final Queue<IntColumn> released = new ArrayDeque<>();
+
     private final IntSet timedSets = new IntOpenHashSet();
     private final Sweeps sweeps;
     private final List<SetOrder.Answer> answers = new ArrayList<>();
@@ -137,7 +140,7 @@ public final class BackwardClockSets implements BackwardShards {
             case SetOrder.Compute(int set, SetOperation operation) -> compute(set, operation);
             case SetOrder.Select(int set, byte[] formulas) ->
                 compute(set, new SetOperation.Marking(FormulaBytes.read(formulas)));
-            case SetOrder.Release(int set) -> sweeps.then(() -> sets.remove(set).free());
+            case SetOrder.Release(int set) -> release(set);
             case SetOrder.Stays(int set, int within, int ends, MoveFilter moves, boolean longest, long limit) -> {
                 timedSets.add(set);
                 begin(set, new StayPass(ground, setOf(within), setOf(ends), moves, longest, limit));
@@ -202,7 +205,7 @@ public final class BackwardClockSets implements BackwardShards {
                     Suppliers.memoize(() -> new TargetsFirst(markings, _ -> true, _ -> true, memory));
             sweeps.repeat(() -> search.get().prepare());
             sweeps.then(() -> {
-                markings.renumber(search.get().ranks(), sets.values());
+                markings.renumber(search.get().ranks(), columns());
                 search.get().free();
             });
         }
@@ -246,6 +249,16 @@ public final class BackwardClockSets implements BackwardShards {
         sets.put(set, column);
         sweeps.then(() -> column.allocate(markings.ownCount()));
         return column;
+    }
+
+    /** The number is free at once, since the next order may use it again. */
+    private void release(int set) {
+        released.add(sets.remove(set));
+        sweeps.then(() -> released.remove().free());
+    }
+
+    private Iterable<IntColumn> columns() {
+        return Iterables.concat(sets.values(), released);
     }
 
     private void fill(int set, IntUnaryOperator states) {
@@ -372,7 +385,7 @@ public final class BackwardClockSets implements BackwardShards {
 
     private void update(IntUnaryOperator keep) {
         ground.preimages().forgetSets();
-        for (IntColumn column : Iterables.concat(List.of(markings.visited), sets.values())) {
+        for (IntColumn column : Iterables.concat(List.of(markings.visited), columns())) {
             IntColumn.update(column.cells, keep);
         }
         ending.forEach(earlier -> earlier.update(keep));

@@ -75,6 +75,23 @@ class OwnedSetsTest {
         assertThat(Goal.Kind.values()).allMatch(kind -> kinds.count(kind) >= SEEDS / 100);
     }
 
+    /** Each search numbers its sets from the start, while the last one's releases still wait for a wave. */
+    @Test
+    void aSetsNumberCanBeUsedAgainInTheWaveThatReleasesIt() {
+        for (long seed = 0; seed < SEEDS / 8; seed++) {
+            Task task = DenseModels.sampleOfWholeLanguage(seed).task();
+            try (Owners owners = new Owners(task, 1 + (int) (seed % 3))) {
+                for (Witness plain : PlainExplorer.explore(task).witnesses()) {
+                    Witness found = new GoalSearch(task, owners.sets).witness(plain.goal());
+
+                    assertThat(PlainExplorer.confirms(task.model(), found))
+                            .as("seed " + seed)
+                            .isTrue();
+                }
+            }
+        }
+    }
+
     @Test
     void randomRequirementsAreJudgedAsTheDefinitionsDo() {
         for (long seed = 0; seed < SEEDS / 8; seed++) {

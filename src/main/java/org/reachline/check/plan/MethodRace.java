@@ -234,10 +234,10 @@ final class MethodRace {
             return TimeUnit.NANOSECONDS.toMillis(nanos);
         }
 
-        /** A composition that has long found no more states promises nothing. */
+        /** A composition that has long found no more states promises nothing, unless there are no more to find. */
         private RaceStanding standing() {
             Progress search = observeSearch();
-            boolean stalled = nanos - grownAtNanos > Math.max(LEAST_STALL_NANOS, STALL_FACTOR * grownAtNanos);
+            boolean stalled = !allKnown && nanos - grownAtNanos > Math.max(LEAST_STALL_NANOS, STALL_FACTOR * grownAtNanos);
             return new RaceStanding(
                     millis() - preparationMillis,
                     stalled ? 0 : knownStates,

@@ -55,6 +55,23 @@ final class MethodRaceTest {
     }
 
     @Test
+    void aCompositionWithAllStatesMayJudgeForFarLongerThanItCounted() {
+        exploration.progress = new Progress(10_000_000, 10, Phase.SEARCHING, 10_000, 1, 0);
+        Answer answer = race.decide(budget -> {
+            budget.allStatesKnown();
+            try {
+                for (int poll = 0; poll < 300; poll++) {
+                    budget.poll(12_000_000_000L);
+                }
+            } finally {
+                exploration.outcome().complete(OUTCOME);
+            }
+            return COMPOSED;
+        });
+        assertThat(answer).isEqualTo(COMPOSED);
+    }
+
+    @Test
     void anExplorationThatAnswersEndsTheComposition() {
         exploration.outcome().complete(OUTCOME);
         ComponentUse space = new ComponentUse("cyl", true);

@@ -237,7 +237,8 @@ final class MethodRace {
         /** A composition that has long found no more states promises nothing, unless there are no more to find. */
         private RaceStanding standing() {
             Progress search = observeSearch();
-            boolean stalled = !allKnown && nanos - grownAtNanos > Math.max(LEAST_STALL_NANOS, STALL_FACTOR * grownAtNanos);
+            boolean stalled =
+                    !allKnown && nanos - grownAtNanos > Math.max(LEAST_STALL_NANOS, STALL_FACTOR * grownAtNanos);
             return new RaceStanding(
                     millis() - preparationMillis,
                     stalled ? 0 : knownStates,

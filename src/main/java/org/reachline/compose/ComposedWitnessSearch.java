@@ -1,5 +1,6 @@
 package org.reachline.compose;
 
+import java.util.Optional;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.math.LongMath;
@@ -21,7 +22,7 @@ import org.reachline.model.task.Witness;
 /**
  * Finds paths to goals that are known to be reachable, in three ways from the best paths to the surest. A short
  * breadth-first search meets the near goals by the fewest moves. A search that the goal's own markings guide meets
- * nearly all far ones. Both go state by state. If that takes long, it takes turns with {@link QuickestPaths} on sets.
+ * many far ones. Both go state by state. If that takes long, a {@link CountRetracer} is tried, and then it takes turns with {@link QuickestPaths} on sets.
  * In a plain net, {@link RandomWalks} come before the guided search.
  */
 final class ComposedWitnessSearch {
@@ -62,6 +63,9 @@ final class ComposedWitnessSearch {
 
     /** For how many goals in a row no path of their own was found. Each halves the work for the next one's. */
     private int freshMisses;
+
+    /** Divides the work for going back through the count. Each failure doubles it. */
+    private long retraceThrift = TURN_GROWTH;
 
     private long looksBack;
     private boolean searchedNear;
@@ -158,6 +162,9 @@ final class ComposedWitnessSearch {
                 task.trace(() -> seekLastStep(target, freshStart, done));
             }
             freshMisses = done.getAsBoolean() ? 0 : Math.min(freshMisses + 1, MOST_FRESH_MISSES);
+            if (onSets && !done.getAsBoolean()) {
+                retrace(target, moments, work);
+            }
             for (Visit end : List.copyOf(guidedEnds)) {
                 for (Visit visit = end; visit != null && !done.getAsBoolean(); visit = visit.parent) {
                     search.reach(visit);
@@ -173,6 +180,13 @@ final class ComposedWitnessSearch {
             }
         }
         meter.free(StateNovelty.BYTES);
+    }
+
+    private void retrace(Target target, Forest.Root moments, long work) {
+        int last = target.goal().configuration();
+        Optional<Visit> end = CountRetracer.find(
+                task, reachability.history, mode -> mode.index() == last ? moments.get() : Forest.EMPTY, false, work / retraceThrift);
+        end.ifPresentOrElse(visit -> settle(target, visit.witnessOf(target.goal())), () -> retraceThrift = LongMath.saturatedMultiply(retraceThrift, 2));
     }
 
     private void seekOnSets(long work) {

@@ -7,6 +7,8 @@ import org.reachline.compose.diagram.TimeSaturation;
 
 /** Finds all moments of a task, and the states by which each configuration is entered. */
 final class Reachability {
+    final CountHistory history;
+
     private final SymbolicTask task;
     private final Forest forest;
     private final List<Forest.Root> entered;
@@ -17,6 +19,7 @@ final class Reachability {
     Reachability(SymbolicTask task) {
         this.task = task;
         forest = task.forest;
+        history = new CountHistory(forest);
         entered = task.holdEach(task::start);
         moments = task.holdEach(_ -> Forest.EMPTY);
         states = task.holdEach(_ -> Forest.EMPTY);
@@ -59,6 +62,7 @@ final class Reachability {
     void restore(SymbolicConfiguration mode, int allEntered, int allMoments) {
         entered.get(mode.index()).add(allEntered);
         moments.get(mode.index()).set(allMoments);
+        history.add(mode, allMoments);
         passOn(mode);
     }
 
@@ -89,6 +93,7 @@ final class Reachability {
         moments.get(mode.index())
                 .set(closures.get(mode.index())
                         .close(instant, known, mode.dynamics().tick()));
+        history.add(mode, moments(mode));
         return true;
     }
 }

@@ -27,12 +27,16 @@ import org.reachline.semantics.interpreter.Interpreter;
 final class SetPaths {
     private static final int RING_WORK_FACTOR = 50;
 
+    /** A task whose rings were too large for one goal gets this many times less work for the next one's. */
+    private static final int RING_THRIFT = 8;
+
     private final SymbolicTask task;
     private final Forest forest;
     private final Reachability reachability;
     private final EdgePreimages preimages;
     private final CompositionTuning tuning;
     private final Interpreter interpreter;
+    private long ringWork;
     private @Nullable Path nearest;
 
     private record Path(List<Move> moves, State end) {}
@@ -43,6 +47,7 @@ final class SetPaths {
         this.preimages = preimages;
         this.tuning = tuning;
         forest = task.forest;
+        ringWork = RING_WORK_FACTOR * tuning.nearWitnessWork();
         interpreter = new Interpreter(task.model);
     }
 
@@ -77,10 +82,11 @@ final class SetPaths {
         }
         List<TaskSet> rings = new ArrayList<>(List.of(new TaskSet(task, goal::in)));
         try {
-            widen(rings, start, through, moves, RING_WORK_FACTOR * tuning.nearWitnessWork());
+            widen(rings, start, through, moves, ringWork);
             if (rings.getLast().contains(start)) {
                 return Optional.of(throughRings(start, rings, moves));
             }
+            ringWork = Math.max(tuning.nearWitnessWork(), ringWork / RING_THRIFT);
             if (guided) {
                 return Optional.of(fromAnEntry(goal, new Goal(Goal.Kind.INVARIANT, start.configuration(), 0)))
                         .filter(found -> !found.traceLeftOut())
@@ -162,6 +168,12 @@ final class SetPaths {
                 return new Witness(goal, entry, List.of());
             }
         }
+        Optional<Visit> retraced = tuning.tracesOnSets()
+                ? CountRetracer.find(task, reachability.history, set::in, true, tuning.guidedWitnessWork() / ComposedWitnessSearch.TURN_GROWTH)
+                : Optional.empty();
+        if (retraced.isPresent()) {
+            return nearestIn(set).orElse(retraced.orElseThrow()).witnessOf(goal);
+        }
         try (TaskSet before =
                 preimages.waitingInto(mode -> preimages.actingInto(mode, preimages.moments.in(mode), set))) {
             SymbolicConfiguration end = task.modes.stream()
@@ -182,6 +194,19 @@ final class SetPaths {
             }
             return new Witness(goal, near.entry(), moves, near.path());
         }
+    }
+
+    /** Returns the end of a path with the fewest moves into a set, if that is near an entry. */
+    private Optional<Visit> nearestIn(TaskSet set) {
+        List<Visit> ends = new ArrayList<>();
+        try (BestFirstSearch near = new BestFirstSearch(task, visit -> new long[] {visit.moves}, (visit, _) -> {
+            if (forest.contains(set.in(visit.mode), visit.state)) {
+                ends.add(visit);
+            }
+        })) {
+            near.run(tuning.nearWitnessWork(), () -> !ends.isEmpty());
+        }
+        return ends.stream().findFirst();
     }
 
     /** Takes one edge into each of some sets. */

@@ -34,6 +34,11 @@ final class Visit {
         moves = parent == null ? 0 : parent.moves + 1;
     }
 
+    /** Returns a visit without a path. */
+    static Visit at(SymbolicConfiguration mode, int[] state) {
+        return new Visit(mode, state, null, 0, NO_SWITCH);
+    }
+
     Witness witnessOf(Goal goal) {
         Visit start = this;
         while (start.parent != null) {

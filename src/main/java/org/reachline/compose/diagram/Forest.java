@@ -31,6 +31,7 @@ public final class Forest {
     private final int intersection;
     private final int difference;
     private final Set<Root> roots = new LinkedHashSet<>();
+    private final List<Root> spareRoots = new ArrayList<>();
     private final List<NodeBuilder> builders = new ArrayList<>();
     private final EdgeStack stack;
     private int openBuilders;
@@ -79,6 +80,12 @@ public final class Forest {
         Root root = new Root(set);
         roots.add(root);
         return root;
+    }
+
+    /** Returns a root for a set that only saves time. It becomes empty when the forest is tidied while memory is short. */
+    public Root holdIfRoom(int set) {
+        spareRoots.add(hold(set));
+        return spareRoots.getLast();
     }
 
     public int singleton(int[] vector) {
@@ -165,6 +172,11 @@ public final class Forest {
         nextTidyBytes = bytes + tidyBytes / CHECKS_PER_TIDY;
         boolean cramped = bytes > CRAMPED_GARBAGE_RATIO * liveBytes && bytes > meter.headroom();
         if (cramped || bytes > Math.max(tidyBytes, GARBAGE_RATIO * liveBytes)) {
+            if (bytes > meter.headroom()) {
+                spareRoots.forEach(root -> root.set(EMPTY));
+                spareRoots.forEach(Root::close);
+                spareRoots.clear();
+            }
             collect();
             cache.clear();
             liveBytes = nodes.usedBytes();

@@ -1,0 +1,53 @@
+package org.reachline.compose;
+
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.ListMultimap;
+import com.google.common.collect.Lists;
+import java.util.Collections;
+import java.util.List;
+import java.util.function.IntPredicate;
+import java.util.function.Predicate;
+import org.reachline.compose.diagram.Forest;
+
+/**
+ * The moments that the count knew after each of its turns. Each moment has a path from an entry through those that were known
+ * by the end of its own turn, so the turns are milestones on the way back. They are forgotten when memory runs short.
+ */
+final class CountHistory {
+    static final int NEVER = Integer.MAX_VALUE;
+
+    private final Forest forest;
+    private final ListMultimap<Integer, Turn> turns = ArrayListMultimap.create();
+
+    private record Turn(int number, Forest.Root moments) {}
+
+    CountHistory(Forest forest) {
+        this.forest = forest;
+    }
+
+    /** Takes all that a configuration has at the end of a turn. */
+    void add(SymbolicConfiguration mode, int moments) {
+        turns.put(mode.index(), new Turn(turns.size(), forest.holdIfRoom(moments)));
+    }
+
+    boolean canGuide() {
+        return turns.size() > 1 && turns.values().stream().allMatch(turn -> turn.moments.get() != Forest.EMPTY);
+    }
+
+    /** Returns the first turn after which a configuration's moments passed a test that larger sets pass too, or {@link #NEVER}. */
+    int firstTurn(SymbolicConfiguration mode, IntPredicate test) {
+        List<Turn> own = turns.get(mode.index());
+        int index = firstIndex(own, turn -> test.test(turn.moments.get()));
+        return index == own.size() ? NEVER : own.get(index).number;
+    }
+
+    int knownAfter(int number, SymbolicConfiguration mode) {
+        List<Turn> own = turns.get(mode.index());
+        int later = firstIndex(own, turn -> turn.number > number);
+        return later == 0 ? Forest.EMPTY : own.get(later - 1).moments.get();
+    }
+
+    private static int firstIndex(List<Turn> own, Predicate<Turn> test) {
+        return -1 - Collections.binarySearch(Lists.transform(own, turn -> test.test(turn) ? 1 : -1), 0);
+    }
+}

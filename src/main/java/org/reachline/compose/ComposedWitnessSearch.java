@@ -1,6 +1,5 @@
 package org.reachline.compose;
 
-import java.util.Optional;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.math.LongMath;
@@ -9,6 +8,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -185,8 +185,14 @@ final class ComposedWitnessSearch {
     private void retrace(Target target, Forest.Root moments, long work) {
         int last = target.goal().configuration();
         Optional<Visit> end = CountRetracer.find(
-                task, reachability.history, mode -> mode.index() == last ? moments.get() : Forest.EMPTY, false, work / retraceThrift);
-        end.ifPresentOrElse(visit -> settle(target, visit.witnessOf(target.goal())), () -> retraceThrift = LongMath.saturatedMultiply(retraceThrift, 2));
+                task,
+                reachability.history,
+                mode -> mode.index() == last ? moments.get() : Forest.EMPTY,
+                false,
+                work / retraceThrift);
+        end.ifPresentOrElse(
+                visit -> settle(target, visit.witnessOf(target.goal())),
+                () -> retraceThrift = LongMath.saturatedMultiply(retraceThrift, 2));
     }
 
     private void seekOnSets(long work) {

@@ -59,7 +59,11 @@ final class CountRetracer {
      * @param exact whether the goal holds states, and the path must end in one; otherwise it ends in a state that waits into the goal
      */
     static Optional<Visit> find(
-            SymbolicTask task, CountHistory history, ToIntFunction<SymbolicConfiguration> goal, boolean exact, long work) {
+            SymbolicTask task,
+            CountHistory history,
+            ToIntFunction<SymbolicConfiguration> goal,
+            boolean exact,
+            long work) {
         long room = task.forest.meter.headroom() / 2;
         if (work == 0 || room < StateNovelty.BYTES || !history.canGuide()) {
             return Optional.empty();
@@ -97,7 +101,12 @@ final class CountRetracer {
             }
             addActionsInto(link);
             int here = forest.singleton(link.moment.state);
-            add(mode, task.images.sources(history.knownAfter(link.turn, mode), mode.dynamics().tick(), here), WAIT, link);
+            add(
+                    mode,
+                    task.images.sources(
+                            history.knownAfter(link.turn, mode), mode.dynamics().tick(), here),
+                    WAIT,
+                    link);
             forest.tidy();
         }
         return Optional.empty();
@@ -106,7 +115,12 @@ final class CountRetracer {
     private void addActionsInto(Link link) {
         SymbolicConfiguration mode = link.moment.mode;
         int here = forest.singleton(link.moment.state);
-        add(mode, task.images.sources(history.knownAfter(link.turn, mode), mode.dynamics().step(), here), Visit.NO_SWITCH, link);
+        add(
+                mode,
+                task.images.sources(
+                        history.knownAfter(link.turn, mode), mode.dynamics().step(), here),
+                Visit.NO_SWITCH,
+                link);
         forest.meter.spend(task.passages.size() / 8);
         for (SymbolicSwitch passage : task.passages) {
             if (passage.target() == mode.index()) {
@@ -128,7 +142,13 @@ final class CountRetracer {
                 int turn = history.firstTurn(mode, known -> forest.contains(known, vector));
                 long tokens = tokensFromDeclared(mode, vector);
                 long ordinary = novelty.add(StateNovelty.mix(tokens, turn), vector);
-                queue.add(new Link(moment, action, next, length, turn, tokens * MOVES_PER_TOKEN + ordinary * MOVES_PER_RARITY + length));
+                queue.add(new Link(
+                        moment,
+                        action,
+                        next,
+                        length,
+                        turn,
+                        tokens * MOVES_PER_TOKEN + ordinary * MOVES_PER_RARITY + length));
             }
         }
     }
@@ -163,7 +183,8 @@ final class CountRetracer {
     /** The edge of a switch has the least wait that leads to its target. */
     private Link earliestSource(Link waitBegun, int switchIndex, Visit target) {
         Link source = waitBegun;
-        while (!Arrays.equals(task.passages.get(switchIndex).carry().orElseThrow().image(source.moment.state), target.state)) {
+        while (!Arrays.equals(
+                task.passages.get(switchIndex).carry().orElseThrow().image(source.moment.state), target.state)) {
             source = requireNonNull(source.next);
         }
         return source;

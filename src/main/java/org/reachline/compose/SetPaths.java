@@ -169,7 +169,12 @@ final class SetPaths {
             }
         }
         Optional<Visit> retraced = tuning.tracesOnSets()
-                ? CountRetracer.find(task, reachability.history, set::in, true, tuning.guidedWitnessWork() / ComposedWitnessSearch.TURN_GROWTH)
+                ? CountRetracer.find(
+                        task,
+                        reachability.history,
+                        set::in,
+                        true,
+                        tuning.guidedWitnessWork() / ComposedWitnessSearch.TURN_GROWTH)
                 : Optional.empty();
         if (retraced.isPresent()) {
             return nearestIn(set).orElse(retraced.orElseThrow()).witnessOf(goal);

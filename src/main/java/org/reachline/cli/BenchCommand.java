@@ -1,5 +1,6 @@
 package org.reachline.cli;
 
+import org.reachline.tools.bench.LeaderBench;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import java.io.IOException;
@@ -169,6 +170,14 @@ final class BenchCommand {
             @Mixin Common common)
             throws IOException, InterruptedException {
         return exitCode(new ShortJobBench(night, common.setup(), out()).run(jobs, fault.plan()));
+    }
+
+    @Command(name = "leader", description = "Measure a leader's scheduling thread, with nodes whose tasks only sleep.")
+    void leader(
+            @Option(names = "--nodes", paramLabel = "N", defaultValue = "1000", description = "How many. Default: 1000.") int nodes,
+            @Option(names = "--jobs", paramLabel = "N", defaultValue = "3000", description = "How many, of six tasks each. Default: 3000.") int jobs)
+            throws IOException, InterruptedException {
+        new LeaderBench(List.of(Main.launcher().toAbsolutePath().toString()), out()).run(nodes, jobs);
     }
 
     private PrintWriter out() {

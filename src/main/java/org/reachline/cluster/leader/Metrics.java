@@ -1,5 +1,7 @@
 package org.reachline.cluster.leader;
 
+import io.micrometer.core.instrument.FunctionCounter;
+import java.lang.management.ManagementFactory;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -76,6 +78,12 @@ final class Metrics {
     }
 
     private void addCounters() {
+        FunctionCounter.builder(
+                        PREFIX + "scheduler.cpu.seconds",
+                        this,
+                        _ -> (double) ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime() / 1e9)
+                .description("Processor time of the leader's scheduling thread")
+                .register(meters);
         counter("jobs.submitted", "Jobs taken");
         counter("nodes.lost", "Times that a node was given up");
         counter("states.answered", "States of answered tasks");

@@ -27,7 +27,7 @@ import org.slf4j.LoggerFactory;
  *
  * <p>An event that throws may have left the roles half changed. It ends the thread, and with it the node.
  */
-final class EventLoop implements ClusterEnvironment, AutoCloseable {
+public final class EventLoop implements ClusterEnvironment, AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(EventLoop.class);
     private static final long TICK_MILLIS = 100;
 
@@ -41,6 +41,17 @@ final class EventLoop implements ClusterEnvironment, AutoCloseable {
     private Optional<Thread> thread = Optional.empty();
     private volatile boolean closed;
 
+    /** What the thread runs. */
+    public interface Handler {
+        void receive(Packet packet, Sender sender);
+
+        /** Is called about ten times a second. */
+        default void tick() {}
+
+        /** Is called after each batch of events, and after each tick. */
+        void flush();
+    }
+
     private record LinkSender(WayBack wayBack) implements Sender {
         @Override
         public void answer(Packet packet) {
@@ -53,12 +64,12 @@ final class EventLoop implements ClusterEnvironment, AutoCloseable {
         }
     }
 
-    EventLoop(Transport transport) {
+    public EventLoop(Transport transport) {
         this.transport = transport;
     }
 
     /** Starts the thread, and returns what passes packets to it. */
-    Listener start(Roles roles) {
+    public Listener start(Handler roles) {
         thread = Optional.of(Thread.ofPlatform().daemon().name("node").start(() -> run(roles)));
         return (payload, wayBack) -> {
             if (!overloaded()) {
@@ -113,7 +124,7 @@ final class EventLoop implements ClusterEnvironment, AutoCloseable {
         thread.ifPresent(Uninterruptibles::joinUninterruptibly);
     }
 
-    private void run(Roles roles) {
+    private void run(Handler roles) {
         List<Runnable> batch = new ArrayList<>();
         for (long tickAtMillis = 0; !closed; batch.clear()) {
             try {

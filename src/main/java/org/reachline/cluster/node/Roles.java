@@ -23,7 +23,7 @@ import org.slf4j.LoggerFactory;
  * A node's two roles: always a worker, and the leader for as long as it leads the catalog. It runs on its environment's
  * thread and is deterministic.
  */
-final class Roles {
+final class Roles implements EventLoop.Handler {
     private static final Logger LOG = LoggerFactory.getLogger(Roles.class);
 
     /** The present term of leadership. */
@@ -71,7 +71,7 @@ final class Roles {
         return worker.misfit();
     }
 
-    void receive(Packet packet, Sender sender) {
+    @Override public void receive(Packet packet, Sender sender) {
         switch (packet) {
             case Packet.Standby(String name) -> standbys.note(name, sender);
             case Packet.Seek seek ->
@@ -88,8 +88,7 @@ final class Roles {
         }
     }
 
-    /** Is called about ten times a second. */
-    void tick() {
+    @Override public void tick() {
         if (term.filter(held -> held.lead().ended().isDone()).isPresent()) {
             LOG.warn("No longer leading");
             term = Optional.empty();
@@ -108,8 +107,7 @@ final class Roles {
         }
     }
 
-    /** Is called after each batch of events, and after each tick. */
-    void flush() {
+    @Override public void flush() {
         asLeader(() -> term.ifPresent(held -> held.leader().flush()));
         worker.flush();
     }

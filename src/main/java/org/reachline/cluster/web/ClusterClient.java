@@ -1,5 +1,6 @@
 package org.reachline.cluster.web;
 
+import java.nio.charset.StandardCharsets;
 import io.javalin.http.HttpStatus;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
@@ -152,6 +153,11 @@ public final class ClusterClient implements AutoCloseable {
 
     public ClusterStatus status() {
         return read(members.send(ApiRoutes.ROOT + "/status", null, Duration.ZERO), ClusterStatus.class);
+    }
+
+    /** Returns the leader's metrics, in Prometheus's text format. */
+    public String metrics() {
+        return new String(body(members.send("/metrics", null, Duration.ZERO)), StandardCharsets.UTF_8);
     }
 
     /** Returns the text of a new token. A repeated request may leave a further one, which nobody has. */

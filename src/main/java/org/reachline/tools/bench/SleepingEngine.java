@@ -1,0 +1,126 @@
+package org.reachline.tools.bench;
+
+import org.reachline.check.Result;
+import java.util.Set;
+import org.reachline.cluster.protocol.TaskSpec;
+import org.reachline.cluster.protocol.JobSpec;
+import java.util.Random;
+import java.util.List;
+import org.reachline.explore.Assignment;
+import org.reachline.cluster.protocol.AttemptSpec;
+import org.reachline.explore.CheckpointLog;
+import org.reachline.check.Status;
+import java.util.concurrent.TimeUnit;
+import org.reachline.cluster.protocol.JobEnding;
+import org.reachline.cluster.worker.Engine;
+import java.util.concurrent.CompletableFuture;
+import org.reachline.cluster.protocol.TaskEnding;
+import org.reachline.cluster.protocol.Packed;
+import org.reachline.model.task.Progress;
+import java.util.Arrays;
+
+import java.time.Duration;
+import com.google.common.hash.Hashing;
+import org.reachline.model.task.Estimate;
+import com.google.common.base.Stopwatch;
+import org.reachline.platform.transport.Peer;
+
+/**
+ * An engine that checks nothing, so that one process can load a leader as a thousand busy nodes would. Each job asks for tasks of its own,
+ * and each task sleeps for as long as its forecast says. Tasks and answers are random bytes, about as many as a night's have.
+ */
+final class SleepingEngine implements Engine {
+    static final int TASKS_PER_JOB = 6;
+
+    private static final int CARGO_BYTES = 4_000;
+
+    /** Half of the tasks take under a second, and one in twenty over ten. */
+    private static final double SPREAD_OF_TIMES = 1.4;
+
+    private static final long LONGEST_MILLIS = 20_000;
+
+    private record Sleep(CompletableFuture<TaskEnding> ending, Stopwatch watch) implements Coordinator {
+        @Override
+        public Progress progress() {
+            long millis = watch.elapsed().toMillis();
+            return new Progress(millis, 1, Progress.Phase.COMPOSING, millis, 1, 0);
+        }
+
+        @Override
+        public void resize(List<Assignment.Member> members) {}
+
+        @Override
+        public void lose(Peer leaver) {}
+
+        @Override
+        public void suspend() {
+            cancel();
+        }
+
+        @Override
+        public void cancel() {
+            ending.complete(new TaskEnding.Interrupted("woken"));
+        }
+    }
+
+    @Override
+    public Driver drive(JobSpec job, Duration age, Duration spent, TaskRequests requests) {
+        Random random = new Random(Hashing.sha256().hashUnencodedChars(job.model()).asLong());
+        CompletableFuture<?>[] replies = new CompletableFuture<?>[TASKS_PER_JOB];
+        Arrays.setAll(replies, _ -> {
+            long millis = Math.min(LONGEST_MILLIS, (long) (1_000 * Math.exp(random.nextGaussian(0, SPREAD_OF_TIMES))));
+            return requests.ask(TaskSpec.of(cargo(random), job.options(), "", new Estimate(millis, 1)), true);
+        });
+        Result result = new Result.Unanswered(job.model(), job.id(), Status.FAILED, "a benchmark checks nothing");
+        return new Driver(CompletableFuture.allOf(replies).thenApply(_ -> JobEnding.of(result)), () -> {});
+    }
+
+    @Override
+    public Coordinator start(AttemptSpec attempt, CheckpointLog checkpoints) {
+        TaskEnding answer = new TaskEnding.Answered(0, new Packed(cargo(new Random(attempt.number()))));
+        long millis = attempt.task().estimate().cpuMillis();
+        return new Sleep(
+                new CompletableFuture<TaskEnding>().completeOnTimeout(answer, millis, TimeUnit.MILLISECONDS),
+                Stopwatch.createStarted());
+    }
+
+    @Override
+    public void abort(String run, long attempt) {}
+
+    @Override
+    public Set<String> storedRuns() {
+        return Set.of();
+    }
+
+    @Override
+    public void discard(String run) {}
+
+    @Override
+    public void useStoreNodes(List<Peer> nodes) {}
+
+    @Override
+    public long usedMemoryBytes() {
+        return 0;
+    }
+
+    @Override
+    public long freeDiskBytes() {
+        return Long.MAX_VALUE;
+    }
+
+    @Override
+    public double speed() {
+        return 0;
+    }
+
+    @Override
+    public boolean explores() {
+        return false;
+    }
+
+    private static byte[] cargo(Random random) {
+        byte[] bytes = new byte[CARGO_BYTES];
+        random.nextBytes(bytes);
+        return bytes;
+    }
+}

@@ -175,7 +175,7 @@ final class BenchCommand {
     @Command(name = "leader", description = "Measure a leader's scheduling thread, with nodes whose tasks only sleep.")
     void leader(
             @Option(names = "--nodes", paramLabel = "N", defaultValue = "1000", description = "How many. Default: 1000.") int nodes,
-            @Option(names = "--jobs", paramLabel = "N", defaultValue = "3000", description = "How many, of six tasks each. Default: 3000.") int jobs)
+            @Option(names = "--jobs", paramLabel = "N", defaultValue = "3000", description = "How many, of eight tasks each. Default: 3000.") int jobs)
             throws IOException, InterruptedException {
         new LeaderBench(List.of(Main.launcher().toAbsolutePath().toString()), out()).run(nodes, jobs);
     }

@@ -91,7 +91,7 @@ class ImperfectClusterTest {
             assertThat(Run.reachline(folder, "status", "--cluster", "cluster/cluster.json")
                             .out())
                     .containsPattern(sick + " .*SLOW at \\d+%");
-            while (!metrics().contains("reachline_slow_node_speed_ratio{node=\"" + sick + "\"}")) {
+            while (!client.metrics().contains("reachline_slow_node_speed_ratio{node=\"" + sick + "\"}")) {
                 Thread.sleep(200);
             }
         }
@@ -125,7 +125,7 @@ class ImperfectClusterTest {
 
     private void assertLostNothing(String job) throws Exception {
         assertThat(await(job).states()).isEqualTo(LINES_STATES);
-        assertThat(metrics().lines())
+        assertThat(client.metrics().lines())
                 .filteredOn(line -> line.startsWith("reachline_attempts_failed_total"))
                 .isNotEmpty()
                 .allMatch(line -> line.endsWith(" 0.0"));
@@ -146,27 +146,6 @@ class ImperfectClusterTest {
                 .filter(ClusterStatus.NodeStatus::slow)
                 .map(node -> node.peer().name())
                 .toList();
-    }
-
-    private String metrics() throws Exception {
-        ClusterFile cluster = ClusterFile.read(folder.resolve("cluster/cluster.json"));
-        String leader = client.status().leader();
-        Peer member = cluster.catalog().stream()
-                .filter(peer -> peer.name().equals(leader))
-                .findFirst()
-                .orElseThrow();
-        HttpRequest request = HttpRequest.newBuilder(ClusterClient.page(member).resolve("/metrics"))
-                .header("Accept", "text/plain")
-                .header("Authorization", "Bearer " + cluster.credentials().secret())
-                .build();
-        try (HttpClient http = HttpClient.newBuilder()
-                .version(HttpClient.Version.HTTP_1_1)
-                .proxy(HttpClient.Builder.NO_PROXY)
-                .build()) {
-            HttpResponse<String> response = http.send(request, HttpResponse.BodyHandlers.ofString());
-            assertThat(response.statusCode()).as(response.body()).isEqualTo(200);
-            return response.body();
-        }
     }
 
     private static String counter(int steps) {

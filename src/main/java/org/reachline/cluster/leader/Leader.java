@@ -97,10 +97,7 @@ public final class Leader {
 
     /** Starts what the latest events allow, and sends the orders. */
     public void flush() {
-        if (changed) {
-            changed = false;
-            scheduler.dispatch();
-        }
+        changed = changed && !scheduler.dispatch();
         sessions.flush();
     }
 

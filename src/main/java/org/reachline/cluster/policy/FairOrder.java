@@ -1,5 +1,6 @@
 package org.reachline.cluster.policy;
 
+import java.util.Collections;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import java.util.ArrayList;
@@ -14,28 +15,30 @@ final class FairOrder {
     /** After this wait a task counts as half as long. */
     private static final double AGEING_MILLIS = 60_000;
 
-    private record Ranked(Grant grant, double weight) {}
+    private record Ranked(Grant grant, String owner, double weight) implements Comparable<Ranked> {
+        @Override
+        public int compareTo(Ranked other) {
+            return Double.compare(weight, other.weight);
+        }
+    }
 
     private FairOrder() {}
 
     /** Returns those of the grants that have no cores, the first in turn first. */
     static List<Grant> ofWaiting(List<Grant> grants) {
         Multiset<String> ahead = HashMultiset.create();
-        List<Grant> waiting = new ArrayList<>();
+        List<Ranked> waiting = new ArrayList<>();
         for (Grant grant : grants) {
             if (grant.cores > 0) {
                 ahead.add(grant.demand.owner());
             } else {
-                waiting.add(grant);
+                waiting.add(new Ranked(grant, grant.demand.owner(), agedMillis(grant)));
             }
         }
-        waiting.sort(Comparator.comparingDouble(FairOrder::agedMillis));
-        List<Ranked> ranked = new ArrayList<>();
-        for (Grant grant : waiting) {
-            ranked.add(new Ranked(grant, agedMillis(grant) * (1 + ahead.add(grant.demand.owner(), 1))));
-        }
-        ranked.sort(Comparator.comparingDouble(Ranked::weight));
-        return ranked.stream().map(Ranked::grant).toList();
+        Collections.sort(waiting);
+        waiting.replaceAll(one -> new Ranked(one.grant, one.owner, one.weight * (1 + ahead.add(one.owner, 1))));
+        Collections.sort(waiting);
+        return waiting.stream().map(Ranked::grant).toList();
     }
 
     private static double agedMillis(Grant grant) {

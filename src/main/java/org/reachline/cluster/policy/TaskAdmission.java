@@ -50,8 +50,12 @@ final class TaskAdmission {
 
     /** Starts the groups that have left room for others to grow, if that room would now stay idle. */
     static void startOnIdleCores(List<Grant> grants, Capacity capacity) {
+        int idleCores = capacity.cores() - Grant.coresOf(grants);
+        if (idleCores <= 0) {
+            return;
+        }
         TaskAdmission admission = new TaskAdmission(grants, capacity);
-        admission.freeCores -= Grant.coresOf(grants);
+        admission.freeCores = idleCores;
         for (Grant grant : FairOrder.ofWaiting(admission.needed)) {
             if (admission.starved.isEmpty() && !grant.demand.running() && grant.leastCores <= admission.freeCores) {
                 admission.give(grant, grant.leastCores);

@@ -1,5 +1,7 @@
 package org.reachline.cluster.schedule;
 
+import java.util.function.Supplier;
+import com.google.common.base.Suppliers;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -82,12 +84,13 @@ final class CoreSharing {
                 .toList();
         Capacity capacity = capacity(usable, demands);
         int[] cores = Allocator.allocate(demands, capacity);
-        IntStream.range(0, cores.length)
+        Supplier<Vacancies> vacancies = Suppliers.memoize(() -> new Vacancies(usable));
+IntStream.range(0, cores.length)
                 .filter(index -> cores[index] != demands.get(index).heldCores())
                 .mapToObj(index -> new Change(sized.get(index), demands.get(index), cores[index]))
                 .filter(change -> !change.run().retries.pausing(nowMillis))
                 .sorted(Change.ORDER)
-                .forEach(change -> apply(change, usable, capacity, nowMillis));
+                .forEach(change -> apply(change, usable, vacancies, capacity, nowMillis));
     }
 
     private int mostCores(Run run, List<WorkerHost> usable, long nowMillis) {
@@ -119,18 +122,17 @@ final class CoreSharing {
                 Math.clamp(Math.max(cores, heldForMemory), 1, whole.cores()), whole.bytesPerCore(), MOVE_MILLIS);
     }
 
-    private void apply(Change change, List<WorkerHost> usable, Capacity capacity, long nowMillis) {
+    private void apply(Change change, List<WorkerHost> usable, Supplier<Vacancies> vacancies, Capacity capacity, long nowMillis) {
         Run run = change.run();
         Attempt attempt = run.attempt;
         List<WorkerHost> allowed = run.allowedAmong(usable, fleet, nowMillis);
         if (attempt == null) {
             List<AttemptSeat> seats = allowed.isEmpty()
                     ? List.of()
-                    : Placement.forStart(
+                    : (allowed.size() == usable.size() ? vacancies.get() : new Vacancies(allowed)).seatsFor(
                             run,
                             change.cores(),
-                            Math.min(change.cores(), change.demand().coresForMemory(capacity)),
-                            allowed);
+                            Math.min(change.cores(), change.demand().coresForMemory(capacity)));
             if (!seats.isEmpty()) {
                 attempts.start(run, seats, usable);
             }

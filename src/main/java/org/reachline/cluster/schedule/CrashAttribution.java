@@ -45,7 +45,8 @@ final class CrashAttribution {
     /** The origins that are more likely at fault than the work, and until when it does without them. */
     private final Map<String, Long> shunnedUntilMillis = new HashMap<>();
 
-    private long lostAtMillis;
+    private long shunsAnyUntilMillis = Long.MIN_VALUE;
+private long lostAtMillis;
     private long oldestLostMillis;
     private boolean lostAlone;
 
@@ -113,8 +114,7 @@ final class CrashAttribution {
 
     /** Whether it is kept from any nodes that it could otherwise have. */
     boolean narrowed(long nowMillis) {
-        shunnedUntilMillis.values().removeIf(untilMillis -> untilMillis <= nowMillis);
-        return confined() || !shunnedUntilMillis.isEmpty();
+        return nowMillis < shunsAnyUntilMillis || confined();
     }
 
     /** Whether two nodes have broken down under it, or one that worked for no other job. It then risks no majority. */
@@ -182,11 +182,12 @@ final class CrashAttribution {
                 && losses.getLast()
                         .origin()
                         .equals(losses.get(losses.size() - 2).origin())
-                && shunnedUntilMillis.keySet().stream().noneMatch(origin -> shuns(origin, lostAtMillis));
+                && lostAtMillis >= shunsAnyUntilMillis;
     }
 
     private void shun(NodeLoss loss) {
-        shunnedUntilMillis.put(loss.origin(), loss.atMillis() + SHUNNING_MILLIS);
+        shunsAnyUntilMillis = loss.atMillis() + SHUNNING_MILLIS;
+shunnedUntilMillis.put(loss.origin(), shunsAnyUntilMillis);
     }
 
     boolean shuns(String origin, long nowMillis) {

@@ -111,7 +111,7 @@ final class Drivers {
     }
 
     ScheduledJob add(LedgerEntry entry) {
-        JobOwner owner = owners.computeIfAbsent(entry.job().owner(), _ -> new JobOwner());
+        JobOwner owner = owners.computeIfAbsent(entry.job().owner(), JobOwner::new);
         ScheduledJob job = new ScheduledJob(entry, owner);
         jobs.put(job.id(), job);
         owner.jobs++;

@@ -25,7 +25,7 @@ final class Placement {
      * Nodes of about one speed come together, the faster first. Among them the catalog's members come last, and before those the
      * nodes that read models, since those are slow at times.
      */
-    private static final Comparator<WorkerHost> BEST_FIRST = Comparator.<WorkerHost>comparingInt(
+    static final Comparator<WorkerHost> BEST_FIRST = Comparator.<WorkerHost>comparingInt(
                     host -> host.heldCores - host.cores())
             .thenComparing(WorkerHost::mostlyFull)
             .thenComparingLong(host -> -Math.round(Math.log(host.relativeSpeed) / Math.log(LIKE_SPEEDS)))
@@ -33,19 +33,6 @@ final class Placement {
             .thenComparingInt(host -> host.driven.size());
 
     private Placement() {}
-
-    /**
-     * Returns the group of a new attempt. If no core is free, it shares one. It has none yet if it needs memory that
-     * another group has still to give up.
-     */
-    static List<AttemptSeat> forStart(Run run, int cores, int leastCores, List<WorkerHost> usable) {
-        List<AttemptSeat> seats = grown(run, List.of(), cores, usable);
-        int freeCores = usable.stream().mapToInt(WorkerHost::freeCores).sum();
-        if (leastCores > 1 && AttemptSeat.coresOf(seats) < Math.min(leastCores, freeCores)) {
-            return List.of();
-        }
-        return seats.isEmpty() ? List.of(new AttemptSeat(toShare(usable), 1)) : inFormerPlaces(run, seats);
-    }
 
     /**
      * Adds free cores to a group until it has this many or none is left: first those of its own nodes, and then those with
@@ -123,22 +110,6 @@ final class Placement {
                     .thenComparing(BEST_FIRST));
         }
         return ordered;
-    }
-
-    /** Chooses the node where a further task does least harm: with memory, outside any group, and working for the busiest owner. */
-    private static WorkerHost toShare(List<WorkerHost> usable) {
-        Multiset<JobOwner> load = HashMultiset.create();
-        usable.forEach(host -> host.attempts.keySet().forEach(attempt -> load.add(attempt.payer.owner)));
-        return Collections.min(
-                usable,
-                Comparator.comparing(WorkerHost::mostlyFull)
-                        .thenComparing(host -> host.largestGroup() > 1)
-                        .thenComparingInt(host -> host.heldCores - host.cores())
-                        .thenComparingInt(host -> -host.attempts.keySet().stream()
-                                .mapToInt(attempt -> load.count(attempt.payer.owner))
-                                .min()
-                                .orElse(0))
-                        .thenComparing(BEST_FIRST));
     }
 
     private static List<AttemptSeat> seatsOf(Map<WorkerHost, Integer> threads) {

@@ -126,7 +126,7 @@ final class Run {
     }
 
     Demand demand(int mostCores, long nowMillis) {
-        String owner = payer().entry.job().owner();
+        String owner = payer().owner.name;
         int leastCores = history.progress().phase() == Progress.Phase.TRACING ? 1 : retries.coresForMemory();
         return history.demand(
                 owner, confirmed, leastCores, Math.min(mostCores, retries.mostCores(nowMillis)), nowMillis);

@@ -24,6 +24,15 @@ import org.reachline.platform.transport.Peer;
  * batch of events, and {@link #review} several times a second.
  */
 public final class Scheduler {
+    /**
+     * A dispatch looks at every run, for a microsecond or two each. So the next one waits a millisecond for each this many, and
+     * dispatching takes about a tenth of the thread at any size.
+     */
+    private static final int RUNS_PER_MILLI_OF_REST = 60;
+
+    /** A look at a node, and at what it holds, costs as much as one at this many runs. */
+    private static final int RUNS_PER_NODE = 3;
+
     private final Lead lead;
     private final Fleet fleet;
     private final Drivers drivers;
@@ -38,6 +47,7 @@ public final class Scheduler {
     private final Orphans orphans = new Orphans();
 
     private boolean takingOver;
+private long dispatchAtMillis;
 
     /** Admits the ledger's unfinished jobs, and expects the nodes of the last leader back. */
     public Scheduler(Lead lead, NodeLedger.Nodes formerNodes) {
@@ -120,14 +130,22 @@ public final class Scheduler {
         reports.forEach(report -> handle(host, report));
     }
 
-    /** Starts all that can start, and moves cores between the tasks. In a takeover, only new jobs start, in the express lane. */
-    public void dispatch() {
+    /**
+     * Starts all that can start, and moves cores between the tasks. In a takeover, only new jobs start, in the express lane.
+     * Returns false, and does nothing, if the last time is too recent.
+     */
+    public boolean dispatch() {
+        if (now() < dispatchAtMillis) {
+            return false;
+        }
         List<WorkerHost> usable = fleet.usable(now());
+        dispatchAtMillis = now() + (runs.all().size() + RUNS_PER_NODE * usable.size()) / RUNS_PER_MILLI_OF_REST;
         drivers.dispatch(() -> fleet.offCatalog(usable), job -> !takingOver || job.ofThisLead);
         if (!takingOver) {
             sharing.share(usable, now());
         }
         express.admit(drivers.owners(), run -> !takingOver || isOfThisLead(run), usable, now());
+return true;
     }
 
     /** Takes in the progress of the attempts, and the passing of time. */

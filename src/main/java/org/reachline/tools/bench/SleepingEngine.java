@@ -30,7 +30,7 @@ import org.reachline.platform.transport.Peer;
  * and each task sleeps for as long as its forecast says. Tasks and answers are random bytes, about as many as a night's have.
  */
 final class SleepingEngine implements Engine {
-    static final int TASKS_PER_JOB = 6;
+    static final int TASKS_PER_JOB = 8;
 
     private static final int CARGO_BYTES = 4_000;
 

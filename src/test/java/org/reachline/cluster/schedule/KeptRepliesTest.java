@@ -13,7 +13,7 @@ class KeptRepliesTest {
     @Test
     void repliesPastTheLimitAreDroppedUntilAJobEnds() {
         KeptReplies replies = new KeptReplies();
-        ScheduledJob job = new ScheduledJob(null, new JobOwner());
+        ScheduledJob job = new ScheduledJob(null, new JobOwner("ada"));
         byte[] noise = new byte[10 << 20];
         new SplittableRandom(1).nextBytes(noise);
         TaskEnding large = new TaskEnding.Answered(1, Packed.of(noise));

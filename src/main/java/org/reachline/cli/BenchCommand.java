@@ -1,6 +1,5 @@
 package org.reachline.cli;
 
-import org.reachline.tools.bench.LeaderBench;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import java.io.IOException;
@@ -16,6 +15,7 @@ import org.jspecify.annotations.Nullable;
 import org.reachline.cli.exit.ExitCode;
 import org.reachline.tools.bench.Audit;
 import org.reachline.tools.bench.FaultPlan;
+import org.reachline.tools.bench.LeaderBench;
 import org.reachline.tools.bench.ModelBench;
 import org.reachline.tools.bench.NightBench;
 import org.reachline.tools.bench.NodeFault;
@@ -174,8 +174,18 @@ final class BenchCommand {
 
     @Command(name = "leader", description = "Measure a leader's scheduling thread, with nodes whose tasks only sleep.")
     void leader(
-            @Option(names = "--nodes", paramLabel = "N", defaultValue = "1000", description = "How many. Default: 1000.") int nodes,
-            @Option(names = "--jobs", paramLabel = "N", defaultValue = "3000", description = "How many, of eight tasks each. Default: 3000.") int jobs)
+            @Option(
+                            names = "--nodes",
+                            paramLabel = "N",
+                            defaultValue = "1000",
+                            description = "How many. Default: 1000.")
+                    int nodes,
+            @Option(
+                            names = "--jobs",
+                            paramLabel = "N",
+                            defaultValue = "3000",
+                            description = "How many, of eight tasks each. Default: 3000.")
+                    int jobs)
             throws IOException, InterruptedException {
         new LeaderBench(List.of(Main.launcher().toAbsolutePath().toString()), out()).run(nodes, jobs);
     }

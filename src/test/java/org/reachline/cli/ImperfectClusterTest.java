@@ -4,9 +4,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
-import java.net.http.HttpClient;
-import java.net.http.HttpRequest;
-import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -27,7 +24,6 @@ import org.reachline.cluster.protocol.JobSpec;
 import org.reachline.cluster.web.ClusterClient;
 import org.reachline.model.language.Sources;
 import org.reachline.model.task.CheckOptions;
-import org.reachline.platform.transport.Peer;
 import org.reachline.testing.ReservedPorts;
 import org.reachline.tools.bench.NodeFault;
 

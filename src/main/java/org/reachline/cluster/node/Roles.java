@@ -71,7 +71,8 @@ final class Roles implements EventLoop.Handler {
         return worker.misfit();
     }
 
-    @Override public void receive(Packet packet, Sender sender) {
+    @Override
+    public void receive(Packet packet, Sender sender) {
         switch (packet) {
             case Packet.Standby(String name) -> standbys.note(name, sender);
             case Packet.Seek seek ->
@@ -88,7 +89,8 @@ final class Roles implements EventLoop.Handler {
         }
     }
 
-    @Override public void tick() {
+    @Override
+    public void tick() {
         if (term.filter(held -> held.lead().ended().isDone()).isPresent()) {
             LOG.warn("No longer leading");
             term = Optional.empty();
@@ -107,7 +109,8 @@ final class Roles implements EventLoop.Handler {
         }
     }
 
-    @Override public void flush() {
+    @Override
+    public void flush() {
         asLeader(() -> term.ifPresent(held -> held.leader().flush()));
         worker.flush();
     }

@@ -1,10 +1,9 @@
 package org.reachline.cluster.policy;
 
-import java.util.Collections;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import java.util.ArrayList;
-import java.util.Comparator;
+import java.util.Collections;
 import java.util.List;
 
 /**

@@ -1,11 +1,11 @@
 package org.reachline.cluster.schedule;
 
-import java.util.function.Supplier;
 import com.google.common.base.Suppliers;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.reachline.cluster.policy.Allocator;
 import org.reachline.cluster.policy.Capacity;
@@ -85,7 +85,7 @@ final class CoreSharing {
         Capacity capacity = capacity(usable, demands);
         int[] cores = Allocator.allocate(demands, capacity);
         Supplier<Vacancies> vacancies = Suppliers.memoize(() -> new Vacancies(usable));
-IntStream.range(0, cores.length)
+        IntStream.range(0, cores.length)
                 .filter(index -> cores[index] != demands.get(index).heldCores())
                 .mapToObj(index -> new Change(sized.get(index), demands.get(index), cores[index]))
                 .filter(change -> !change.run().retries.pausing(nowMillis))
@@ -122,17 +122,19 @@ IntStream.range(0, cores.length)
                 Math.clamp(Math.max(cores, heldForMemory), 1, whole.cores()), whole.bytesPerCore(), MOVE_MILLIS);
     }
 
-    private void apply(Change change, List<WorkerHost> usable, Supplier<Vacancies> vacancies, Capacity capacity, long nowMillis) {
+    private void apply(
+            Change change, List<WorkerHost> usable, Supplier<Vacancies> vacancies, Capacity capacity, long nowMillis) {
         Run run = change.run();
         Attempt attempt = run.attempt;
         List<WorkerHost> allowed = run.allowedAmong(usable, fleet, nowMillis);
         if (attempt == null) {
             List<AttemptSeat> seats = allowed.isEmpty()
                     ? List.of()
-                    : (allowed.size() == usable.size() ? vacancies.get() : new Vacancies(allowed)).seatsFor(
-                            run,
-                            change.cores(),
-                            Math.min(change.cores(), change.demand().coresForMemory(capacity)));
+                    : (allowed.size() == usable.size() ? vacancies.get() : new Vacancies(allowed))
+                            .seatsFor(
+                                    run,
+                                    change.cores(),
+                                    Math.min(change.cores(), change.demand().coresForMemory(capacity)));
             if (!seats.isEmpty()) {
                 attempts.start(run, seats, usable);
             }

@@ -46,7 +46,7 @@ final class CrashAttribution {
     private final Map<String, Long> shunnedUntilMillis = new HashMap<>();
 
     private long shunsAnyUntilMillis = Long.MIN_VALUE;
-private long lostAtMillis;
+    private long lostAtMillis;
     private long oldestLostMillis;
     private boolean lostAlone;
 
@@ -187,7 +187,7 @@ private long lostAtMillis;
 
     private void shun(NodeLoss loss) {
         shunsAnyUntilMillis = loss.atMillis() + SHUNNING_MILLIS;
-shunnedUntilMillis.put(loss.origin(), shunsAnyUntilMillis);
+        shunnedUntilMillis.put(loss.origin(), shunsAnyUntilMillis);
     }
 
     boolean shuns(String origin, long nowMillis) {

@@ -9,7 +9,7 @@ import java.util.SequencedSet;
 /** A user with unfinished jobs. */
 final class JobOwner {
     final String name;
-final Deque<ScheduledJob> undriven = new ArrayDeque<>();
+    final Deque<ScheduledJob> undriven = new ArrayDeque<>();
     /** Its jobs that may yet prove short, oldest first. */
     final SequencedSet<ScheduledJob> untried = new LinkedHashSet<>();
 
@@ -17,7 +17,9 @@ final Deque<ScheduledJob> undriven = new ArrayDeque<>();
     int drivenJobs;
     int parkedJobs;
 
-JobOwner(String name) { this.name = name; }
+    JobOwner(String name) {
+        this.name = name;
+    }
 
     /** Returns the one of its jobs that may pass all others, for a driver and in the {@link ExpressLane}. */
     Optional<ScheduledJob> expressJob() {

@@ -47,7 +47,7 @@ public final class Scheduler {
     private final Orphans orphans = new Orphans();
 
     private boolean takingOver;
-private long dispatchAtMillis;
+    private long dispatchAtMillis;
 
     /** Admits the ledger's unfinished jobs, and expects the nodes of the last leader back. */
     public Scheduler(Lead lead, NodeLedger.Nodes formerNodes) {
@@ -145,7 +145,7 @@ private long dispatchAtMillis;
             sharing.share(usable, now());
         }
         express.admit(drivers.owners(), run -> !takingOver || isOfThisLead(run), usable, now());
-return true;
+        return true;
     }
 
     /** Takes in the progress of the attempts, and the passing of time. */

@@ -1,14 +1,14 @@
 package org.reachline.cluster.schedule;
 
-import java.util.ArrayList;
-import com.google.common.collect.Multiset;
 import com.google.common.collect.HashMultiset;
-import org.jspecify.annotations.Nullable;
-import java.util.PriorityQueue;
-import java.util.stream.Collectors;
-import java.util.Queue;
-import java.util.List;
+import com.google.common.collect.Multiset;
+import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.List;
+import java.util.PriorityQueue;
+import java.util.Queue;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Finds the groups of new attempts among some nodes, during one dispatch and after all cores that it takes back are free. Hundreds of
@@ -45,7 +45,11 @@ final class Vacancies {
     List<AttemptSeat> seatsFor(Run run, int cores, int leastCores) {
         free.removeIf(host -> host.freeCores() == 0);
         List<AttemptSeat> seats = Placement.grown(run, List.of(), cores, free);
-        if (leastCores > 1 && AttemptSeat.coresOf(seats) < Math.min(leastCores, free.stream().mapToInt(WorkerHost::freeCores).sum())) {
+        if (leastCores > 1
+                && AttemptSeat.coresOf(seats)
+                        < Math.min(
+                                leastCores,
+                                free.stream().mapToInt(WorkerHost::freeCores).sum())) {
             return List.of();
         }
         return seats.isEmpty() ? List.of(new AttemptSeat(nextToShare(), 1)) : Placement.inFormerPlaces(run, seats);
@@ -67,6 +71,7 @@ final class Vacancies {
                 .mapToInt(attempt -> load.count(attempt.payer.owner))
                 .min()
                 .orElse(0);
-        toShare.add(new Shared(host, host.mostlyFull(), host.largestGroup() > 1, host.heldCores - host.cores(), ownerLoad));
+        toShare.add(
+                new Shared(host, host.mostlyFull(), host.largestGroup() > 1, host.heldCores - host.cores(), ownerLoad));
     }
 }

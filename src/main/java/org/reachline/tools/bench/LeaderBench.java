@@ -1,26 +1,27 @@
 package org.reachline.tools.bench;
 
-import java.net.BindException;
-import org.reachline.cluster.protocol.JobSpec;
-import org.reachline.cluster.web.ClusterClient;
-import java.util.List;
-import java.util.Locale;
+import static com.google.common.base.Preconditions.checkArgument;
+
+import com.google.common.base.Stopwatch;
 import java.io.IOException;
 import java.io.PrintWriter;
-import org.reachline.cluster.ClusterFile;
-import java.util.stream.IntStream;
-import java.util.concurrent.ExecutorService;
-import java.util.Map;
-import org.reachline.cluster.Submission;
-import java.util.ArrayList;
-import java.util.concurrent.CompletableFuture;
-import java.util.Optional;
+import java.net.BindException;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
-import org.reachline.model.task.CheckOptions;
+import java.util.stream.IntStream;
+import org.reachline.cluster.ClusterFile;
+import org.reachline.cluster.Submission;
+import org.reachline.cluster.protocol.JobSpec;
+import org.reachline.cluster.web.ClusterClient;
 import org.reachline.model.language.Sources;
-import com.google.common.base.Stopwatch;
-import static com.google.common.base.Preconditions.checkArgument;
+import org.reachline.model.task.CheckOptions;
 
 /** Measures how busy a leader's scheduling thread is with a large backlog. The leader is a real process; its nodes are {@link SleepingNode}s. */
 public final class LeaderBench {
@@ -83,7 +84,8 @@ public final class LeaderBench {
 
     private void measure(ClusterClient client, int nodes, int jobs) throws InterruptedException {
         Reading first = new Reading(client);
-        List<CompletableFuture<String>> submitted = IntStream.range(0, jobs).mapToObj(job -> submit(client, job)).toList();
+        List<CompletableFuture<String>> submitted =
+                IntStream.range(0, jobs).mapToObj(job -> submit(client, job)).toList();
         submitted.forEach(CompletableFuture::join);
         Reading last = first;
         double busiest = 0;
@@ -135,6 +137,7 @@ public final class LeaderBench {
     private static CompletableFuture<String> submit(ClusterClient client, int job) {
         String name = "r" + job + ".tnces";
         Sources sources = new Sources(name, Map.of(name, new byte[1]));
-        return client.submit(JobSpec.of(new Submission(name, "bench-" + job % OWNERS, name, sources, CheckOptions.DEFAULT)));
+        return client.submit(
+                JobSpec.of(new Submission(name, "bench-" + job % OWNERS, name, sources, CheckOptions.DEFAULT)));
     }
 }

@@ -1,28 +1,27 @@
 package org.reachline.tools.bench;
 
-import org.reachline.check.Result;
-import java.util.Set;
-import org.reachline.cluster.protocol.TaskSpec;
-import org.reachline.cluster.protocol.JobSpec;
-import java.util.Random;
-import java.util.List;
-import org.reachline.explore.Assignment;
-import org.reachline.cluster.protocol.AttemptSpec;
-import org.reachline.explore.CheckpointLog;
-import org.reachline.check.Status;
-import java.util.concurrent.TimeUnit;
-import org.reachline.cluster.protocol.JobEnding;
-import org.reachline.cluster.worker.Engine;
-import java.util.concurrent.CompletableFuture;
-import org.reachline.cluster.protocol.TaskEnding;
-import org.reachline.cluster.protocol.Packed;
-import org.reachline.model.task.Progress;
-import java.util.Arrays;
-
-import java.time.Duration;
-import com.google.common.hash.Hashing;
-import org.reachline.model.task.Estimate;
 import com.google.common.base.Stopwatch;
+import com.google.common.hash.Hashing;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Random;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.reachline.check.Result;
+import org.reachline.check.Status;
+import org.reachline.cluster.protocol.AttemptSpec;
+import org.reachline.cluster.protocol.JobEnding;
+import org.reachline.cluster.protocol.JobSpec;
+import org.reachline.cluster.protocol.Packed;
+import org.reachline.cluster.protocol.TaskEnding;
+import org.reachline.cluster.protocol.TaskSpec;
+import org.reachline.cluster.worker.Engine;
+import org.reachline.explore.Assignment;
+import org.reachline.explore.CheckpointLog;
+import org.reachline.model.task.Estimate;
+import org.reachline.model.task.Progress;
 import org.reachline.platform.transport.Peer;
 
 /**
@@ -65,7 +64,8 @@ final class SleepingEngine implements Engine {
 
     @Override
     public Driver drive(JobSpec job, Duration age, Duration spent, TaskRequests requests) {
-        Random random = new Random(Hashing.sha256().hashUnencodedChars(job.model()).asLong());
+        Random random =
+                new Random(Hashing.sha256().hashUnencodedChars(job.model()).asLong());
         CompletableFuture<?>[] replies = new CompletableFuture<?>[TASKS_PER_JOB];
         Arrays.setAll(replies, _ -> {
             long millis = Math.min(LONGEST_MILLIS, (long) (1_000 * Math.exp(random.nextGaussian(0, SPREAD_OF_TIMES))));

@@ -1,18 +1,18 @@
 package org.reachline.tools.bench;
 
-import org.reachline.cluster.worker.NodeWorker;
-import org.reachline.platform.transport.NettyTransport;
-import org.reachline.platform.transport.Topic;
-import org.reachline.cluster.protocol.Packet;
-import org.reachline.cluster.protocol.Sender;
-import java.net.InetSocketAddress;
-import org.reachline.cluster.node.EventLoop;
-import org.reachline.cluster.protocol.Report;
-import org.reachline.platform.store.Release;
 import java.io.IOException;
+import java.net.InetSocketAddress;
 import org.reachline.cluster.ClusterFile;
-import org.reachline.platform.transport.Peer;
 import org.reachline.cluster.jobs.RetentionLedger;
+import org.reachline.cluster.node.EventLoop;
+import org.reachline.cluster.protocol.Packet;
+import org.reachline.cluster.protocol.Report;
+import org.reachline.cluster.protocol.Sender;
+import org.reachline.cluster.worker.NodeWorker;
+import org.reachline.platform.store.Release;
+import org.reachline.platform.transport.NettyTransport;
+import org.reachline.platform.transport.Peer;
+import org.reachline.platform.transport.Topic;
 
 /** A one-core node inside this process. It has real links and a real session with the leader, and a {@link SleepingEngine}. */
 final class SleepingNode implements EventLoop.Handler, AutoCloseable {

@@ -37,7 +37,11 @@ public record Answer(
 
     /** Returns this answer so far, unless another to the same task has more verdicts, or as many and more paths. */
     public Answer orFuller(Answer other) {
-        return FULLEST_LAST.compare(other.outcome, outcome) > 0 ? other : this;
+        return other.isFullerThan(this) ? other : this;
+    }
+
+    public boolean isFullerThan(Answer other) {
+        return FULLEST_LAST.compare(outcome, other.outcome) > 0;
     }
 
     public Answer withWork(Work work) {

@@ -98,7 +98,7 @@ public final class Planner implements AutoCloseable {
     }
 
     /** Returns what the store leaves to be done of a task, as far as the options allow its use. May block. */
-    public Remainder remainder(byte[] task, CheckOptions options) {
+    Remainder remainder(byte[] task, CheckOptions options) {
         return mayShareResults(options)
                 ? OptionalWork.attempt("a stored result", () -> Optional.of(results.remainder(task)))
                         .filter(left -> !options.keepGraph() || left.stored().isEmpty() || hasKeptGraph(task))

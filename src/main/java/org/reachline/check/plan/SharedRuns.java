@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.reachline.check.Answer;
 import org.reachline.check.CoveringTask;
@@ -30,7 +31,17 @@ public final class SharedRuns implements TaskRunner {
 
     private record Key(ByteBuffer task, CheckOptions options) {}
 
-    private record Shared(TaskRun run, List<Claim> claims) {}
+    private record Shared(TaskRun run, RunRequest request, List<Claim> claims) {}
+
+    private record Refused(CompletableFuture<Answer> answer) implements TaskRun {
+        @Override
+        public Progress progress() {
+            return Progress.NONE;
+        }
+
+        @Override
+        public void cancel() {}
+    }
 
     public SharedRuns(TaskRunner runner) {
         this.runner = runner;
@@ -43,16 +54,30 @@ public final class SharedRuns implements TaskRunner {
 
     @Override
     public TaskRun start(byte[] task, CheckOptions options, List<String> claimNames) {
-        if (!Planner.mayShareResults(options)) {
-            return runner.start(task, options, claimNames);
+        return join(RunRequest.exactly(task, options, claimNames));
+    }
+
+    /** Joins the run of the same task, or else starts one if the request allows it. */
+    public TaskRun join(RunRequest request) {
+        Supplier<TaskRun> start = () -> runner.start(request.task(), request.options(), request.claimNames());
+        if (!Planner.mayShareResults(request.options())) {
+            return start.get();
         }
-        Key key = new Key(ByteBuffer.wrap(task), options);
+        Key key = new Key(ByteBuffer.wrap(request.task()), request.options());
         Claim claim;
         boolean first;
         synchronized (this) {
             first = !underWay.containsKey(key);
-            Shared shared = underWay.computeIfAbsent(
-                    key, _ -> new Shared(runner.start(task, options, claimNames), new ArrayList<>()));
+            Optional<Shared> serving = first && request.patient()
+                    ? request.questions()
+                            .bestServedBy(
+                                    underWay.values(), other -> other.request().questions())
+                    : Optional.empty();
+            if (serving.isPresent()) {
+                return new Refused(CompletableFuture.failedFuture(
+                        new RunRequest.Overlap(serving.orElseThrow().request().task())));
+            }
+            Shared shared = underWay.computeIfAbsent(key, _ -> new Shared(start.get(), request, new ArrayList<>()));
             claim = new Claim(key, shared);
             shared.claims().add(claim);
         }

@@ -27,14 +27,7 @@ record VerdictKey(byte[] question, UnaryOperator<Verdict> toStore, UnaryOperator
      * in the order, which makes the key the same whichever station it names.
      */
     static VerdictKey of(Task task, TaskDynamics dynamics, Claim claim) {
-        Claim unbounded = claim instanceof Claim.LeadsTo leads
-                ? new Claim.LeadsTo(
-                        leads.trigger(),
-                        leads.response(),
-                        Math.min(leads.least(), 0),
-                        Claim.LeadsTo.NO_LIMIT,
-                        leads.scope())
-                : claim;
+        Claim unbounded = withoutBounds(claim);
         if (!dynamics.canonical().isSymmetric() || dynamics.bytes().length > MOST_REORDERED_BYTES) {
             return asNumbered(task, dynamics, unbounded);
         }
@@ -45,6 +38,18 @@ record VerdictKey(byte[] question, UnaryOperator<Verdict> toStore, UnaryOperator
                 ? asNumbered(ordered, same, ordered.claims().getFirst())
                         .seenFrom(task, alone.numbering(), ordered::model)
                 : asNumbered(task, dynamics, unbounded);
+    }
+
+    /** Returns the claim that the same search judges, whatever this one's bounds are. */
+    static Claim withoutBounds(Claim claim) {
+        return claim instanceof Claim.LeadsTo leads
+                ? new Claim.LeadsTo(
+                        leads.trigger(),
+                        leads.response(),
+                        Math.min(leads.least(), 0),
+                        Claim.LeadsTo.NO_LIMIT,
+                        leads.scope())
+                : claim;
     }
 
     private static VerdictKey asNumbered(Task task, TaskDynamics dynamics, Claim claim) {

@@ -6,19 +6,23 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
+import java.util.concurrent.Future;
 import java.util.function.Consumer;
-import java.util.function.UnaryOperator;
 import org.reachline.check.Answer;
 import org.reachline.check.CoveringTask;
 import org.reachline.check.Failures;
 import org.reachline.check.TaskRun;
 import org.reachline.check.TaskRunner;
+import org.reachline.check.plan.AssembledRun;
 import org.reachline.check.plan.Estimates;
 import org.reachline.check.plan.Planner;
-import org.reachline.check.plan.Remainder;
+import org.reachline.check.plan.RunRequest;
 import org.reachline.cluster.protocol.LeaderOrder;
+import org.reachline.cluster.protocol.Packed;
 import org.reachline.cluster.protocol.TaskEnding;
 import org.reachline.cluster.protocol.TaskSpec;
 import org.reachline.cluster.worker.Engine;
@@ -44,7 +48,9 @@ final class ClusterRunner implements TaskRunner {
     private final Planner planner;
     private final Executor lookups;
     private final Multiset<Integer> unshared = ConcurrentHashMultiset.create();
-    private volatile boolean ranOutOfHeap;
+
+    /** The answers that are awaited, or that a full heap has cost. */
+    private final Set<CompletableFuture<Answer>> unanswered = ConcurrentHashMap.newKeySet();
 
     ClusterRunner(String job, Engine.TaskRequests requests, Planner planner, Executor lookups) {
         this.job = job;
@@ -61,18 +67,25 @@ final class ClusterRunner implements TaskRunner {
 
     @Override
     public TaskRun start(byte[] task, CheckOptions options, List<String> claimNames) {
-        // A task that may not be shared gets a run of its own, under a name that the job's next driver would choose
-        // too.
-        String scope = Planner.mayShareResults(options) ? "" : job + "/" + unshared.add(Arrays.hashCode(task), 1);
-        RemoteRun run = new RemoteRun(claimNames);
-        lookups.execute(() -> {
-            try {
-                Remainder left = planner.remainder(task, options);
-                left.stored().ifPresentOrElse(run.answer::complete, () -> run.ask(left, options, scope));
-            } catch (RuntimeException | Error failure) {
-                run.fail(failure);
+        TaskRun run = AssembledRun.start(task, options, claimNames, planner, this::ask, lookups);
+        CompletableFuture<Answer> answer = run.answer();
+        unanswered.add(answer);
+        var _ = answer.whenComplete((_, failure) -> {
+            if (failure == null || !isFullHeap(failure)) {
+                unanswered.remove(answer);
             }
         });
+        return run;
+    }
+
+    /** A task that may not be shared gets a run of its own, under a name that the job's next driver would choose too. */
+    private TaskRun ask(RunRequest request) {
+        RemoteRun run = new RemoteRun();
+        run.ask(
+                request,
+                Planner.mayShareResults(request.options())
+                        ? ""
+                        : job + "/" + unshared.add(Arrays.hashCode(request.task()), 1));
         return run;
     }
 
@@ -86,13 +99,14 @@ final class ClusterRunner implements TaskRunner {
         return planner.keepGraph(model, cover);
     }
 
-    private TaskSpec specOf(byte[] task, CheckOptions options, String scope) {
-        return TaskSpec.of(task, options, scope, Estimates.of(planner, task, options));
-    }
-
     /** Tells whether a task has failed because this node's heap was full, and not that of a node that worked on it. */
     boolean ranOutOfHeap() {
-        return ranOutOfHeap;
+        return unanswered.stream()
+                .anyMatch(answer -> answer.state() == Future.State.FAILED && isFullHeap(answer.exceptionNow()));
+    }
+
+    private static boolean isFullHeap(Throwable failure) {
+        return Completions.unwrap(failure) instanceof OutOfMemoryError;
     }
 
     private static Answer answerOf(LeaderOrder.Reply reply) {
@@ -102,6 +116,7 @@ final class ClusterRunner implements TaskRunner {
                 yield reply.shared() ? Answer.reusing(answer.outcome()) : answer;
             }
             case TaskEnding.NoVerdict none -> throw none.toException();
+            case TaskEnding.Overlapped(Packed task) -> throw new RunRequest.Overlap(task.unpack());
             case TaskEnding.Interrupted(String message) -> throw gaveUp(message);
             case TaskEnding.Crashed(String message) -> throw gaveUp(message);
         };
@@ -119,25 +134,17 @@ final class ClusterRunner implements TaskRunner {
 
     private final class RemoteRun implements TaskRun {
         private final CompletableFuture<Answer> answer = new CompletableFuture<>();
-        private final CompletableFuture<Void> missedStore = new CompletableFuture<>();
-        private final List<String> claimNames;
         private Optional<String> asked = Optional.empty();
         private boolean confirmed;
 
-        /** Adds the stored verdicts to an answer. */
-        private volatile UnaryOperator<Answer> completion = UnaryOperator.identity();
-
-        RemoteRun(List<String> claimNames) {
-            this.claimNames = claimNames;
-        }
-
-        void ask(Remainder left, CheckOptions options, String scope) {
-            byte[] task = left.task();
-            completion = left::completed;
-            ask(specOf(task, options, scope).withClaimNames(left.remaining(claimNames)), reply -> {
-                Answer given = left.completed(answerOf(reply));
+        void ask(RunRequest request, String scope) {
+            byte[] task = request.task();
+            CheckOptions options = request.options();
+            TaskSpec spec = TaskSpec.of(task, options, scope, Estimates.of(planner, task, options));
+            ask(spec.asked(request.claimNames(), request.questions(), request.patient()), reply -> {
+                Answer given = answerOf(reply);
                 if (options.keepGraph() && !wasAskedForGraph(reply) && scope.isEmpty() && !planner.hasKeptGraph(task)) {
-                    ask(left, options, KEEPING_GRAPH);
+                    ask(request, KEEPING_GRAPH);
                 } else {
                     answer.complete(given);
                 }
@@ -150,28 +157,15 @@ final class ClusterRunner implements TaskRunner {
                 var _ = open.join(task, confirmed, this)
                         .thenAcceptAsync(onReply, lookups)
                         .exceptionally(failure -> {
-                            fail(failure);
+                            answer.completeExceptionally(failure);
                             return null;
                         });
-                missedStore.complete(null);
             }
-        }
-
-        void fail(Throwable failure) {
-            if (Completions.unwrap(failure) instanceof OutOfMemoryError) {
-                ranOutOfHeap = true;
-            }
-            answer.completeExceptionally(failure);
         }
 
         @Override
         public CompletableFuture<Answer> answer() {
             return answer;
-        }
-
-        @Override
-        public CompletableFuture<Void> missedStore() {
-            return missedStore;
         }
 
         /** Only the leader sees the progress of a cluster's tasks. */
@@ -187,7 +181,7 @@ final class ClusterRunner implements TaskRunner {
 
         @Override
         public synchronized Optional<Answer> interim() {
-            return asked.flatMap(requests::interim).map(completion);
+            return asked.flatMap(requests::interim);
         }
 
         @Override

@@ -19,9 +19,9 @@ import org.reachline.check.TaskRunner;
 import org.reachline.check.TaskSpaces;
 import org.reachline.check.job.DriverThreads;
 import org.reachline.check.job.LocalJob;
+import org.reachline.check.plan.AssembledRun;
 import org.reachline.check.plan.Estimates;
 import org.reachline.check.plan.Planner;
-import org.reachline.check.plan.Remainder;
 import org.reachline.check.plan.SharedRuns;
 import org.reachline.check.plan.WholeGraphs;
 import org.reachline.explore.Exploration;
@@ -69,7 +69,7 @@ public final class LocalChecker implements AutoCloseable {
         }
     }
 
-    private record Tasks(Planner planner, TaskRunner sharedRuns) implements TaskRunner {
+    private record Tasks(Planner planner, SharedRuns sharedRuns) implements TaskRunner {
         @Override
         public TaskRun start(byte[] task, CheckOptions options) {
             return start(task, options, List.of());
@@ -78,10 +78,7 @@ public final class LocalChecker implements AutoCloseable {
         /** A stored answer costs one small read, so it does not queue behind the tasks that need a thread. */
         @Override
         public TaskRun start(byte[] task, CheckOptions options, List<String> claimNames) {
-            Remainder left = planner.remainder(task, options);
-            return left.stored()
-                    .<TaskRun>map(AnsweredRun::new)
-                    .orElseGet(() -> left.completed(sharedRuns.start(left.task(), options), claimNames));
+            return AssembledRun.start(task, options, claimNames, planner, sharedRuns::join, Runnable::run);
         }
 
         @Override

@@ -2,11 +2,12 @@ package org.reachline.cluster.protocol;
 
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import java.util.List;
+import org.reachline.check.Answer;
 import org.reachline.model.task.FailureWithWitnesses;
 import org.reachline.model.task.Witness;
 import org.reachline.platform.failure.NoVerdictException;
 
-/** How an attempt at a task ended. */
+/** How an attempt at a task, or a request for one, ended. */
 @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME)
 public sealed interface TaskEnding {
     default int size() {
@@ -48,6 +49,14 @@ public sealed interface TaskEnding {
         @Override
         public int size() {
             return witnesses.size();
+        }
+    }
+
+    /** No run was made for a patient request, since this task is under way and answers some of its questions. */
+    record Overlapped(Packed task) implements TaskEnding {
+        @Override
+        public int size() {
+            return task.size();
         }
     }
 

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.hash.Hashing;
 import java.util.List;
+import org.reachline.model.canonical.TaskQuestions;
 import org.reachline.model.task.CheckOptions;
 import org.reachline.model.task.Estimate;
 import org.reachline.platform.store.Cbor;
@@ -13,8 +14,16 @@ import org.reachline.platform.store.Cbor;
  *
  * @param run names the work over all its attempts; requests for the same run share one answer
  * @param claimNames what the job that asks calls the task's claims, for its progress
+ * @param patient whether the job would rather hear of a run that answers some of its questions than have a new one made
  */
-public record TaskSpec(String run, Packed task, CheckOptions options, Estimate estimate, List<String> claimNames) {
+public record TaskSpec(
+        String run,
+        Packed task,
+        CheckOptions options,
+        Estimate estimate,
+        List<String> claimNames,
+        TaskQuestions questions,
+        boolean patient) {
     /** Names the run by SHA-256 of all that can change its answer, and of a scope outside which it is not shared. */
     public static TaskSpec of(byte[] task, CheckOptions options, String scope, Estimate estimate) {
         String run = Hashing.sha256()
@@ -25,10 +34,11 @@ public record TaskSpec(String run, Packed task, CheckOptions options, Estimate e
                 .putString(scope, UTF_8)
                 .hash()
                 .toString();
-        return new TaskSpec(run, Packed.of(task), options, estimate, List.of());
+        return new TaskSpec(run, Packed.of(task), options, estimate, List.of(), TaskQuestions.NONE, false);
     }
 
-    public TaskSpec withClaimNames(List<String> names) {
-        return new TaskSpec(run, task, options, estimate, names);
+    /** Adds what a job says about its request. */
+    public TaskSpec asked(List<String> names, TaskQuestions asked, boolean patiently) {
+        return new TaskSpec(run, task, options, estimate, names, asked, patiently);
     }
 }

@@ -165,6 +165,7 @@ final class Attempts {
             case TaskEnding.Answered answered -> answered(attempt, answered);
             case TaskEnding.Interrupted _ when attempt.suspended() -> stop(attempt, "suspended");
             case TaskEnding.Interrupted(String cause) -> broke(attempt, cause, ending);
+            case TaskEnding.Overlapped _ -> throw new IllegalArgumentException("no attempt ends so");
             case TaskEnding.Crashed(String cause) -> fail(attempt, RetryPolicy.Kind.CRASHED, cause, ending);
             case TaskEnding.NoVerdict(NoVerdictException.Reason reason, String cause, var _) -> {
                 switch (reason) {

@@ -12,6 +12,7 @@ import org.reachline.cluster.protocol.AttemptSpec;
 import org.reachline.cluster.protocol.LeaderOrder;
 import org.reachline.cluster.protocol.Packet;
 import org.reachline.cluster.protocol.Report;
+import org.reachline.cluster.protocol.TaskEnding;
 import org.reachline.cluster.protocol.TaskSpec;
 import org.reachline.cluster.protocol.Vitals;
 import org.reachline.model.task.Progress;
@@ -272,7 +273,9 @@ public final class Scheduler {
         }
         switch (report) {
             case Report.Ask ask ->
-                replies.find(job, ask.task().run()).ifPresentOrElse(job::reply, () -> await(job, ask.task()));
+                replies.find(job, ask.task().run())
+                        .or(() -> overlap(job, ask.task()))
+                        .ifPresentOrElse(job::reply, () -> await(job, ask.task()));
             case Report.Confirm confirm -> runs.find(confirm.run()).ifPresent(run -> run.confirmed = true);
             case Report.Withdraw withdrawal -> runs.find(withdrawal.run()).ifPresent(run -> withdraw(job, run));
             case Report.DriverFailed failed -> drivers.fail(job, failed.cause());
@@ -310,6 +313,20 @@ public final class Scheduler {
             return true;
         }
         return payer.isPresent() && attempts.adopt(spec, payer.get());
+    }
+
+    /** Refers a patient request to a run that answers some of its questions, unless work on the very task may have begun. */
+    private Optional<LeaderOrder.Reply> overlap(ScheduledJob job, TaskSpec task) {
+        if (!task.patient()
+                || (takingOver && !job.ofThisLead)
+                || runs.needsFiles(task.run())
+                || orphans.has(task.run())) {
+            return Optional.empty();
+        }
+        return task.questions()
+                .bestServedBy(runs.all(), run -> run.spec.questions())
+                .map(run ->
+                        new LeaderOrder.Reply(job.id(), task.run(), new TaskEnding.Overlapped(run.spec.task()), true));
     }
 
     private void await(ScheduledJob job, TaskSpec task) {

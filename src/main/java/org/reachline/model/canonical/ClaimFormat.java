@@ -1,5 +1,7 @@
 package org.reachline.model.canonical;
 
+import com.google.common.primitives.Bytes;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.BiConsumer;
 import org.reachline.model.Claim;
@@ -77,6 +79,19 @@ final class ClaimFormat {
             case FREE -> new Claim.Free(FAULTS.get(in.readInt()), operands.getFirst(), operands.getLast());
             default -> throw new IllegalArgumentException("a claim of the kind " + kind);
         };
+    }
+
+    /** Returns bytes that are equal for two written claims if the same search judges both, as it does whatever a wait's bounds are. */
+    static byte[] withoutBounds(byte[] claim) {
+        NumberReader in = new NumberReader(claim);
+        if (KINDS.get(in.readInt()) != Kind.LEADS_TO) {
+            return claim;
+        }
+        var _ = in.readList(() -> readFormula(in));
+        byte[] formulas = Arrays.copyOf(claim, in.position());
+        byte[] asksForLeast = {(byte) Long.signum(in.readLong())};
+        var _ = in.readLong();
+        return Bytes.concat(formulas, asksForLeast, Arrays.copyOfRange(claim, in.position(), claim.length));
     }
 
     private static void write(ClaimScope scope, TaskOrder order, NumberWriter out) {

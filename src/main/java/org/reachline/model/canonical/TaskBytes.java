@@ -3,6 +3,8 @@ package org.reachline.model.canonical;
 import com.google.common.primitives.Bytes;
 import java.util.List;
 import java.util.stream.Stream;
+import org.reachline.model.Claim;
+import org.reachline.platform.store.NumberReader;
 
 /**
  * A task's canonical bytes, taken apart.
@@ -13,6 +15,10 @@ import java.util.stream.Stream;
 public record TaskBytes(byte[] plain, List<byte[]> claims) {
     public static TaskBytes of(byte[] task) {
         return TaskReader.split(task);
+    }
+
+    public List<Claim> decodedClaims() {
+        return claims.stream().map(NumberReader::new).map(ClaimFormat::read).toList();
     }
 
     /** Returns the task with only the claims of these indexes. */

@@ -14,8 +14,8 @@ public record ClaimAtHand(
         int number,
         int total,
         @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String property) {
-    /** Takes a name for each of the task's claims, or none at all. */
+    /** Takes a name for each of the task's claims, or none at all. A claim that has its name keeps it. */
     ClaimAtHand named(List<String> names) {
-        return names.size() == total ? new ClaimAtHand(number, total, names.get(number - 1)) : this;
+        return property == null && names.size() == total ? new ClaimAtHand(number, total, names.get(number - 1)) : this;
     }
 }

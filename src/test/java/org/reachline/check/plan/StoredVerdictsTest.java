@@ -78,18 +78,7 @@ final class StoredVerdictsTest {
         int served = 0;
         for (long seed = 0; seed < Integer.getInteger("reachline.seeds", 40); seed++) {
             Task first = seed % 4 == 0 ? RandomClaims.task(Models.parse(LINE), seed) : RandomClaims.task(seed);
-            Random random = new Random(seed);
-            Task second = first.withClaims(first.claims().reversed().stream()
-                    .filter(_ -> random.nextInt(8) > 0)
-                    .map(claim -> claim instanceof Claim.LeadsTo leads
-                            ? new Claim.LeadsTo(
-                                    leads.trigger(),
-                                    leads.response(),
-                                    leads.least() < 0 ? leads.least() : random.nextInt(4),
-                                    random.nextInt(7),
-                                    leads.scope())
-                            : claim)
-                    .toList());
+            Task second = edited(first, new Random(seed));
             Remainder left = remainder(first, second);
             Task rest = CanonicalTask.decode(left.task());
             Outcome whole = left.completed(new Answer(judged(rest), Source.EXPLORED, List.of()))
@@ -100,6 +89,21 @@ final class StoredVerdictsTest {
             served += second.claims().size() - rest.claims().size();
         }
         assertThat(served).isGreaterThan(400);
+    }
+
+    /** Returns the task with most of its claims, in another order and with other bounds. */
+    static Task edited(Task first, Random random) {
+        return first.withClaims(first.claims().reversed().stream()
+                .filter(_ -> random.nextInt(8) > 0)
+                .map(claim -> claim instanceof Claim.LeadsTo leads
+                        ? new Claim.LeadsTo(
+                                leads.trigger(),
+                                leads.response(),
+                                leads.least() < 0 ? leads.least() : random.nextInt(4),
+                                random.nextInt(7),
+                                leads.scope())
+                        : claim)
+                .toList());
     }
 
     private static Remainder remainder(String before, String after) {
@@ -114,13 +118,13 @@ final class StoredVerdictsTest {
         }
     }
 
-    private static Outcome judged(Task task) {
+    static Outcome judged(Task task) {
         Interpreter interpreter = new Interpreter(task.model());
         return PlainExplorer.explore(task, RandomModels.STATE_LIMIT)
                 .withVerdicts(ClaimJudge.judge(task, new InterpretedSets(interpreter, interpreter.initial())));
     }
 
-    private static Task task(String properties) {
+    static Task task(String properties) {
         ParsedModel parsed = ModelReader.parse(Models.sources(LINE + properties));
         return Task.of(parsed.model()).withClaims(Lists.transform(parsed.properties(), Property::claim));
     }

@@ -49,8 +49,8 @@ final class ClusterRunner implements TaskRunner {
     private final Executor lookups;
     private final Multiset<Integer> unshared = ConcurrentHashMultiset.create();
 
-    /** The answers that are awaited, or that a full heap has cost. */
-    private final Set<CompletableFuture<Answer>> unanswered = ConcurrentHashMap.newKeySet();
+    /** The runs that are under way, or that a full heap has ended. */
+    private final Set<TaskRun> unanswered = ConcurrentHashMap.newKeySet();
 
     ClusterRunner(String job, Engine.TaskRequests requests, Planner planner, Executor lookups) {
         this.job = job;
@@ -68,11 +68,10 @@ final class ClusterRunner implements TaskRunner {
     @Override
     public TaskRun start(byte[] task, CheckOptions options, List<String> claimNames) {
         TaskRun run = AssembledRun.start(task, options, claimNames, planner, this::ask, lookups);
-        CompletableFuture<Answer> answer = run.answer();
-        unanswered.add(answer);
-        var _ = answer.whenComplete((_, failure) -> {
+        unanswered.add(run);
+        var _ = run.answer().whenComplete((_, failure) -> {
             if (failure == null || !isFullHeap(failure)) {
-                unanswered.remove(answer);
+                unanswered.remove(run);
             }
         });
         return run;
@@ -101,7 +100,7 @@ final class ClusterRunner implements TaskRunner {
 
     /** Tells whether a task has failed because this node's heap was full, and not that of a node that worked on it. */
     boolean ranOutOfHeap() {
-        return unanswered.stream()
+        return unanswered.stream().map(TaskRun::answer)
                 .anyMatch(answer -> answer.state() == Future.State.FAILED && isFullHeap(answer.exceptionNow()));
     }
 

@@ -100,7 +100,8 @@ final class ClusterRunner implements TaskRunner {
 
     /** Tells whether a task has failed because this node's heap was full, and not that of a node that worked on it. */
     boolean ranOutOfHeap() {
-        return unanswered.stream().map(TaskRun::answer)
+        return unanswered.stream()
+                .map(TaskRun::answer)
                 .anyMatch(answer -> answer.state() == Future.State.FAILED && isFullHeap(answer.exceptionNow()));
     }
 

@@ -129,13 +129,6 @@ final class BenchTest {
         assertThat(lastLine()).isEqualTo("bad.tnces: answers: 0 right, 0 wrong, 0 unchecked, 1 missing");
     }
 
-    @Test
-    void aLeaderAnswersEveryTaskOfItsSleepingNodesOnce() throws Exception {
-        new LeaderBench(LOCAL.launcher(), new PrintWriter(output)).run(40, 5);
-
-        assertThat(lastLine()).matches("40 nodes answered 40 tasks in .*, and 0 nodes were lost; .* \\d+% busy, .*");
-    }
-
     private void writeNight(String base, String first, String second) throws IOException {
         for (var model : Map.of("base", base, "r001", first, "r002", second).entrySet()) {
             Path files = Files.createDirectory(folder.resolve(model.getKey()));

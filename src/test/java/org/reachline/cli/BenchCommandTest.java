@@ -1,16 +1,19 @@
 package org.reachline.cli;
 
-import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.api.Timeout;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
 
 class BenchCommandTest {
     @Test
     @Timeout(600)
     void aLeaderAnswersEveryTaskOfItsSleepingNodesOnce(@TempDir Path folder) throws Exception {
-        assertThat(Run.reachline(folder, "bench", "leader", "--nodes", 40, "--jobs", 10).expect(0).out())
+        assertThat(Run.reachline(folder, "bench", "leader", "--nodes", 40, "--jobs", 10)
+                        .expect(0)
+                        .out())
                 .containsPattern("40 nodes answered 80 tasks in .*; the scheduling thread was \\d+% busy");
     }
 }

@@ -1,5 +1,6 @@
 package org.reachline.model;
 
+import java.util.stream.IntStream;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import com.fasterxml.jackson.annotation.JsonTypeName;
 import java.util.List;
@@ -11,6 +12,14 @@ public sealed interface Formula {
     /** Returns the formula that holds in every marking. */
     static Formula always() {
         return new And(List.of());
+    }
+
+    /** Returns the formula that says that each of some places has the tokens at its own index. */
+    static Formula having(int[] places, int[] tokens) {
+        return new And(IntStream.range(0, places.length)
+                .<Formula>mapToObj(index -> new Comparison(
+                        new Sum(List.of(places[index]), 0), Relation.EQUAL, new Sum(List.of(), tokens[index])))
+                .toList());
     }
 
     boolean holds(int[] marking);

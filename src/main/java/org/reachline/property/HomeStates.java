@@ -74,12 +74,7 @@ final class HomeStates implements AutoCloseable {
     }
 
     private StateFormula.Marking markingOf(State state) {
-        Formula tokens = new Formula.And(IntStream.range(0, state.marking().length)
-                .<Formula>mapToObj(place -> new Formula.Comparison(
-                        new Formula.Sum(List.of(place), 0),
-                        Formula.Relation.EQUAL,
-                        new Formula.Sum(List.of(), state.marking()[place])))
-                .toList());
+        Formula tokens = Formula.having(IntStream.range(0, state.marking().length).toArray(), state.marking());
         return new StateFormula.Marking(
                 IntStream.range(0, task.model().configurations().size())
                         .mapToObj(index -> index == state.configuration() ? tokens : new Formula.Not(Formula.always()))

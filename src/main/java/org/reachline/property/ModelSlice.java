@@ -1,5 +1,11 @@
 package org.reachline.property;
 
+import java.util.function.BiPredicate;
+import com.google.common.collect.Iterables;
+import java.util.Optional;
+import org.reachline.model.Place;
+import java.util.stream.Stream;
+import com.google.common.graph.Traverser;
 import com.google.common.collect.Lists;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -19,59 +25,101 @@ import org.reachline.semantics.interpreter.SearchBudget;
 /**
  * The part of a model that some formulas read, as a small model that can do all that this part does in the whole one, and more.
  *
- * <p>With a place, it has all that changes the place: the transitions on it, their other places, their drivers, and the places from
- * which switches fill it. So it depends on the rest only through guards, and loses those. A transition or a switch that has lost
- * a part of its guard may happen, and never must. Each configuration's last transition does nothing, and stands for the steps
- * of the rest. So each path of the whole model, {@link #project projected}, is one of the slice with the same waits.
+ * <p>With a place, it has the transitions on it and their other places, and the places from which switches fill it. It also has the
+ * drivers of those transitions, but not their places. A transition or a switch that has lost a place, also of its guard, is <i>loose</i>:
+ * it may happen, and never must. A loose forced transition competes for a token with a twin that does nothing. Each configuration's
+ * last transition does nothing either, and stands for the steps of the rest. So each path of the whole model, {@link #project
+ * projected}, is one of the slice with the same waits.
  */
 final class ModelSlice {
     private static final long WORK_PER_TRANSITION = 16;
 
     final Model model;
-
-    /** For each configuration, the places of the whole model that it has, in ascending order. */
+    private final Model whole;
+    /** For each configuration, the places of the whole model that it has, in ascending order. The twins' places follow those. */
     private final List<int[]> places;
+    /** The same for the transitions. */
+    private final List<int[]> transitions;
 
-    ModelSlice(Model whole, List<StateFormula.Marking> formulas, SearchBudget budget) {
-        List<BitSet> kept = new ArrayList<>();
-        List<BitSet> transitions = new ArrayList<>();
-        for (int index = 0; index < whole.configurations().size(); index++) {
-            kept.add(new BitSet());
-            transitions.add(new BitSet());
-            for (StateFormula.Marking formula : formulas) {
-                formula.formulas().get(index).places().forEach(kept.getLast()::set);
-            }
-        }
-        List<Switch> switches = whole.switches().stream()
-                .filter(change -> change.target() != Switch.OUTSIDE)
-                .toList();
-        for (long before = -1; before != size(kept) + size(transitions); ) {
-
-            before = size(kept) + size(transitions);
+    /** {@code kept} has some places of each configuration, and gains those that come with them. */
+    private ModelSlice(Model whole, List<BitSet> kept, SearchBudget budget) {
+        this.whole = whole;
+        List<BitSet> firing = Stream.generate(BitSet::new).limit(kept.size()).toList();
+        for (long before = -1; before != size(kept) + size(firing); ) {
+            before = size(kept) + size(firing);
             for (int index = 0; index < kept.size(); index++) {
-                budget.spend(WORK_PER_TRANSITION
-                        * whole.configurations().get(index).transitions().size());
-                addCauses(whole.configurations().get(index), kept.get(index), transitions.get(index));
+                Configuration net = whole.configurations().get(index);
+                budget.spend(WORK_PER_TRANSITION * net.transitions().size());
+                addCauses(net, kept.get(index), firing.get(index));
             }
-            for (Switch change : switches) {
+            for (Switch change : whole.switches()) {
                 change.kept().stream()
-                        .filter(place -> kept.get(change.target()).get(place.target()))
+                        .filter(place -> change.target() != Switch.OUTSIDE && kept.get(change.target()).get(place.target()))
                         .forEach(place -> kept.get(change.source()).set(place.source()));
             }
         }
         places = kept.stream().map(set -> set.stream().toArray()).toList();
+        transitions = firing.stream().map(set -> set.stream().toArray()).toList();
         List<Configuration> nets = IntStream.range(0, kept.size())
-                .mapToObj(index -> cut(
-                        whole.configurations().get(index),
-                        places.get(index),
-                        transitions.get(index).stream().toArray()))
+                .mapToObj(index -> cut(whole.configurations().get(index), places.get(index), transitions.get(index)))
                 .toList();
-        model = new Model(nets, Lists.transform(switches, this::cut), whole.rules(), whole.initial());
+        model = new Model(nets, Lists.transform(whole.switches(), this::cut), whole.rules(), whole.initial());
+    }
+
+    static ModelSlice of(Model whole, List<StateFormula.Marking> formulas, SearchBudget budget) {
+        List<BitSet> kept = new ArrayList<>();
+        for (int index = 0; index < whole.configurations().size(); index++) {
+            kept.add(new BitSet());
+            for (StateFormula.Marking formula : formulas) {
+                formula.formulas().get(index).places().forEach(kept.getLast()::set);
+            }
+        }
+        return new ModelSlice(whole, kept, budget);
+    }
+
+    /**
+     * Returns a slice in which some transitions and their drivers are loose no more, or nothing if none of them is loose.
+     *
+     * @param wanted gets the index of a configuration, and one of its transitions in this slice
+     */
+    Optional<ModelSlice> tightening(BiPredicate<Integer, Transition> wanted, SearchBudget budget) {
+        List<BitSet> kept = new ArrayList<>();
+        for (int index = 0; index < places.size(); index++) {
+            List<Transition> all = whole.configurations().get(index).transitions();
+            List<Integer> chosen = new ArrayList<>();
+            for (int own = 0; own < transitions.get(index).length; own++) {
+                if (wanted.test(index, model.configurations().get(index).transitions().get(own))) {
+                    chosen.add(transitions.get(index)[own]);
+                }
+            }
+            kept.add(new BitSet());
+            Arrays.stream(places.get(index)).forEach(kept.getLast()::set);
+            Traverser.<Integer>forGraph(forced -> Iterables.concat(all.get(forced).triggers()))
+                    .breadthFirst(chosen)
+                    .forEach(tight -> placesOf(all.get(tight)).forEach(kept.getLast()::set));
+        }
+        return size(kept) > places.stream().mapToLong(own -> own.length).sum()
+                ? Optional.of(new ModelSlice(whole, kept, budget))
+                : Optional.empty();
+    }
+
+    /** Whether one of its transitions takes tokens of the whole model, and all from some of its places. */
+    boolean takesOnly(int configuration, Transition transition, BitSet some) {
+        return transition.takes().stream().anyMatch(take -> take.place() < places.get(configuration).length)
+                && transition.takes().stream().allMatch(take -> some.get(take.place()));
     }
 
     State project(State state) {
-        State part = state.select(places.get(state.configuration()));
-        return new State(state.configuration(), part.marking(), part.clocks());
+        State part = State.declared(model, state.configuration());
+        State known = state.select(places.get(state.configuration()));
+        System.arraycopy(known.marking(), 0, part.marking(), 0, known.marking().length);
+        System.arraycopy(known.clocks(), 0, part.clocks(), 0, known.clocks().length);
+        return part;
+    }
+
+    /** Returns the formula of the markings of the whole model that are projected to that of one of its states. */
+    Formula markingsLike(State own) {
+        return Formula.having(places.get(own.configuration()), own.marking());
     }
 
     /** Returns one of its formulas for its own states. */
@@ -85,61 +133,64 @@ final class ModelSlice {
         return sets.stream().mapToLong(BitSet::cardinality).sum();
     }
 
-    /** A forced transition joins a step just if its guard holds, so it cannot lose a part of that. Constant places cost nothing. */
+    private static IntStream placesOf(Transition transition) {
+        return IntStream.concat(transition.touchedPlaces(), transition.testedPlaces());
+    }
+
+    /** The constant places of guards cost nothing. */
     private static void addCauses(Configuration net, BitSet places, BitSet transitions) {
         BitSet changing = new BitSet();
         net.transitions().forEach(transition -> transition.touchedPlaces().forEach(changing::set));
         for (int index = 0; index < net.transitions().size(); index++) {
             Transition transition = net.transitions().get(index);
-            if (transitions.get(index) || transition.touchedPlaces().anyMatch(places::get)) {
+            if (transition.touchedPlaces().anyMatch(places::get)) {
                 transitions.set(index);
                 transition.touchedPlaces().forEach(places::set);
+            }
+            if (transitions.get(index)) {
                 transition.triggers().forEach(drivers -> drivers.forEach(transitions::set));
-                transition
-                        .testedPlaces()
-                        .filter(place -> !transition.spontaneous() || !changing.get(place))
-                        .forEach(places::set);
+                transition.testedPlaces().filter(place -> !changing.get(place)).forEach(places::set);
             }
         }
     }
 
     private static Configuration cut(Configuration net, int[] places, int[] transitions) {
+        List<Place> own = new ArrayList<>(Arrays.stream(places).mapToObj(net.places()::get).toList());
         List<Transition> kept = new ArrayList<>();
+        List<Transition> twins = new ArrayList<>();
         for (int index : transitions) {
             Transition whole = net.transitions().get(index);
+            List<Transition.Take> takes = new ArrayList<>();
+            List<Transition.Put> puts = new ArrayList<>();
+            List<List<Integer>> triggers = Lists.transform(
+                    whole.triggers(), drivers -> Lists.transform(drivers, driver -> indexOf(driver, transitions)));
+            boolean loose = placesOf(whole).anyMatch(place -> indexOf(place, places) < 0);
+            if (loose && !whole.spontaneous()) {
+                takes.add(new Transition.Take(own.size(), 1, 0, Transition.Take.INFINITY));
+                puts.add(new Transition.Put(own.size(), 1));
+                own.add(new Place("choice", 1));
+                twins.add(new Transition("twin", takes, puts, List.of(), triggers, whole.needsAllTriggers(), false, whole.location()));
+            }
+            if (whole.touchedPlaces().allMatch(place -> indexOf(place, places) >= 0)) {
+                whole.takes().forEach(take -> takes.add(new Transition.Take(
+                        indexOf(take.place(), places), take.weight(), take.earliest(), take.latest())));
+                whole.puts().forEach(put -> puts.add(new Transition.Put(indexOf(put.place(), places), put.weight())));
+            }
             List<TokenCondition> guard = whole.guard().stream()
                     .filter(part -> part.places().allMatch(place -> indexOf(place, places) >= 0))
                     .map(part -> part.renumbered(place -> indexOf(place, places)))
                     .toList();
-            kept.add(new Transition(
-                    whole.name(),
-                    Lists.transform(
-                            whole.takes(),
-                            take -> new Transition.Take(
-                                    indexOf(take.place(), places), take.weight(), take.earliest(), take.latest())),
-                    Lists.transform(
-                            whole.puts(), put -> new Transition.Put(indexOf(put.place(), places), put.weight())),
-                    guard,
-                    Lists.transform(
-                            whole.triggers(),
-                            drivers -> Lists.transform(drivers, driver -> indexOf(driver, transitions))),
-                    whole.needsAllTriggers(),
-                    whole.anytime() || guard.size() < whole.guard().size(),
-                    whole.location()));
+            boolean anytime = whole.anytime() || (loose && whole.spontaneous());
+            kept.add(new Transition(whole.name(), takes, puts, guard, triggers, whole.needsAllTriggers(), anytime, whole.location()));
         }
+        kept.addAll(twins);
         kept.add(new Transition("rest", List.of(), List.of(), List.of(), List.of(), false, true, net.location()));
-        return new Configuration(
-                net.name(),
-                Arrays.stream(places).mapToObj(net.places()::get).toList(),
-                kept,
-                List.of(),
-                List.of(),
-                net.location());
+        return new Configuration(net.name(), own, kept, List.of(), List.of(), net.location());
     }
 
     private Switch cut(Switch change) {
         int[] from = places.get(change.source());
-        int[] to = places.get(change.target());
+        int[] to = change.target() == Switch.OUTSIDE ? new int[0] : places.get(change.target());
         return new Switch(
                 change.name(),
                 change.source(),

@@ -1,5 +1,8 @@
 package org.reachline.property;
 
+import org.reachline.model.Move;
+import java.util.function.BiFunction;
+import org.reachline.model.ClaimScope;
 import java.math.BigInteger;
 import java.util.ArrayDeque;
 import java.util.Arrays;
@@ -25,8 +28,8 @@ import org.reachline.semantics.interpreter.SearchBudget;
  * Proves a {@code leads to} on the few modules that it reads, with no search on the clocks of the whole graph.
  *
  * <p>Their {@link SliceWaits} bound the time from above, whatever the rest of the line does. One real wait that takes as long makes
- * that bound exact. Waits that go on for ever in no time are ruled out once for all claims. If any of the three fails, so does the
- * proof, and the claim is judged as usual.
+ * that bound exact. Waits that go on for ever in no time are ruled out once for all claims. While either of the first two fails, the slice
+ * takes in more modules. Once its budget is spent, the claim is judged as usual.
  */
 final class ModuleProofs {
     /** Keeps a slice's states within some tens of megabytes. */
@@ -36,6 +39,8 @@ final class ModuleProofs {
     private static final long LEAST_WORK = 200_000;
 
     private static final int SAMPLES = 512;
+    /** A bound that is too high must leave work for a wider slice. */
+    private static final int MOST_STARTS = 32;
 
     /** The search from one sample visits at most this many states for each unit of the wait, and as many besides. */
     private static final int VISITS_PER_UNIT = 16;
@@ -50,51 +55,85 @@ final class ModuleProofs {
         this.sets = sets;
     }
 
-    /** Returns the verdict of a claim that holds, or nothing. It spends a unit of work for each state, far less than a search. */
-    Optional<Verdict> prove(Claim any, SetAlgebra algebra) {
-        if (!(any instanceof Claim.LeadsTo claim)
-                || !(sets instanceof ExploredSets explored)
-                || claim.scope().isLocal()
-                || claim.least() != Claim.LeadsTo.NO_LEAST
-                || Boolean.FALSE.equals(timeGoesOn)
-                || !(claim.trigger() instanceof StateFormula.Marking trigger)
-                || !(claim.response() instanceof StateFormula.Marking response)) {
-            return Optional.empty();
+    /** Returns what gives each claim of one property its verdict if that holds, or else nothing. */
+    BiFunction<Claim, SetAlgebra, Optional<Verdict>> proverOf(Claim shared) {
+        if (shared instanceof Claim.LeadsTo claim
+                && sets instanceof ExploredSets explored
+                && claim.trigger() instanceof StateFormula.Marking trigger
+                && claim.response() instanceof StateFormula.Marking response) {
+            Proof proof = new Proof(explored, trigger, response, WaitMoves.of(task.model(), claim).moves());
+            return (own, algebra) -> proof.attempt((Claim.LeadsTo) own, algebra);
         }
-        if (work == null) {
-            work = sets.count(ReachableSets.ALL)
-                    .min(BigInteger.valueOf(MOST_WORK))
-                    .longValue();
+        return (_, _) -> Optional.empty();
+    }
+
+    /** The claims of one property share a slice. It costs at most a unit of work for each state, far less than a search. */
+    private final class Proof {
+        private final ExploredSets explored;
+        private final StateFormula.Marking trigger;
+        private final StateFormula.Marking response;
+        private final MoveFilter continuing;
+        private final SearchBudget budget;
+        private @Nullable SliceWaits waits;
+        private boolean failed = Boolean.FALSE.equals(timeGoesOn);
+
+        Proof(ExploredSets explored, StateFormula.Marking trigger, StateFormula.Marking response, MoveFilter continuing) {
+            this.explored = explored;
+            this.trigger = trigger;
+            this.response = response;
+            this.continuing = continuing;
+            if (work == null) {
+                work = sets.count(ReachableSets.ALL).min(BigInteger.valueOf(MOST_WORK)).longValue();
+            }
+            budget = new SearchBudget(Math.max(LEAST_WORK, work));
         }
-        SearchBudget budget = new SearchBudget(Math.max(LEAST_WORK, work));
-        try {
-            SliceWaits waits = new SliceWaits(task.model(), task.entries(), trigger, response, budget);
-            if (!waits.endWithin(claim.limit())) {
-                return Optional.empty();
+
+        /** After one failure it tries no more, since the search that follows serves all claims. */
+        Optional<Verdict> attempt(Claim.LeadsTo claim, SetAlgebra algebra) {
+            Optional<Verdict> verdict = Optional.empty();
+            try {
+                if (!failed && claim.least() == Claim.LeadsTo.NO_LEAST) {
+                    verdict = longestTime(claim, algebra)
+                            .filter(_ -> timeGoesOn(explored))
+                            .map(time -> new Verdict(true, BigInteger.valueOf(time), null));
+                }
+            } catch (NoVerdictException failure) {
+                // A slice may overflow a place that the whole model keeps small.
+                if (failure.reason() != NoVerdictException.Reason.OVER_BUDGET
+                        && failure.reason() != NoVerdictException.Reason.TOKEN_OVERFLOW) {
+                    throw failure;
+                }
             }
-            long[] bounds = waits.longestByConfiguration();
-            long bound = Arrays.stream(bounds).max().orElseThrow();
-            StateFormula worst = StateFormula.and(List.of(
-                    trigger,
-                    StateFormula.not(response),
-                    StateFormula.in(bounds.length, index -> bounds[index] == bound)));
-            boolean exact = bound == 0
-                    || explored.sample(algebra.where((StateFormula.Marking) worst), SAMPLES).stream()
-                            .anyMatch(start -> waits.from(start) == bound && waitsAsLong(start, waits, budget));
-            return exact && timeGoesOn(explored)
-                    ? Optional.of(new Verdict(true, BigInteger.valueOf(bound), null))
-                    : Optional.empty();
-        } catch (NoVerdictException failure) {
-            // A slice may overflow a place that the whole model keeps small.
-            if (failure.reason() == NoVerdictException.Reason.OVER_BUDGET
-                    || failure.reason() == NoVerdictException.Reason.TOKEN_OVERFLOW) {
-                return Optional.empty();
+            failed = verdict.isEmpty();
+            return verdict;
+        }
+
+        private Optional<Long> longestTime(Claim.LeadsTo claim, SetAlgebra algebra) {
+            SliceWaits known = waits != null ? waits : waitsIn(ModelSlice.of(task.model(), List.of(trigger, response), budget));
+            while (known != null && !(known.endWithin(claim.limit()) && isExact(known, claim.scope(), algebra))) {
+                known = known.widerSlice().map(this::waitsIn).orElse(null);
             }
-            throw failure;
+            waits = known;
+            return Optional.ofNullable(known).map(exact -> exact.longest(claim.scope()::judges));
+        }
+
+        private SliceWaits waitsIn(ModelSlice slice) {
+            return new SliceWaits(slice, task.entries(), trigger, response, continuing, budget);
+        }
+
+        private boolean isExact(SliceWaits known, ClaimScope scope, SetAlgebra algebra) {
+            long bound = known.longest(scope::judges);
+            try (SetAlgebra scratch = algebra.scratch()) {
+                return bound == 0
+                        || explored.sample(scratch.where(known.worstStarts(scope::judges)), SAMPLES).stream()
+                                .filter(start -> known.from(start) == bound)
+                                .limit(MOST_STARTS)
+                                .anyMatch(start -> waitsAsLong(start, known, budget));
+            }
         }
     }
 
-    /** Seeks a path from a state that waits for its whole bound. It takes only edges that lose none of it, the longest first. */
+    /** Seeks a path from a state that waits for its whole bound. It takes only edges that lose none of it: the longest first, and of those the steps that disturb least, as they are due anyway. */
     private boolean waitsAsLong(State start, SliceWaits waits, SearchBudget budget) {
         Interpreter interpreter = new Interpreter(task.model()).within(budget);
         Set<State> seen = new HashSet<>(List.of(start));
@@ -108,12 +147,21 @@ final class ModuleProofs {
             interpreter.edges(state).stream()
                     .filter(edge -> edge.target().configuration() != Switch.OUTSIDE
                             && edge.move().delay() + waits.from(edge.target()) == left)
-                    .sorted(Comparator.comparingLong(edge -> edge.move().delay()))
+                    .sorted(Comparator.<Edge>comparingLong(edge -> edge.move().delay()).thenComparing(edge -> isDue(state, edge.move())))
                     .map(Edge::target)
                     .filter(seen::add)
                     .forEachOrdered(pending::push);
         }
         return false;
+    }
+
+    private boolean isDue(State source, Move move) {
+        return move instanceof Move.Fire step
+                && step.transitions().stream()
+                        .map(task.model().configurations().get(source.configuration()).transitions()::get)
+                        .noneMatch(transition -> transition.anytime()
+                                || transition.takes().stream()
+                                        .anyMatch(take -> take.hasDeadline() && source.clocks()[take.place()] + move.delay() < take.latest()));
     }
 
     /** Whether no path takes steps or urgent switches for ever in no time. Other switches cannot keep time from passing. */

@@ -1,5 +1,6 @@
 package org.reachline.property;
 
+import java.util.function.BiFunction;
 import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.base.Suppliers;
@@ -20,15 +21,15 @@ import org.reachline.model.task.Verdict;
 final class SharedCheck implements AutoCloseable {
     private final Claim shared;
     private final ReachableSets sets;
-    private final ModuleProofs proofs;
+    private final BiFunction<Claim, SetAlgebra, Optional<Verdict>> prover;
     private final Supplier<FormulaSets> formulas;
     private @Nullable ResponseCheck responses;
 
     /** It makes no sets until it is asked. */
     SharedCheck(Model model, Claim claim, ReachableSets sets, SetAlgebra algebra, ModuleProofs proofs) {
         this.sets = sets;
-        this.proofs = proofs;
         shared = sharedPart(claim);
+        prover = proofs.proverOf(shared);
         formulas = Suppliers.memoize(() -> new FormulaSets(model, shared.scope(), algebra));
     }
 
@@ -49,7 +50,7 @@ final class SharedCheck implements AutoCloseable {
     }
 
     Verdict judge(Claim claim, TraceBuilder trace) {
-        Verdict verdict = proofs.prove(claim, formulas().algebra).orElseGet(() -> decide(claim, trace));
+        Verdict verdict = prover.apply(claim, formulas().algebra).orElseGet(() -> decide(claim, trace));
         // A failure, or a wait that takes time, has already shown that the premise can hold.
         boolean mayBeVacuous =
                 verdict.holds() && BigInteger.ZERO.equals(requireNonNullElse(verdict.value(), BigInteger.ZERO));

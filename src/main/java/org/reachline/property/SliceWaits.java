@@ -1,5 +1,13 @@
 package org.reachline.property;
 
+import java.util.BitSet;
+import java.util.stream.Collectors;
+import org.reachline.model.Formula;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
+import java.util.Optional;
+import java.util.stream.Stream;
+import org.reachline.model.Switch;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
@@ -21,16 +29,21 @@ import org.reachline.semantics.interpreter.SearchBudget;
  * longer. Its work throws once a budget is spent.
  */
 final class SliceWaits {
+    private static final int MOST_MARKINGS = 8;
+
     private final ModelSlice slice;
     private final SearchBudget budget;
     private final Interpreter interpreter;
     private final List<List<Integer>> switchesFrom;
     private final StateFormula.Marking response;
+    private final MoveFilter continuing;
     private final Map<State, Moment> moments = new HashMap<>();
     private final List<Moment> listed = new ArrayList<>();
 
     /** The moments at which a wait begins. */
     private final List<Moment> starts;
+    /** Those, and the moments that their waits pass or end at. */
+    private final List<Moment> cone;
 
     private static final class Moment {
         final State state;
@@ -48,14 +61,11 @@ final class SliceWaits {
         }
     }
 
-    SliceWaits(
-            Model whole,
-            List<Integer> entries,
-            StateFormula.Marking trigger,
-            StateFormula.Marking response,
-            SearchBudget budget) {
+    /** The formulas are those of the whole model. A switch that {@code continuing} does not take ends a wait. */
+    SliceWaits(ModelSlice slice, List<Integer> entries, StateFormula.Marking trigger, StateFormula.Marking response, MoveFilter continuing, SearchBudget budget) {
         this.budget = budget;
-        slice = new ModelSlice(whole, List.of(trigger, response), budget);
+        this.slice = slice;
+        this.continuing = continuing;
         this.response = slice.project(response);
         interpreter = new Interpreter(slice.model).within(budget);
         switchesFrom = slice.model.switchesBySource();
@@ -67,19 +77,33 @@ final class SliceWaits {
         starts = listed.stream()
                 .filter(moment -> moment.waits && holds(begins, moment.state))
                 .toList();
+        cone = new ArrayList<>(starts);
+        Set<Moment> known = new HashSet<>(starts);
+        for (int next = 0; next < cone.size(); next++) {
+            cone.get(next).atOnce.stream().filter(known::add).forEach(cone::add);
+            cone.get(next).later.stream().filter(known::add).forEach(cone::add);
+        }
+    }
+
+    /** Returns a slice that knows more of what can happen during a wait, or else more of anything, unless it knows all. */
+    Optional<ModelSlice> widerSlice() {
+        List<BitSet> marked = Stream.generate(BitSet::new).limit(switchesFrom.size()).toList();
+        for (Moment moment : cone) {
+            for (int place = 0; moment.waits && place < moment.state.marking().length; place++) {
+                if (moment.state.marking()[place] > 0) {
+                    marked.get(moment.state.configuration()).set(place);
+                }
+            }
+        }
+        return slice.tightening(
+                        (configuration, transition) -> slice.takesOnly(configuration, transition, marked.get(configuration)), budget)
+                .or(() -> slice.tightening((_, _) -> true, budget));
     }
 
     /** Works out the longest waits, and returns whether each ends within a limit. Cycles that take no time are left aside. */
     boolean endWithin(long limit) {
-        List<Moment> cone = new ArrayList<>(starts);
-        Set<Moment> known = new HashSet<>(starts);
-        for (int next = 0; next < cone.size(); next++) {
-            Moment moment = cone.get(next);
-            if (moment.waits && interpreter.longestWait(moment.state) == Long.MAX_VALUE) {
-                return false;
-            }
-            moment.atOnce.stream().filter(known::add).forEach(cone::add);
-            moment.later.stream().filter(known::add).forEach(cone::add);
+        if (cone.stream().anyMatch(moment -> moment.waits && interpreter.longestWait(moment.state) == Long.MAX_VALUE)) {
+            return false;
         }
         for (boolean grew = true; grew; ) {
             grew = false;
@@ -99,12 +123,29 @@ final class SliceWaits {
         return true;
     }
 
-    /** Returns the longest wait that begins in each configuration. */
-    long[] longestByConfiguration() {
-        long[] longest = new long[switchesFrom.size()];
-        starts.forEach(start ->
-                longest[start.state.configuration()] = Math.max(longest[start.state.configuration()], start.longest));
-        return longest;
+    /** Returns the longest wait that begins in some configurations. */
+    long longest(IntPredicate configurations) {
+        return starts.stream()
+                .filter(start -> configurations.test(start.state.configuration()))
+                .mapToLong(start -> start.longest)
+                .max()
+                .orElse(0);
+    }
+
+    /** Returns a formula of the whole model, for some markings in which that wait can begin. */
+    StateFormula.Marking worstStarts(IntPredicate configurations) {
+        long longest = longest(configurations);
+        Map<Integer, List<State>> worst = starts.stream()
+                .filter(start -> start.longest == longest && configurations.test(start.state.configuration()))
+                .map(start -> start.state)
+                .collect(Collectors.groupingBy(State::configuration));
+        return new StateFormula.Marking(IntStream.range(0, switchesFrom.size())
+                .<Formula>mapToObj(index -> new Formula.Or(worst.getOrDefault(index, List.of()).stream()
+                        .map(slice::markingsLike)
+                        .distinct()
+                        .limit(MOST_MARKINGS)
+                        .toList()))
+                .toList());
     }
 
     /** Returns how long a wait can go on at most that passes a state of the whole model. It is 0 where the response holds. */
@@ -123,7 +164,9 @@ final class SliceWaits {
             return !wanted;
         });
         for (int index : switchesFrom.get(state.configuration())) {
-            interpreter.follow(state, new Move.Reconfigure(0, index)).ifPresent(atOnce);
+            if (slice.model.switches().get(index).target() != Switch.OUTSIDE) {
+                interpreter.follow(state, new Move.Reconfigure(0, index)).ifPresent(continuing.takesSwitch(index) ? atOnce : this::momentOf);
+            }
         }
         int rest = slice.model
                         .configurations()

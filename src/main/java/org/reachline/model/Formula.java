@@ -1,9 +1,9 @@
 package org.reachline.model;
 
-import java.util.stream.IntStream;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import com.fasterxml.jackson.annotation.JsonTypeName;
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** A condition on the marking of one configuration. */

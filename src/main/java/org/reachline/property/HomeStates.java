@@ -3,7 +3,6 @@ package org.reachline.property;
 import static java.util.Objects.requireNonNull;
 
 import java.math.BigInteger;
-import java.util.List;
 import java.util.function.IntSupplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -74,7 +73,8 @@ final class HomeStates implements AutoCloseable {
     }
 
     private StateFormula.Marking markingOf(State state) {
-        Formula tokens = Formula.having(IntStream.range(0, state.marking().length).toArray(), state.marking());
+        Formula tokens =
+                Formula.having(IntStream.range(0, state.marking().length).toArray(), state.marking());
         return new StateFormula.Marking(
                 IntStream.range(0, task.model().configurations().size())
                         .mapToObj(index -> index == state.configuration() ? tokens : new Formula.Not(Formula.always()))

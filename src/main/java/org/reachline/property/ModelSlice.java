@@ -1,20 +1,20 @@
 package org.reachline.property;
 
-import java.util.function.BiPredicate;
 import com.google.common.collect.Iterables;
-import java.util.Optional;
-import org.reachline.model.Place;
-import java.util.stream.Stream;
-import com.google.common.graph.Traverser;
 import com.google.common.collect.Lists;
+import com.google.common.graph.Traverser;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Optional;
+import java.util.function.BiPredicate;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.reachline.model.Configuration;
 import org.reachline.model.Formula;
 import org.reachline.model.Model;
+import org.reachline.model.Place;
 import org.reachline.model.State;
 import org.reachline.model.StateFormula;
 import org.reachline.model.Switch;
@@ -54,7 +54,8 @@ final class ModelSlice {
             }
             for (Switch change : whole.switches()) {
                 change.kept().stream()
-                        .filter(place -> change.target() != Switch.OUTSIDE && kept.get(change.target()).get(place.target()))
+                        .filter(place -> change.target() != Switch.OUTSIDE
+                                && kept.get(change.target()).get(place.target()))
                         .forEach(place -> kept.get(change.source()).set(place.source()));
             }
         }
@@ -88,13 +89,15 @@ final class ModelSlice {
             List<Transition> all = whole.configurations().get(index).transitions();
             List<Integer> chosen = new ArrayList<>();
             for (int own = 0; own < transitions.get(index).length; own++) {
-                if (wanted.test(index, model.configurations().get(index).transitions().get(own))) {
+                if (wanted.test(
+                        index, model.configurations().get(index).transitions().get(own))) {
                     chosen.add(transitions.get(index)[own]);
                 }
             }
             kept.add(new BitSet());
             Arrays.stream(places.get(index)).forEach(kept.getLast()::set);
-            Traverser.<Integer>forGraph(forced -> Iterables.concat(all.get(forced).triggers()))
+            Traverser.<Integer>forGraph(
+                            forced -> Iterables.concat(all.get(forced).triggers()))
                     .breadthFirst(chosen)
                     .forEach(tight -> placesOf(all.get(tight)).forEach(kept.getLast()::set));
         }
@@ -155,7 +158,8 @@ final class ModelSlice {
     }
 
     private static Configuration cut(Configuration net, int[] places, int[] transitions) {
-        List<Place> own = new ArrayList<>(Arrays.stream(places).mapToObj(net.places()::get).toList());
+        List<Place> own = new ArrayList<>(
+                Arrays.stream(places).mapToObj(net.places()::get).toList());
         List<Transition> kept = new ArrayList<>();
         List<Transition> twins = new ArrayList<>();
         for (int index : transitions) {
@@ -169,11 +173,13 @@ final class ModelSlice {
                 takes.add(new Transition.Take(own.size(), 1, 0, Transition.Take.INFINITY));
                 puts.add(new Transition.Put(own.size(), 1));
                 own.add(new Place("choice", 1));
-                twins.add(new Transition("twin", takes, puts, List.of(), triggers, whole.needsAllTriggers(), false, whole.location()));
+                twins.add(new Transition(
+                        "twin", takes, puts, List.of(), triggers, whole.needsAllTriggers(), false, whole.location()));
             }
             if (whole.touchedPlaces().allMatch(place -> indexOf(place, places) >= 0)) {
-                whole.takes().forEach(take -> takes.add(new Transition.Take(
-                        indexOf(take.place(), places), take.weight(), take.earliest(), take.latest())));
+                whole.takes()
+                        .forEach(take -> takes.add(new Transition.Take(
+                                indexOf(take.place(), places), take.weight(), take.earliest(), take.latest())));
                 whole.puts().forEach(put -> puts.add(new Transition.Put(indexOf(put.place(), places), put.weight())));
             }
             List<TokenCondition> guard = whole.guard().stream()
@@ -181,7 +187,8 @@ final class ModelSlice {
                     .map(part -> part.renumbered(place -> indexOf(place, places)))
                     .toList();
             boolean anytime = whole.anytime() || (loose && whole.spontaneous());
-            kept.add(new Transition(whole.name(), takes, puts, guard, triggers, whole.needsAllTriggers(), anytime, whole.location()));
+            kept.add(new Transition(
+                    whole.name(), takes, puts, guard, triggers, whole.needsAllTriggers(), anytime, whole.location()));
         }
         kept.addAll(twins);
         kept.add(new Transition("rest", List.of(), List.of(), List.of(), List.of(), false, true, net.location()));

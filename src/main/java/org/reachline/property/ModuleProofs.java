@@ -1,19 +1,18 @@
 package org.reachline.property;
 
-import org.reachline.model.Move;
-import java.util.function.BiFunction;
-import org.reachline.model.ClaimScope;
 import java.math.BigInteger;
 import java.util.ArrayDeque;
-import java.util.Arrays;
 import java.util.Comparator;
 import java.util.Deque;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
 import org.reachline.model.Claim;
+import org.reachline.model.ClaimScope;
+import org.reachline.model.Move;
 import org.reachline.model.State;
 import org.reachline.model.StateFormula;
 import org.reachline.model.Switch;
@@ -61,7 +60,11 @@ final class ModuleProofs {
                 && sets instanceof ExploredSets explored
                 && claim.trigger() instanceof StateFormula.Marking trigger
                 && claim.response() instanceof StateFormula.Marking response) {
-            Proof proof = new Proof(explored, trigger, response, WaitMoves.of(task.model(), claim).moves());
+            Proof proof = new Proof(
+                    explored,
+                    trigger,
+                    response,
+                    WaitMoves.of(task.model(), claim).moves());
             return (own, algebra) -> proof.attempt((Claim.LeadsTo) own, algebra);
         }
         return (_, _) -> Optional.empty();
@@ -77,13 +80,19 @@ final class ModuleProofs {
         private @Nullable SliceWaits waits;
         private boolean failed = Boolean.FALSE.equals(timeGoesOn);
 
-        Proof(ExploredSets explored, StateFormula.Marking trigger, StateFormula.Marking response, MoveFilter continuing) {
+        Proof(
+                ExploredSets explored,
+                StateFormula.Marking trigger,
+                StateFormula.Marking response,
+                MoveFilter continuing) {
             this.explored = explored;
             this.trigger = trigger;
             this.response = response;
             this.continuing = continuing;
             if (work == null) {
-                work = sets.count(ReachableSets.ALL).min(BigInteger.valueOf(MOST_WORK)).longValue();
+                work = sets.count(ReachableSets.ALL)
+                        .min(BigInteger.valueOf(MOST_WORK))
+                        .longValue();
             }
             budget = new SearchBudget(Math.max(LEAST_WORK, work));
         }
@@ -109,7 +118,8 @@ final class ModuleProofs {
         }
 
         private Optional<Long> longestTime(Claim.LeadsTo claim, SetAlgebra algebra) {
-            SliceWaits known = waits != null ? waits : waitsIn(ModelSlice.of(task.model(), List.of(trigger, response), budget));
+            SliceWaits known =
+                    waits != null ? waits : waitsIn(ModelSlice.of(task.model(), List.of(trigger, response), budget));
             while (known != null && !(known.endWithin(claim.limit()) && isExact(known, claim.scope(), algebra))) {
                 known = known.widerSlice().map(this::waitsIn).orElse(null);
             }
@@ -147,7 +157,8 @@ final class ModuleProofs {
             interpreter.edges(state).stream()
                     .filter(edge -> edge.target().configuration() != Switch.OUTSIDE
                             && edge.move().delay() + waits.from(edge.target()) == left)
-                    .sorted(Comparator.<Edge>comparingLong(edge -> edge.move().delay()).thenComparing(edge -> isDue(state, edge.move())))
+                    .sorted(Comparator.<Edge>comparingLong(edge -> edge.move().delay())
+                            .thenComparing(edge -> isDue(state, edge.move())))
                     .map(Edge::target)
                     .filter(seen::add)
                     .forEachOrdered(pending::push);
@@ -158,10 +169,14 @@ final class ModuleProofs {
     private boolean isDue(State source, Move move) {
         return move instanceof Move.Fire step
                 && step.transitions().stream()
-                        .map(task.model().configurations().get(source.configuration()).transitions()::get)
+                        .map(task.model()
+                                .configurations()
+                                .get(source.configuration())
+                                .transitions()::get)
                         .noneMatch(transition -> transition.anytime()
                                 || transition.takes().stream()
-                                        .anyMatch(take -> take.hasDeadline() && source.clocks()[take.place()] + move.delay() < take.latest()));
+                                        .anyMatch(take -> take.hasDeadline()
+                                                && source.clocks()[take.place()] + move.delay() < take.latest()));
     }
 
     /** Whether no path takes steps or urgent switches for ever in no time. Other switches cannot keep time from passing. */

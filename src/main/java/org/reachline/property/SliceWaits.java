@@ -1,26 +1,25 @@
 package org.reachline.property;
 
-import java.util.BitSet;
-import java.util.stream.Collectors;
-import org.reachline.model.Formula;
-import java.util.function.IntPredicate;
-import java.util.stream.IntStream;
-import java.util.Optional;
-import java.util.stream.Stream;
-import org.reachline.model.Switch;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
-import org.reachline.model.Model;
+import java.util.function.IntPredicate;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.reachline.model.Formula;
 import org.reachline.model.Move;
 import org.reachline.model.State;
 import org.reachline.model.StateFormula;
+import org.reachline.model.Switch;
 import org.reachline.semantics.interpreter.Interpreter;
 import org.reachline.semantics.interpreter.SearchBudget;
 
@@ -62,7 +61,13 @@ final class SliceWaits {
     }
 
     /** The formulas are those of the whole model. A switch that {@code continuing} does not take ends a wait. */
-    SliceWaits(ModelSlice slice, List<Integer> entries, StateFormula.Marking trigger, StateFormula.Marking response, MoveFilter continuing, SearchBudget budget) {
+    SliceWaits(
+            ModelSlice slice,
+            List<Integer> entries,
+            StateFormula.Marking trigger,
+            StateFormula.Marking response,
+            MoveFilter continuing,
+            SearchBudget budget) {
         this.budget = budget;
         this.slice = slice;
         this.continuing = continuing;
@@ -87,7 +92,8 @@ final class SliceWaits {
 
     /** Returns a slice that knows more of what can happen during a wait, or else more of anything, unless it knows all. */
     Optional<ModelSlice> widerSlice() {
-        List<BitSet> marked = Stream.generate(BitSet::new).limit(switchesFrom.size()).toList();
+        List<BitSet> marked =
+                Stream.generate(BitSet::new).limit(switchesFrom.size()).toList();
         for (Moment moment : cone) {
             for (int place = 0; moment.waits && place < moment.state.marking().length; place++) {
                 if (moment.state.marking()[place] > 0) {
@@ -96,7 +102,9 @@ final class SliceWaits {
             }
         }
         return slice.tightening(
-                        (configuration, transition) -> slice.takesOnly(configuration, transition, marked.get(configuration)), budget)
+                        (configuration, transition) ->
+                                slice.takesOnly(configuration, transition, marked.get(configuration)),
+                        budget)
                 .or(() -> slice.tightening((_, _) -> true, budget));
     }
 
@@ -165,7 +173,9 @@ final class SliceWaits {
         });
         for (int index : switchesFrom.get(state.configuration())) {
             if (slice.model.switches().get(index).target() != Switch.OUTSIDE) {
-                interpreter.follow(state, new Move.Reconfigure(0, index)).ifPresent(continuing.takesSwitch(index) ? atOnce : this::momentOf);
+                interpreter
+                        .follow(state, new Move.Reconfigure(0, index))
+                        .ifPresent(continuing.takesSwitch(index) ? atOnce : this::momentOf);
             }
         }
         int rest = slice.model

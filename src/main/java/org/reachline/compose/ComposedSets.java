@@ -39,26 +39,31 @@ final class ComposedSets implements ForwardSets {
     /** The filter for a formula can need a relation for each mix of its comparisons' values. */
     private static final int MOST_PLACES_IN_A_FILTER = 64;
 
+    private static final int IMAGES_PER_COUNT = 40;
+
     final SymbolicTask task;
     final EdgePreimages preimages;
     final SetPaths paths;
+    final CompositionTuning tuning;
 
     private final Forest forest;
     private final Map<Integer, TaskSet> sets = new HashMap<>();
 
-    /** As much as the count has had. A search backwards costs more. */
-    private final long funnelWork;
-
+    private final Supplier<StrandedStates> stranded;
     private final Supplier<TaskSet> resting;
     private final Supplier<Boolean> waitsTakeTime;
 
     ComposedSets(SymbolicTask task, Reachability reachability, CompositionTuning tuning) {
         this.task = task;
+        this.tuning = tuning;
         forest = task.forest;
+        long begun = forest.meter.work();
         preimages = new EdgePreimages(task, reachability);
         paths = new SetPaths(task, reachability, preimages, tuning);
         sets.put(ALL, preimages.states);
-        funnelWork = forest.meter.work();
+        // A search backwards costs about as much as the count, which may have been spared by reuse.
+        long countWork = Math.max(forest.meter.work(), IMAGES_PER_COUNT * (forest.meter.work() - begun));
+        stranded = Suppliers.memoize(() -> new StrandedStates(this, countWork));
         resting = Suppliers.memoize(() -> new TaskSet(task, this::resting));
         waitsTakeTime = Suppliers.memoize(() -> InstantLoops.areHarmless(task, preimages, resting()));
     }
@@ -139,13 +144,14 @@ final class ComposedSets implements ForwardSets {
     }
 
     @Override
-    public boolean surelyLead(int starts, List<Formula> through, List<Formula> goal) {
-        List<Formula> unmet = goal.stream().<Formula>map(Formula.Not::new).toList();
-        try (TaskSet allowed = satisfying(preimages.moments, through);
-                TaskSet ends = satisfying(preimages.states, goal)) {
-            return !ends.isEmpty()
-                    && canGoForwards(unmet)
-                    && new Funnel(this, allowed, ends, funnelWork).drains(get(starts), unmet);
+    public boolean tryStranded(int set, int starts, List<Formula> through, List<Formula> unmet, int goal) {
+        if (task.modes.stream().noneMatch(mode -> mode.dynamics().timed()) || isEmpty(goal) || !canGoForwards(unmet)) {
+            return false;
+        }
+        try (TaskSet allowed = satisfying(preimages.moments, through)) {
+            Optional<TaskSet> found = stranded.get().someOf(get(starts), allowed, unmet, get(goal));
+            found.ifPresent(states -> put(set, states));
+            return found.isPresent();
         }
     }
 

@@ -1,5 +1,7 @@
 package org.reachline.compose;
 
+import org.reachline.compose.diagram.Relation;
+import org.reachline.property.MoveFilter;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.LinkedHashSet;
@@ -15,6 +17,7 @@ import org.reachline.compose.diagram.VectorSuccessors;
  */
 final class ConfinedWalks {
     private static final int MOST_REMEMBERED = 256;
+    private static final int TRIAL_MOVES = 1_000;
 
     private final SymbolicTask task;
     private final Forest forest;
@@ -30,40 +33,61 @@ final class ConfinedWalks {
     }
 
     /**
-     * Returns whether one walk gets into a set within this much work. If so, it adds its start to the set, and the states by which
-     * it entered configurations.
+     * Walks until it gets into a set, is about to go astray, or has done this much work, and returns where it is then. If it gets
+     * there, it adds its start to the set, and the states by which it entered configurations.
      */
-    boolean join(SymbolicConfiguration first, int[] start, TaskSet leading, long work) {
+    Visit towards(TaskSet leading, Visit start, long work) {
         long end = forest.meter.work() + work;
-        Visit here = visit(first, start);
+        Visit here = start;
         Set<Visit> passed = new LinkedHashSet<>(List.of(here));
-        while (!forest.contains(leading.in(here.mode), here.state)) {
-            List<Visit> next = next(here);
-            if (next.isEmpty() || forest.meter.work() > end || !forest.contains(through.in(here.mode), here.state)) {
-                return false;
+        for (Visit before = start; !forest.contains(leading.in(here.mode), here.state); ) {
+            if (!forest.contains(through.in(here.mode), here.state)) {
+                return before;
             }
-            SymbolicConfiguration before = here.mode;
+            List<Visit> next = next(here, here.mode.dynamics().step(), MoveFilter.ALL);
+            if (next.isEmpty() || forest.meter.work() > end) {
+                return here;
+            }
+            before = here;
             here = next.get(random.nextInt(next.size()));
-            if (here.mode.index() != before.index() && passed.size() < MOST_REMEMBERED) {
+            if (here.mode.index() != before.mode.index() && passed.size() < MOST_REMEMBERED) {
                 passed.add(here);
             }
         }
         passed.forEach(visit -> leading.add(visit.mode, forest.singleton(visit.state)));
-        return true;
+        return here;
     }
 
-    private List<Visit> next(Visit source) {
+    /** Returns the fewest levels of any configuration on one walk, or 0 if that gets into a goal. */
+    int fewestLevels(Visit start, FilteredActions actions, TaskSet goal) {
+        int fewest = Integer.MAX_VALUE;
+        List<Visit> next = List.of(start);
+        for (int moves = 0; moves < TRIAL_MOVES && !next.isEmpty(); moves++) {
+            Visit here = next.get(random.nextInt(next.size()));
+            if (forest.contains(goal.in(here.mode), here.state)) {
+                return 0;
+            }
+            if (!forest.contains(through.in(here.mode), here.state)) {
+                return Integer.MAX_VALUE;
+            }
+            fewest = Math.min(fewest, here.state.length);
+            next = next(here, actions.step(here.mode), actions.filter);
+        }
+        return fewest;
+    }
+
+    private List<Visit> next(Visit source, Relation steps, MoveFilter moves) {
         SymbolicConfiguration mode = source.mode;
         List<Visit> next = new ArrayList<>();
-        successors.forEach(source.state, mode.dynamics().step(), target -> next.add(visit(mode, target)));
+        successors.forEach(source.state, steps, target -> next.add(Visit.at(mode, target)));
         successors
                 .any(source.state, mode.dynamics().tick())
                 .filter(later -> !Arrays.equals(later, source.state))
-                .ifPresent(later -> next.add(visit(mode, later)));
+                .ifPresent(later -> next.add(Visit.at(mode, later)));
         for (SymbolicSwitch passage : task.leaving(mode)) {
-            if (passage.carry().isPresent()
+            if (passage.carry().isPresent() && moves.takesSwitch(passage.index())
                     && successors.any(source.state, passage.guard()).isPresent()) {
-                next.add(visit(
+                next.add(Visit.at(
                         task.modes.get(passage.target()),
                         passage.carry().orElseThrow().image(source.state)));
             }
@@ -72,7 +96,4 @@ final class ConfinedWalks {
         return next;
     }
 
-    private static Visit visit(SymbolicConfiguration mode, int[] moment) {
-        return new Visit(mode, moment, null, 0, Visit.NO_SWITCH);
-    }
 }

@@ -1,5 +1,7 @@
 package org.reachline.compose;
 
+import java.util.function.ToIntFunction;
+import java.util.Comparator;
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Lists;
@@ -39,6 +41,14 @@ final class CountHistory {
         List<Turn> own = turns.get(mode.index());
         int index = firstIndex(own, turn -> test.test(turn.moments.get()));
         return index == own.size() ? NEVER : own.get(index).number;
+    }
+
+    /** Returns one of the first found of some reachable moments. */
+    Visit oldest(SymbolicTask task, ToIntFunction<SymbolicConfiguration> set) {
+        ToIntFunction<SymbolicConfiguration> firstMet = mode ->
+                firstTurn(mode, known -> forest.intersection(set.applyAsInt(mode), known) != Forest.EMPTY);
+        SymbolicConfiguration mode = task.modes.stream().min(Comparator.comparingInt(firstMet)).orElseThrow();
+        return Visit.at(mode, forest.first(forest.intersection(set.applyAsInt(mode), knownAfter(firstMet.applyAsInt(mode), mode))));
     }
 
     int knownAfter(int number, SymbolicConfiguration mode) {

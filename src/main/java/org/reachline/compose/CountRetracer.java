@@ -79,15 +79,11 @@ final class CountRetracer {
     }
 
     private void begin(ToIntFunction<SymbolicConfiguration> goal, boolean exact) {
-        ToIntFunction<SymbolicConfiguration> firstMet = mode ->
-                history.firstTurn(mode, known -> forest.intersection(goal.applyAsInt(mode), known) != Forest.EMPTY);
-        SymbolicConfiguration mode =
-                task.modes.stream().min(Comparator.comparingInt(firstMet)).orElseThrow();
-        int oldest = forest.intersection(goal.applyAsInt(mode), history.knownAfter(firstMet.applyAsInt(mode), mode));
-        if (!exact) {
-            add(mode, oldest, WAIT, null);
-        } else if (oldest != Forest.EMPTY) {
-            addActionsInto(new Link(Visit.at(mode, forest.first(oldest)), WAIT, null, 0, CountHistory.NEVER, 0));
+        Visit end = history.oldest(task, goal);
+        if (exact) {
+            addActionsInto(new Link(end, WAIT, null, 0, CountHistory.NEVER, 0));
+        } else {
+            add(end.mode, forest.singleton(end.state), WAIT, null);
         }
     }
 

@@ -87,6 +87,10 @@ final class EdgePreimages implements AutoCloseable {
         return forest.union(steppingInto(mode, among, targets), switchingInto(mode, among, targets));
     }
 
+    boolean anyActsInto(TaskSet among, TaskSet targets) {
+        return task.modes.stream().anyMatch(mode -> actingInto(mode, among.in(mode), targets) != Forest.EMPTY);
+    }
+
     int steppingInto(SymbolicConfiguration mode, int among, TaskSet targets) {
         return task.images.sources(among, actions.step(mode), targets.in(mode));
     }

@@ -72,6 +72,16 @@ final class SetPaths {
                         : Forest.EMPTY);
     }
 
+    /** Narrows a set that is not empty to a moment that the count found first, if a path to that is easy to find. */
+    void keepEasiest(TaskSet set) {
+        if (tuning.tracesOnSets() && reachability.history.canGuide()) {
+            Visit oldest = reachability.history.oldest(task, set::in);
+            try (TaskSet own = TaskSet.of(task, oldest)) {
+                task.modes.forEach(mode -> set.root(mode).set(own.in(mode)));
+            }
+        }
+    }
+
     Optional<List<Move>> find(State start, TaskSet through, TaskSet goal, MoveFilter moves) {
         boolean guided = through == preimages.states
                 && moves.equals(MoveFilter.ALL)

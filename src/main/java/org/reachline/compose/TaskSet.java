@@ -1,5 +1,7 @@
 package org.reachline.compose;
 
+import java.util.Comparator;
+import java.util.Collections;
 import java.math.BigInteger;
 import java.util.List;
 import java.util.function.ToIntFunction;
@@ -25,6 +27,10 @@ final class TaskSet implements AutoCloseable {
         task.forest.meter.allocate(bytes);
     }
 
+    static TaskSet of(SymbolicTask task, Visit moment) {
+        return new TaskSet(task, mode -> mode.index() == moment.mode.index() ? task.forest.singleton(moment.state) : Forest.EMPTY);
+    }
+
     int in(SymbolicConfiguration mode) {
         return root(mode).get();
     }
@@ -42,6 +48,20 @@ final class TaskSet implements AutoCloseable {
         int before = in(mode);
         root(mode).add(moments);
         return in(mode) != before;
+    }
+
+    void removeAll(TaskSet other) {
+        task.modes.forEach(mode -> root(mode).set(task.forest.difference(in(mode), other.in(mode))));
+    }
+
+    /** Returns a moment of the configuration that has the most. The set must not be empty. */
+    Visit typical() {
+        SymbolicConfiguration largest = Collections.max(task.modes, Comparator.comparing(mode -> task.counter.size(in(mode))));
+        return Visit.at(largest, task.forest.first(in(largest)));
+    }
+
+    boolean containsAll(TaskSet other) {
+        return task.modes.stream().allMatch(mode -> task.forest.difference(other.in(mode), in(mode)) == Forest.EMPTY);
     }
 
     boolean isEmpty() {

@@ -15,6 +15,9 @@ final class WaitLayers implements ForwardSets.Waits {
     /** Most waits end sooner, and so are spared the search for a cycle. */
     private static final int FIRST_ANCHOR = 16;
 
+    /** Going back through the layers keeps every worst wait for this long, so that a small line's trace shows the nearest. */
+    private static final long WORK_FOR_ALL_STARTS = 1_000_000;
+
     private final ComposedSets sets;
     private final SymbolicTask task;
     private final Forest forest;
@@ -97,7 +100,11 @@ final class WaitLayers implements ForwardSets.Waits {
     private TaskSet startsLeadingToEnds() {
         try (EdgePreimages preimages = sets.preimages.taking(moves);
                 TaskSet leading = new TaskSet(task, this::ends)) {
+            long end = forest.meter.work() + WORK_FOR_ALL_STARTS;
             for (int index = layers.size() - 1; index > 0; index--) {
+                if (forest.meter.work() > end) {
+                    sets.paths.keepEasiest(leading);
+                }
                 TaskSet earlier = layers.get(index - 1);
                 preimages.closeUnderActions(leading, layers.get(index), preimages.states);
                 task.modes.forEach(

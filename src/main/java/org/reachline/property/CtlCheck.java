@@ -80,11 +80,13 @@ public final class CtlCheck {
                         .holds(trace.end().marking());
             case StateFormula.Not not -> !holds(not.operand());
             case StateFormula.And and -> and.operands().stream().allMatch(this::holds);
-            case StateFormula.ExistsUntil until
-            when trace.isEmpty() && !formulas.scope.isLocal() && until.through().equals(StateFormula.truth()) ->
-                !algebra.isEmpty(formulas.satisfying(until.goal()));
+            case StateFormula.ExistsUntil until when reachesAll(until) -> !algebra.isEmpty(formulas.someSatisfying(until.goal()));
             default -> trace.endsIn(formulas.satisfying(formula));
         };
+    }
+
+    private boolean reachesAll(StateFormula.ExistsUntil until) {
+        return trace.isEmpty() && !formulas.scope.isLocal() && until.through().equals(StateFormula.truth());
     }
 
     /** Goes on from a state in which the formula has this value. */
@@ -104,7 +106,8 @@ public final class CtlCheck {
                 show(next.operand(), true);
             }
             case StateFormula.ExistsUntil until -> {
-                trace.goTo(formulas.satisfying(until.through()), formulas.satisfying(until.goal()), formulas.moves);
+                int goal = reachesAll(until) ? formulas.someSatisfying(until.goal()) : formulas.satisfying(until.goal());
+trace.goTo(formulas.satisfying(until.through()), goal, formulas.moves);
                 show(until.goal(), true);
             }
             case StateFormula.AllUntil until -> showFailure(until);

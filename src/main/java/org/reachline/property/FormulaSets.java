@@ -1,5 +1,6 @@
 package org.reachline.property;
 
+import java.util.List;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.Map;
@@ -44,6 +45,16 @@ final class FormulaSets {
             satisfying.put(formula, known);
         }
         return known;
+    }
+
+    /** Returns some of the states that satisfy a formula, if any do. One state that has no path to a goal is found sooner than all. */
+    int someSatisfying(StateFormula formula) {
+        List<StateFormula> parts = formula instanceof StateFormula.And and && and.operands().size() == 2 ? and.operands() : List.of(formula);
+        if (!scope.isLocal() && parts.getLast() instanceof StateFormula.Not(StateFormula.ExistsUntil until)) {
+            int asked = parts.size() == 1 ? states : satisfying(parts.getFirst());
+            return algebra.someStranded(asked, until.through(), until.goal()).orElseGet(() -> satisfying(formula));
+        }
+        return satisfying(formula);
     }
 
     private int evaluate(StateFormula formula) {

@@ -18,10 +18,13 @@ public interface ForwardSets extends ReachableSets {
     Optional<Waits> follow(int starts, @Nullable MoveFilter beginning, List<Formula> waiting, MoveFilter moves);
 
     /**
-     * Tries to show that each of some states has a path to a goal, whose states before the last all satisfy {@code through}. There
-     * is a formula for each configuration. It returns false if it cannot tell.
+     * Tries to make a set with some of the starts that have no path to a goal, whose states before the last all satisfy {@code
+     * through}. It is empty only if all have one. Returns false, and makes no set, if it cannot tell.
+     *
+     * @param unmet for each configuration, a formula that fails only in the goal
+     * @param goal the states with some markings, or with an edge that fires some transitions
      */
-    boolean surelyLead(int starts, List<Formula> through, List<Formula> goal);
+    boolean tryStranded(int set, int starts, List<Formula> through, List<Formula> unmet, int goal);
 
     /** What became of some waits. Fairness is left aside. */
     interface Waits extends AutoCloseable {

@@ -1,5 +1,6 @@
 package org.reachline.property;
 
+import java.util.OptionalInt;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -16,6 +17,7 @@ import org.reachline.model.StateFormula;
 final class SetAlgebra implements AutoCloseable {
     private final ReachableSets sets;
     private final Map<SetOperation, Integer> made = new HashMap<>();
+    private final Map<List<?>, OptionalInt> stranded = new HashMap<>();
     private final Set<Integer> live = new HashSet<>();
     private final IntSupplier numbers;
     private final @Nullable HomeStates homes;
@@ -80,15 +82,30 @@ final class SetAlgebra implements AutoCloseable {
                 : of(new SetOperation.SomePath(through, goal, moves));
     }
 
-    /** See {@link ForwardSets#surelyLead}. Other sets and other formulas give false. */
+    /** Returns false if it cannot tell. */
     boolean surelyLead(int starts, StateFormula through, StateFormula goal) {
-        if (!(sets instanceof ForwardSets forward && goal instanceof StateFormula.Marking(List<Formula> ends))) {
-            return false;
+        return someStranded(starts, through, goal).stream().anyMatch(sets::isEmpty);
+    }
+
+    /** See {@link ForwardSets#tryStranded}. Other sets and other formulas give nothing. */
+    OptionalInt someStranded(int starts, StateFormula through, StateFormula goal) {
+        if (!(sets instanceof ForwardSets forward)
+                || !(through instanceof StateFormula.Marking || through.equals(StateFormula.truth()))) {
+            return OptionalInt.empty();
         }
-        return through instanceof StateFormula.Marking(List<Formula> allowed)
-                ? forward.surelyLead(starts, allowed, ends)
-                : through.equals(StateFormula.truth())
-                        && forward.surelyLead(starts, Collections.nCopies(ends.size(), Formula.always()), ends);
+        return stranded.computeIfAbsent(List.of(starts, through, goal), _ -> switch (goal) {
+            case StateFormula.Marking ends -> stranded(forward, starts, through, (StateFormula.Marking) StateFormula.not(ends), where(ends));
+            case StateFormula.Fires steps -> stranded(forward, starts, through, StateFormula.in(steps.transitions().size(), _ -> true), firing(steps));
+            default -> OptionalInt.empty();
+        });
+    }
+
+    private OptionalInt stranded(ForwardSets forward, int starts, StateFormula through, StateFormula.Marking unmet, int goal) {
+        List<Formula> allowed = through instanceof StateFormula.Marking(List<Formula> formulas)
+                ? formulas
+                : Collections.nCopies(unmet.formulas().size(), Formula.always());
+        int set = numbers.getAsInt();
+        return forward.tryStranded(set, starts, allowed, unmet.formulas(), goal) && live.add(set) ? OptionalInt.of(set) : OptionalInt.empty();
     }
 
     int everyPath(int through, int goal, MoveFilter moves) {

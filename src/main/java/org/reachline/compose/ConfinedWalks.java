@@ -1,7 +1,5 @@
 package org.reachline.compose;
 
-import org.reachline.compose.diagram.Relation;
-import org.reachline.property.MoveFilter;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.LinkedHashSet;
@@ -9,7 +7,9 @@ import java.util.List;
 import java.util.Set;
 import java.util.SplittableRandom;
 import org.reachline.compose.diagram.Forest;
+import org.reachline.compose.diagram.Relation;
 import org.reachline.compose.diagram.VectorSuccessors;
+import org.reachline.property.MoveFilter;
 
 /**
  * Walks at random by steps, waits and switches, within a set of moments. A walk finds its way through a line's modes, where the
@@ -85,7 +85,8 @@ final class ConfinedWalks {
                 .filter(later -> !Arrays.equals(later, source.state))
                 .ifPresent(later -> next.add(Visit.at(mode, later)));
         for (SymbolicSwitch passage : task.leaving(mode)) {
-            if (passage.carry().isPresent() && moves.takesSwitch(passage.index())
+            if (passage.carry().isPresent()
+                    && moves.takesSwitch(passage.index())
                     && successors.any(source.state, passage.guard()).isPresent()) {
                 next.add(Visit.at(
                         task.modes.get(passage.target()),
@@ -95,5 +96,4 @@ final class ConfinedWalks {
         forest.meter.spend(source.state.length * (1 + next.size()));
         return next;
     }
-
 }

@@ -1,14 +1,14 @@
 package org.reachline.compose;
 
-import java.util.function.ToIntFunction;
-import java.util.Comparator;
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Lists;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.function.IntPredicate;
 import java.util.function.Predicate;
+import java.util.function.ToIntFunction;
 import org.reachline.compose.diagram.Forest;
 
 /**
@@ -45,10 +45,13 @@ final class CountHistory {
 
     /** Returns one of the first found of some reachable moments. */
     Visit oldest(SymbolicTask task, ToIntFunction<SymbolicConfiguration> set) {
-        ToIntFunction<SymbolicConfiguration> firstMet = mode ->
-                firstTurn(mode, known -> forest.intersection(set.applyAsInt(mode), known) != Forest.EMPTY);
-        SymbolicConfiguration mode = task.modes.stream().min(Comparator.comparingInt(firstMet)).orElseThrow();
-        return Visit.at(mode, forest.first(forest.intersection(set.applyAsInt(mode), knownAfter(firstMet.applyAsInt(mode), mode))));
+        ToIntFunction<SymbolicConfiguration> firstMet =
+                mode -> firstTurn(mode, known -> forest.intersection(set.applyAsInt(mode), known) != Forest.EMPTY);
+        SymbolicConfiguration mode =
+                task.modes.stream().min(Comparator.comparingInt(firstMet)).orElseThrow();
+        return Visit.at(
+                mode,
+                forest.first(forest.intersection(set.applyAsInt(mode), knownAfter(firstMet.applyAsInt(mode), mode))));
     }
 
     int knownAfter(int number, SymbolicConfiguration mode) {

@@ -119,7 +119,9 @@ final class Funnel implements AutoCloseable {
             Visit far = walks.towards(leading, start, turn);
             if (forest.contains(leading.in(far.mode), far.state)
                     || futureLeads(far, all, 2 * turn)
-                    || (trapped.isEmpty() && ConfinedPaths.find(task, start.mode, start.state, through, goal, turn / 2).isPresent())) {
+                    || (trapped.isEmpty()
+                            && ConfinedPaths.find(task, start.mode, start.state, through, goal, turn / 2)
+                                    .isPresent())) {
                 leading.add(start.mode, forest.singleton(start.state));
                 left.removeAll(leading);
                 return true;
@@ -155,7 +157,8 @@ final class Funnel implements AutoCloseable {
             // The last moment of a deadlock may be no state.
             try (TaskSet earlier = preimages.waitingInto(future::in)) {
                 TaskSet lost = preimages.anyActsInto(earlier, preimages.moments) ? future : earlier;
-                task.modes.forEach(mode -> trapped.add(mode, forest.intersection(lost.in(mode), preimages.states.in(mode))));
+                task.modes.forEach(
+                        mode -> trapped.add(mode, forest.intersection(lost.in(mode), preimages.states.in(mode))));
             }
             return false;
         }

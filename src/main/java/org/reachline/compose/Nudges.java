@@ -1,13 +1,10 @@
 package org.reachline.compose;
 
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
-import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import java.util.function.IntUnaryOperator;
+import java.util.stream.Stream;
 import org.reachline.compose.diagram.Forest;
 import org.reachline.compose.diagram.LabelledPaths;
 import org.reachline.compose.diagram.Relation;
@@ -66,7 +63,8 @@ final class Nudges implements AutoCloseable {
 
     private void choose(Visit sample) {
         int own = forest.singleton(sample.state);
-        int best = task.settled(sample.mode, own) == own && task.images.image(own, undisturbed.step(sample.mode)) == Forest.EMPTY
+        int best = task.settled(sample.mode, own) == own
+                        && task.images.image(own, undisturbed.step(sample.mode)) == Forest.EMPTY
                 ? Integer.MAX_VALUE
                 : walks.fewestLevels(sample, undisturbed, goal);
         for (Nudge nudge : all(sample.mode)) {
@@ -84,10 +82,12 @@ final class Nudges implements AutoCloseable {
     private List<Nudge> all(SymbolicConfiguration mode) {
         Stream<Nudge> switches = task.leaving(mode).stream()
                 .filter(passage -> passage.carry().isPresent() && !undisturbed.filter.takesSwitch(passage.index()))
-                .map(passage -> new Nudge(passage.guard(), task.modes.get(passage.target()), set -> task.cross(passage, set)));
+                .map(passage ->
+                        new Nudge(passage.guard(), task.modes.get(passage.target()), set -> task.cross(passage, set)));
         Stream<Nudge> steps = undisturbed.filter.avoidedIn(mode.index()).stream()
                 .map(transition -> LabelledPaths.of(mode.dynamics().step(), List.of(transition), relations))
-                .map(step -> new Nudge(relations.test(step, (_, value) -> value), mode, set -> task.images.image(set, step)));
+                .map(step -> new Nudge(
+                        relations.test(step, (_, value) -> value), mode, set -> task.images.image(set, step)));
         return Stream.concat(switches, steps).toList();
     }
 

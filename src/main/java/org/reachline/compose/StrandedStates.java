@@ -5,7 +5,6 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Supplier;
-import org.reachline.compose.diagram.Forest;
 import org.reachline.model.Formula;
 import org.reachline.property.MoveFilter;
 
@@ -45,7 +44,9 @@ final class StrandedStates {
         if (hasHome && notHome.get().end == Funnel.End.TOO_MANY) {
             return Optional.empty();
         }
-        TaskSet first = hasHome && (starts == sets.preimages.states || notHome.get().moments.isEmpty())
+        TaskSet first = hasHome
+                        && (starts == sets.preimages.states
+                                || notHome.get().moments.isEmpty())
                 ? notHome.get().moments
                 : starts;
         try (TaskSet left = new TaskSet(task, first::in);
@@ -54,7 +55,8 @@ final class StrandedStates {
                 task.modes.forEach(mode -> funnel.leading.add(mode, task.start(mode)));
             }
             return left.isEmpty() || funnel.drain(left) == Funnel.End.ALL_LEAD || funnel.trapped.meets(starts)
-                    ? Optional.of(new TaskSet(task, mode -> task.forest.intersection(funnel.trapped.in(mode), starts.in(mode))))
+                    ? Optional.of(new TaskSet(
+                            task, mode -> task.forest.intersection(funnel.trapped.in(mode), starts.in(mode))))
                     : Optional.empty();
         }
     }
@@ -62,7 +64,8 @@ final class StrandedStates {
     private Remainder runHome() {
         TaskSet left = new TaskSet(task, moments::in);
         try (TaskSet home = new TaskSet(task, task::start);
-                Funnel funnel = new Funnel(sets, moments, Collections.nCopies(task.modes.size(), Formula.always()), home, work)) {
+                Funnel funnel = new Funnel(
+                        sets, moments, Collections.nCopies(task.modes.size(), Formula.always()), home, work)) {
             return new Remainder(left, funnel.drain(left));
         }
     }

@@ -1,8 +1,8 @@
 package org.reachline.compose;
 
-import java.util.Comparator;
-import java.util.Collections;
 import java.math.BigInteger;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.function.ToIntFunction;
 import org.reachline.compose.diagram.Forest;
@@ -28,7 +28,8 @@ final class TaskSet implements AutoCloseable {
     }
 
     static TaskSet of(SymbolicTask task, Visit moment) {
-        return new TaskSet(task, mode -> mode.index() == moment.mode.index() ? task.forest.singleton(moment.state) : Forest.EMPTY);
+        return new TaskSet(
+                task, mode -> mode.index() == moment.mode.index() ? task.forest.singleton(moment.state) : Forest.EMPTY);
     }
 
     int in(SymbolicConfiguration mode) {
@@ -56,7 +57,8 @@ final class TaskSet implements AutoCloseable {
 
     /** Returns a moment of the configuration that has the most. The set must not be empty. */
     Visit typical() {
-        SymbolicConfiguration largest = Collections.max(task.modes, Comparator.comparing(mode -> task.counter.size(in(mode))));
+        SymbolicConfiguration largest =
+                Collections.max(task.modes, Comparator.comparing(mode -> task.counter.size(in(mode))));
         return Visit.at(largest, task.forest.first(in(largest)));
     }
 

@@ -80,7 +80,8 @@ public final class CtlCheck {
                         .holds(trace.end().marking());
             case StateFormula.Not not -> !holds(not.operand());
             case StateFormula.And and -> and.operands().stream().allMatch(this::holds);
-            case StateFormula.ExistsUntil until when reachesAll(until) -> !algebra.isEmpty(formulas.someSatisfying(until.goal()));
+            case StateFormula.ExistsUntil until
+            when reachesAll(until) -> !algebra.isEmpty(formulas.someSatisfying(until.goal()));
             default -> trace.endsIn(formulas.satisfying(formula));
         };
     }
@@ -106,8 +107,9 @@ public final class CtlCheck {
                 show(next.operand(), true);
             }
             case StateFormula.ExistsUntil until -> {
-                int goal = reachesAll(until) ? formulas.someSatisfying(until.goal()) : formulas.satisfying(until.goal());
-trace.goTo(formulas.satisfying(until.through()), goal, formulas.moves);
+                int goal =
+                        reachesAll(until) ? formulas.someSatisfying(until.goal()) : formulas.satisfying(until.goal());
+                trace.goTo(formulas.satisfying(until.through()), goal, formulas.moves);
                 show(until.goal(), true);
             }
             case StateFormula.AllUntil until -> showFailure(until);

@@ -1,8 +1,8 @@
 package org.reachline.property;
 
-import java.util.List;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import org.reachline.model.ClaimScope;
@@ -49,7 +49,10 @@ final class FormulaSets {
 
     /** Returns some of the states that satisfy a formula, if any do. One state that has no path to a goal is found sooner than all. */
     int someSatisfying(StateFormula formula) {
-        List<StateFormula> parts = formula instanceof StateFormula.And and && and.operands().size() == 2 ? and.operands() : List.of(formula);
+        List<StateFormula> parts =
+                formula instanceof StateFormula.And and && and.operands().size() == 2
+                        ? and.operands()
+                        : List.of(formula);
         if (!scope.isLocal() && parts.getLast() instanceof StateFormula.Not(StateFormula.ExistsUntil until)) {
             int asked = parts.size() == 1 ? states : satisfying(parts.getFirst());
             return algebra.someStranded(asked, until.through(), until.goal()).orElseGet(() -> satisfying(formula));

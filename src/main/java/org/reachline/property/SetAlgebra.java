@@ -1,11 +1,11 @@
 package org.reachline.property;
 
-import java.util.OptionalInt;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalInt;
 import java.util.Set;
 import java.util.function.IntConsumer;
 import java.util.function.IntSupplier;
@@ -94,18 +94,28 @@ final class SetAlgebra implements AutoCloseable {
             return OptionalInt.empty();
         }
         return stranded.computeIfAbsent(List.of(starts, through, goal), _ -> switch (goal) {
-            case StateFormula.Marking ends -> stranded(forward, starts, through, (StateFormula.Marking) StateFormula.not(ends), where(ends));
-            case StateFormula.Fires steps -> stranded(forward, starts, through, StateFormula.in(steps.transitions().size(), _ -> true), firing(steps));
+            case StateFormula.Marking ends ->
+                stranded(forward, starts, through, (StateFormula.Marking) StateFormula.not(ends), where(ends));
+            case StateFormula.Fires steps ->
+                stranded(
+                        forward,
+                        starts,
+                        through,
+                        StateFormula.in(steps.transitions().size(), _ -> true),
+                        firing(steps));
             default -> OptionalInt.empty();
         });
     }
 
-    private OptionalInt stranded(ForwardSets forward, int starts, StateFormula through, StateFormula.Marking unmet, int goal) {
+    private OptionalInt stranded(
+            ForwardSets forward, int starts, StateFormula through, StateFormula.Marking unmet, int goal) {
         List<Formula> allowed = through instanceof StateFormula.Marking(List<Formula> formulas)
                 ? formulas
                 : Collections.nCopies(unmet.formulas().size(), Formula.always());
         int set = numbers.getAsInt();
-        return forward.tryStranded(set, starts, allowed, unmet.formulas(), goal) && live.add(set) ? OptionalInt.of(set) : OptionalInt.empty();
+        return forward.tryStranded(set, starts, allowed, unmet.formulas(), goal) && live.add(set)
+                ? OptionalInt.of(set)
+                : OptionalInt.empty();
     }
 
     int everyPath(int through, int goal, MoveFilter moves) {

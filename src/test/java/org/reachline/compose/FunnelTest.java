@@ -1,8 +1,8 @@
 package org.reachline.compose;
 
-import java.util.ArrayList;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -33,11 +33,16 @@ class FunnelTest {
     private static final int WORK_BEFORE = 100_000;
 
     /** Takes every set that stops shrinking for a large one. */
-    private static final CompositionTuning NUDGING = new CompositionTuning(CompositionTuning.DEFAULT.grain(), 0, 1, 0, 0);
+    private static final CompositionTuning NUDGING =
+            new CompositionTuning(CompositionTuning.DEFAULT.grain(), 0, 1, 0, 0);
 
     @Test
     void showsOnlyWhatTheListedGraphHasAndShowsItOften() {
-        List<Boolean> shown = LongStream.range(0, SEEDS).parallel().boxed().flatMap(seed -> shown(seed).stream()).toList();
+        List<Boolean> shown = LongStream.range(0, SEEDS)
+                .parallel()
+                .boxed()
+                .flatMap(seed -> shown(seed).stream())
+                .toList();
 
         assertThat(Collections.frequency(shown, true)).isGreaterThan(SEEDS);
         assertThat(Collections.frequency(shown, false)).isGreaterThan(SEEDS / 30);
@@ -59,8 +64,14 @@ class FunnelTest {
                 List<Formula> through = random.nextBoolean() ? any : marked(model, random);
                 List<Formula> unmet = random.nextInt(4) == 0 ? any : marked(model, random);
                 SetOperation goal = unmet.equals(any)
-                        ? new SetOperation.Fires(Collections.nCopies(any.size(), List.of(random.nextInt(model.configurations().getFirst().transitions().size()))))
-                        : new SetOperation.Marking(unmet.stream().<Formula>map(Formula.Not::new).toList());
+                        ? new SetOperation.Fires(Collections.nCopies(
+                                any.size(),
+                                List.of(random.nextInt(model.configurations()
+                                        .getFirst()
+                                        .transitions()
+                                        .size()))))
+                        : new SetOperation.Marking(
+                                unmet.stream().<Formula>map(Formula.Not::new).toList());
                 for (ReachableSets sets : List.of(listed, composed)) {
                     sets.compute(first, some);
                     sets.compute(first + 1, new SetOperation.Marking(through));
@@ -72,7 +83,9 @@ class FunnelTest {
                     String question = "seed " + seed + ", set " + first;
                     assertThat(composed.isEmpty(first + 5)).as(question).isEqualTo(listed.isEmpty(first + 4));
                     assertThat(composed.count(first + 4)).as(question).isEqualTo(listed.count(first + 4));
-                    assertThat(composed.get(first + 4).containsAll(composed.get(first + 5))).as(question).isTrue();
+                    assertThat(composed.get(first + 4).containsAll(composed.get(first + 5)))
+                            .as(question)
+                            .isTrue();
                     shown.add(composed.isEmpty(first + 5));
                 }
             }

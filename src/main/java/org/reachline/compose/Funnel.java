@@ -80,7 +80,7 @@ final class Funnel implements AutoCloseable {
                     return End.UNKNOWN;
                 }
                 double size = left.size().doubleValue();
-                boolean tooMany = size > Math.max(sets.tuning.fewMoments(), SLOWEST_SHRINKING * before);
+                boolean tooMany = size > Math.max((double) sets.tuning.fewMoments(), SLOWEST_SHRINKING * before);
                 if (size > 0 && (tooMany || size >= before) && !leadOne(left, all)) {
                     return trapped.isEmpty() ? End.UNKNOWN : End.TRAPPED;
                 }

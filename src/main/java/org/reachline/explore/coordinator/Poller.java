@@ -36,6 +36,7 @@ final class Poller {
     private final WorkerRoster roster;
     private final SearchTotals ledger;
     private final IntSupplier threads;
+ private final StarvationWatch starvation;
     private final Consumer<WaveReport> listener;
     private WaveOrder.Phase phase = WaveOrder.Phase.HOLD;
     private long phaseNanos;
@@ -56,11 +57,11 @@ final class Poller {
         this.ledger = ledger;
         this.listener = listener;
         answeredNanos = session.nanoTime();
-        phaseNanos = answeredNanos;
+        phaseNanos = answeredNanos; starvation = new StarvationWatch(session.environment().limits().surveyNanos() / 2);
     }
 
     void poll(WaveOrder.Phase wanted, Consumer<WaveReport> then) {
-        if (phase != wanted) {
+        boolean wasExpanding = phase == WaveOrder.Phase.EXPAND; if (phase != wanted) {
             phase = wanted;
             phaseNanos = session.nanoTime();
         }
@@ -68,7 +69,9 @@ final class Poller {
         long mostInFlight =
                 credit * Math.max(LEAST_CREDITS_IN_FLIGHT, roster.ready().size() / WORKERS_PER_CREDIT);
         boolean congested = ledger.sentBytes() - ledger.receivedBytes() > mostInFlight;
-        waves.send(roster.ready(), new WaveOrder.Poll(wanted, congested ? 0 : credit, threads.getAsInt()), status -> {
+        WaveOrder order = new WaveOrder.Poll(wanted, congested ? 0 : credit, threads.getAsInt(), starvation.hasStarved());
+ waves.send(roster.ready(), order, status -> {
+ if (wasExpanding) { starvation.record(status.time(), session.nanoTime()); } else { starvation.restart(session.nanoTime()); }
             requireDelivery(status);
             ledger.recordWhole(status);
             listener.accept(status);

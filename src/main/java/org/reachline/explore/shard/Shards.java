@@ -1,5 +1,6 @@
 package org.reachline.explore.shard;
 
+import org.reachline.model.State;
 import com.google.common.collect.Iterators;
 import java.util.Iterator;
 import java.util.List;
@@ -58,6 +59,22 @@ public interface Shards extends AutoCloseable {
 
     /** Adds the task's entry states. */
     void addEntries();
+
+    /**
+     * Adds a reachable state that a scout has met, at the present depth. It ignores one that does not fit the encoding. See {@link StateSpace#gainsByScouts}.
+     */
+    default void sow(State state) {}
+
+    /**
+     * Lets it lend work to other owners, until the next {@link #assign}. Work that is lent to it counts as pending, and {@link #settle}
+     * does it. So no cut holds any.
+     */
+    default void lendThrough(Lending lending) {}
+
+    /** Returns how much work waits here, in the unit in which it lends. It is asked for every batch. */
+    default long backlog() {
+        return 0;
+    }
 
     void absorb(byte[] batch);
 

@@ -70,6 +70,11 @@ public interface StateSpace {
         return false;
     }
 
+    /** Whether owners that run freely and lack work should {@link Shards#sow} far states. */
+    default boolean gainsByScouts() {
+        return false;
+    }
+
     /** Whether its shards can {@link Shards#turnBackward}. */
     default boolean searchesBackward() {
         return false;

@@ -1,5 +1,7 @@
 package org.reachline.explore.worker;
 
+import com.google.common.collect.Iterables;
+import org.reachline.explore.shard.Lending;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -20,26 +22,21 @@ import org.reachline.explore.shard.Shards;
  * worker's thread.
  *
  * <p>A message between machines costs far more than its bytes. So batches take a few {@link Hops}, and those that share
- * the next one leave together: in a stage of {@link RoundKeeper}, or else in bursts, which are further apart the more links the
- * last one used.
+ * the next one leave together: in a stage of {@link RoundKeeper}, or else in bursts, by its {@link Pacing}.
  */
 final class BatchExchange implements Shards.Outlet {
-    private static final long NANOS_PER_THREAD = 50_000;
-    private static final long NANOS_PER_PROCESS = 400_000;
-    private static final long NANOS_PER_MACHINE = 700_000;
-
-    /** A worker that has other work loses more by sending, and its sets grow while they wait. */
-    private static final int BUSY_FACTOR = 3;
-
     private static final int FULL_BUNDLE_BYTES = 4 << 20;
 
-    /** Between rounds a batch of this size goes straight to its owner, since its bytes then cost more than a message. */
-    private static final int LARGE_BATCH_BYTES = 128 << 10;
+    /** Outside rounds a batch of this size goes straight to its owner, since its bytes then cost more than a message. */
+    private static final int LARGE_BATCH_BYTES = 32 << 10;
 
     /** Each link costs a message in every round, and each stage a wait. See {@code journal/spreading-sets.md}. */
     private static final int LARGEST_RADIX_IN_ROUNDS = 6;
 
     final Hops hops;
+ final Lending lending;
+ private final Pacing pacing;
+ private final Compression compression = new Compression();
     private final SearchSession session;
     private final Shards shards;
     private final int epoch;
@@ -53,9 +50,7 @@ final class BatchExchange implements Shards.Outlet {
     private long sentBytes;
     private long receivedBytes;
     private long creditBytes;
-    private long lastBurstNanos;
-    private long burstCostNanos;
-    private boolean betweenRounds;
+    private boolean inBurst;
 
     /** {@code self} is this worker's index among the owners, or {@link Batch#NO_OWNER}. */
     BatchExchange(
@@ -79,8 +74,7 @@ final class BatchExchange implements Shards.Outlet {
         hops = new Hops(owners.size(), self, direct ? owners.size() : radix);
         inbox = new Inbox(owners.size());
         nextSequence = new int[owners.size()];
-        creditBytes = session.environment().limits().creditBytes();
-        lastBurstNanos = session.nanoTime();
+        creditBytes = session.environment().limits().creditBytes(); pacing = new Pacing(session); lending = new Lending(owners.size(), self);
     }
 
     int epoch() {
@@ -110,12 +104,8 @@ final class BatchExchange implements Shards.Outlet {
 
     void accept(List<Batch> batches) {
         for (Batch batch : batches) {
-            if (batch.owner() == self) {
-                inbox.add(batch);
-            } else {
-                route(batch);
-            }
-        }
+ if (batch.sender() != Batch.NO_OWNER) { lending.hear(batch.sender(), batch.backlog()); }
+ route(batch); }
     }
 
     /** Gives the shards one waiting batch, and returns false if there is none. */
@@ -143,17 +133,13 @@ final class BatchExchange implements Shards.Outlet {
         if (!own && byNextHop.isEmpty()) {
             return Long.MAX_VALUE;
         }
-        long waitNanos = lastBurstNanos + (busy ? BUSY_FACTOR : 1) * burstCostNanos - session.nanoTime();
+        long waitNanos = pacing.waitNanos(busy);
         if (waitNanos > 0 && !urgent && !(own && shards.outgoingIsLarge())) {
             return waitNanos;
         }
-        betweenRounds = inRounds;
-        pack();
-        betweenRounds = false;
-        burstCostNanos = 0;
+        inBurst = true; pack(); inBurst = false;
         byNextHop.forEach((hop, batches) -> send(owners.get(hop), 0, batches, null));
-        byNextHop.clear();
-        lastBurstNanos = session.nanoTime();
+        pacing.recordBurst(Iterables.transform(byNextHop.keySet(), owners::get)); byNextHop.clear();
         return 0;
     }
 
@@ -168,11 +154,12 @@ final class BatchExchange implements Shards.Outlet {
     public void send(int owner, byte[] states) {
         Batch batch = (session.sharesMachine(owners.get(owner))
                         ? Compression.plain(states)
-                        : Compression.compressed(states))
-                .addressed(owner, self, nextSequence[owner]++);
+                        : compression.ifWorthwhile(states)).addressed(owner, self, nextSequence[owner]++, shards.backlog());
         sentBytes += batch.content().length;
         creditBytes -= batch.content().length;
-        route(batch);
+ if (inBurst && batch.content().length >= LARGE_BATCH_BYTES && owner != self && nextHop(owner) != owner) {
+   send(owners.get(owner), 0, List.of(batch), null);
+ } else { route(batch); }
     }
 
     /** Owners that work in rounds keep their tables. Those of spilled ones come and go. */
@@ -186,16 +173,12 @@ final class BatchExchange implements Shards.Outlet {
     }
 
     private void route(Batch batch) {
-        boolean straight = self == Batch.NO_OWNER || (betweenRounds && batch.content().length >= LARGE_BATCH_BYTES);
-        byNextHop
-                .computeIfAbsent(straight ? batch.owner() : hops.nextHop(batch.owner()), _ -> new ArrayList<>())
-                .add(batch);
-    }
+if (batch.owner() == self) { inbox.add(batch); } else {
+ byNextHop.computeIfAbsent(nextHop(batch.owner()), _ -> new ArrayList<>()).add(batch); } }
 
-    private void send(SearchParty hop, int round, List<Batch> batches, @Nullable StageEnd stageEnd) {
-        burstCostNanos += session.isLocal(hop)
-                ? NANOS_PER_THREAD
-                : session.sharesMachine(hop) ? NANOS_PER_PROCESS : NANOS_PER_MACHINE;
+ private int nextHop(int owner) { return self == Batch.NO_OWNER ? owner : hops.nextHop(owner); }
+
+ private void send(SearchParty hop, int round, List<Batch> batches, @Nullable StageEnd stageEnd) {
         long bytes = 0;
         int from = 0;
         for (int end = 1; end < batches.size(); end++) {

@@ -1,0 +1,40 @@
+package org.reachline.explore.coordinator;
+
+import org.reachline.explore.message.TimeAccount;
+
+/**
+ * Notices that a group has too little to do, so that its owners should scout. Seeds break sets into pieces, which costs a wide
+ * search up to three times the visits. So one owner's idleness is no reason. Used by the coordinator's thread.
+ */
+final class StarvationWatch {
+    /** A group is starved if it spends less of its time on searching. */
+    private static final double LEAST_SEARCHING = 0.15;
+
+    private final long windowNanos;
+    private TimeAccount time = TimeAccount.NONE;
+    private long sinceNanos;
+    private boolean starved;
+
+    StarvationWatch(long windowNanos) {
+        this.windowNanos = windowNanos;
+    }
+
+    /** The owners begin to expand, after a time that says nothing. */
+    void restart(long nowNanos) {
+        sinceNanos = nowNanos;
+        time = TimeAccount.NONE;
+    }
+
+    void record(TimeAccount spent, long nowNanos) {
+        time = time.plus(spent);
+        if (nowNanos - sinceNanos >= windowNanos) {
+            starved |= time.searchingNanos() < LEAST_SEARCHING * (time.busyNanos() + time.waitingNanos());
+            restart(nowNanos);
+        }
+    }
+
+    /** Once true it stays so, since scouts need a while to get far. */
+    boolean hasStarved() {
+        return starved;
+    }
+}

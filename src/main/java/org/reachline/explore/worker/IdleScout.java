@@ -1,0 +1,87 @@
+package org.reachline.explore.worker;
+
+import org.reachline.platform.failure.NoVerdictException;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+import org.reachline.explore.group.SearchSession;
+import org.reachline.explore.shard.Shards;
+import org.reachline.model.State;
+import org.reachline.platform.memory.MemoryAccount;
+import org.reachline.semantics.step.Nets;
+import org.reachline.semantics.step.BlindSearch;
+
+/**
+ * Spends an owner's idle time on a {@link BlindSearch}, and sows some of the states that it meets. A deep, narrow graph is then
+ * searched from many places at once. They are all reachable, so no count can change. Used by that worker's thread.
+ *
+ * <p>Only new states at its owner earn it further turns, so it ends when the search does.
+ */
+final class IdleScout implements AutoCloseable {
+    private static final int STEPS_PER_TURN = 256;
+    private static final int STEPS_PER_SEED = 16;
+    private static final int TURNS_PER_FIND = 16;
+
+    /** It takes about a million steps to reach the far end of a scanned controller. See {@code journal/free-owners.md}. */
+    private static final int MOST_STEPS = 2_000_000;
+
+    /** The search has the first claim on the memory, so this many times the scout's need must be free. */
+    private static final int ROOM_PER_BYTE = 8;
+
+    private final SearchSession session;
+    private final long seed;
+    private final MemoryAccount memory;
+    private @Nullable BlindSearch search;
+    private long steps;
+    private long knownStates;
+    private int turnsLeft = TURNS_PER_FIND;
+    private boolean ended;
+
+    IdleScout(SearchSession session, long seed) {
+        this.session = session;
+        this.seed = seed;
+        memory = new MemoryAccount(session.environment().memory());
+    }
+
+    /** Takes a turn, and returns false if it has none. */
+    boolean advance(Shards shards) {
+        long states = Arrays.stream(shards.states()).sum();
+        turnsLeft = states > knownStates ? TURNS_PER_FIND : turnsLeft;
+        knownStates = states;
+        yieldMemoryIfShort();
+        if (ended || turnsLeft == 0) {
+            return false;
+        }
+        turnsLeft--;
+        if (search == null) {
+            memory.take(BlindSearch.BYTES);
+            search = new BlindSearch(new Nets(session.space().task()), seed);
+        }
+        for (long end = effort(search) + STEPS_PER_TURN; effort(search) < end; ) {
+            State state; try { state = search.next(); } catch (NoVerdictException leftToTheSearch) { close(); return true; }
+            if (++steps % STEPS_PER_SEED == 0) {
+                shards.sow(state);
+            }
+        }
+        if (effort(search) >= MOST_STEPS) {
+            close();
+        }
+        return true;
+    }
+
+    void yieldMemoryIfShort() {
+        if (memory.roomBytes() < ROOM_PER_BYTE * BlindSearch.BYTES) {
+            close();
+        }
+    }
+
+    private long effort(BlindSearch running) {
+        return steps + running.wastedTries();
+    }
+
+    @Override
+    public void close() {
+        ended = true;
+        search = null;
+        memory.close();
+    }
+}

@@ -211,7 +211,7 @@ final class SearchController {
         long nodes = memberNodes();
         Progress progress = parts.handle().progress();
         // Thin sets show no pending work, however wide their frontier is.
-        if (nodes == 1 || !(balancer.canSpread() || progress.frontier() >= SpillPolicy.CHAIN_FRONTIER)) {
+        if (nodes == 1 || (!balancer.canSpread() && SpillPolicy.isChain(progress))) {
             return Optional.empty();
         }
         if (crowding == Crowding.NONE

@@ -43,7 +43,10 @@ final class SpillPolicy {
         this.allowed = allowed;
     }
 
-    boolean spilling() {
+    /** A search with few states may have widened since it was last polled. */
+ static boolean isChain(Progress progress) { return progress.states() > CHAIN_STATES && progress.frontier() < CHAIN_FRONTIER; }
+
+ boolean spilling() {
         return spilling;
     }
 
@@ -55,7 +58,7 @@ final class SpillPolicy {
     /** Takes note that memory ran out this far into the search, and returns whether to start again. */
     boolean ranOutOfMemory(Progress progress) {
         boolean chain =
-                progress.states() > CHAIN_STATES && progress.frontier() < CHAIN_FRONTIER && progress.usefulCores() == 1;
+                isChain(progress) && progress.usefulCores() == 1;
         if (spilling || !(chain || hasAllMemory())) {
             return false;
         }

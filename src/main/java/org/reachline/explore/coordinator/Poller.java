@@ -36,7 +36,7 @@ final class Poller {
     private final WorkerRoster roster;
     private final SearchTotals ledger;
     private final IntSupplier threads;
- private final StarvationWatch starvation;
+    private final StarvationWatch starvation;
     private final Consumer<WaveReport> listener;
     private WaveOrder.Phase phase = WaveOrder.Phase.HOLD;
     private long phaseNanos;
@@ -57,11 +57,13 @@ final class Poller {
         this.ledger = ledger;
         this.listener = listener;
         answeredNanos = session.nanoTime();
-        phaseNanos = answeredNanos; starvation = new StarvationWatch(session.environment().limits().surveyNanos() / 2);
+        phaseNanos = answeredNanos;
+        starvation = new StarvationWatch(session.environment().limits().surveyNanos() / 2);
     }
 
     void poll(WaveOrder.Phase wanted, Consumer<WaveReport> then) {
-        boolean wasExpanding = phase == WaveOrder.Phase.EXPAND; if (phase != wanted) {
+        boolean wasExpanding = phase == WaveOrder.Phase.EXPAND;
+        if (phase != wanted) {
             phase = wanted;
             phaseNanos = session.nanoTime();
         }
@@ -69,9 +71,14 @@ final class Poller {
         long mostInFlight =
                 credit * Math.max(LEAST_CREDITS_IN_FLIGHT, roster.ready().size() / WORKERS_PER_CREDIT);
         boolean congested = ledger.sentBytes() - ledger.receivedBytes() > mostInFlight;
-        WaveOrder order = new WaveOrder.Poll(wanted, congested ? 0 : credit, threads.getAsInt(), starvation.hasStarved());
- waves.send(roster.ready(), order, status -> {
- if (wasExpanding) { starvation.record(status.time(), session.nanoTime()); } else { starvation.restart(session.nanoTime()); }
+        WaveOrder order =
+                new WaveOrder.Poll(wanted, congested ? 0 : credit, threads.getAsInt(), starvation.hasStarved());
+        waves.send(roster.ready(), order, status -> {
+            if (wasExpanding) {
+                starvation.record(status.time(), session.nanoTime());
+            } else {
+                starvation.restart(session.nanoTime());
+            }
             requireDelivery(status);
             ledger.recordWhole(status);
             listener.accept(status);

@@ -44,9 +44,11 @@ final class SpillPolicy {
     }
 
     /** A search with few states may have widened since it was last polled. */
- static boolean isChain(Progress progress) { return progress.states() > CHAIN_STATES && progress.frontier() < CHAIN_FRONTIER; }
+    static boolean isChain(Progress progress) {
+        return progress.states() > CHAIN_STATES && progress.frontier() < CHAIN_FRONTIER;
+    }
 
- boolean spilling() {
+    boolean spilling() {
         return spilling;
     }
 
@@ -57,8 +59,7 @@ final class SpillPolicy {
 
     /** Takes note that memory ran out this far into the search, and returns whether to start again. */
     boolean ranOutOfMemory(Progress progress) {
-        boolean chain =
-                isChain(progress) && progress.usefulCores() == 1;
+        boolean chain = isChain(progress) && progress.usefulCores() == 1;
         if (spilling || !(chain || hasAllMemory())) {
             return false;
         }

@@ -34,9 +34,9 @@ public sealed interface WaveOrder {
      *
      * @param creditBytes how much the worker may send until the next poll
      * @param threads how many it may use until then
- * @param starved whether the group has lacked work for so long that an idle owner should scout
- */
- record Poll(Phase phase, long creditBytes, int threads, boolean starved) implements WaveOrder {}
+     * @param starved whether the group has lacked work for so long that an idle owner should scout
+     */
+    record Poll(Phase phase, long creditBytes, int threads, boolean starved) implements WaveOrder {}
 
     /** Notes a sample of this many edges. */
     record Survey(int sampleSize) implements WaveOrder {}

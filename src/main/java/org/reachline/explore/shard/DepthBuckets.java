@@ -1,10 +1,10 @@
 package org.reachline.explore.shard;
 
-import java.util.function.Consumer;
 import it.unimi.dsi.fastutil.ints.Int2ObjectAVLTreeMap;
 import java.util.ArrayDeque;
 import java.util.Collection;
 import java.util.Deque;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -25,7 +25,7 @@ public final class DepthBuckets<B> {
     private int latestDepth;
 
     /** Empty buckets are used again, or else given to {@code free}. */
- public DepthBuckets(Supplier<B> newBucket, Predicate<B> isEmpty, Consumer<B> free) {
+    public DepthBuckets(Supplier<B> newBucket, Predicate<B> isEmpty, Consumer<B> free) {
         this.newBucket = newBucket;
         this.isEmpty = isEmpty;
         this.free = free;

@@ -1,12 +1,12 @@
 package org.reachline.explore.shard;
 
-import org.reachline.model.State;
 import com.google.common.collect.Iterators;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import org.reachline.model.State;
 import org.reachline.states.graph.Tally;
 import org.reachline.states.markings.MarkingDiagram;
 import org.reachline.states.part.PackedPart;

@@ -1,7 +1,6 @@
 package org.reachline.explore.worker;
 
 import com.google.common.collect.Iterables;
-import org.reachline.explore.shard.Lending;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -15,6 +14,7 @@ import org.reachline.explore.message.SearchMessage;
 import org.reachline.explore.message.SearchParty;
 import org.reachline.explore.message.StageEnd;
 import org.reachline.explore.message.WaveOrder;
+import org.reachline.explore.shard.Lending;
 import org.reachline.explore.shard.Shards;
 
 /**
@@ -34,9 +34,9 @@ final class BatchExchange implements Shards.Outlet {
     private static final int LARGEST_RADIX_IN_ROUNDS = 6;
 
     final Hops hops;
- final Lending lending;
- private final Pacing pacing;
- private final Compression compression = new Compression();
+    final Lending lending;
+    private final Pacing pacing;
+    private final Compression compression = new Compression();
     private final SearchSession session;
     private final Shards shards;
     private final int epoch;
@@ -74,7 +74,9 @@ final class BatchExchange implements Shards.Outlet {
         hops = new Hops(owners.size(), self, direct ? owners.size() : radix);
         inbox = new Inbox(owners.size());
         nextSequence = new int[owners.size()];
-        creditBytes = session.environment().limits().creditBytes(); pacing = new Pacing(session); lending = new Lending(owners.size(), self);
+        creditBytes = session.environment().limits().creditBytes();
+        pacing = new Pacing(session);
+        lending = new Lending(owners.size(), self);
     }
 
     int epoch() {
@@ -104,8 +106,11 @@ final class BatchExchange implements Shards.Outlet {
 
     void accept(List<Batch> batches) {
         for (Batch batch : batches) {
- if (batch.sender() != Batch.NO_OWNER) { lending.hear(batch.sender(), batch.backlog()); }
- route(batch); }
+            if (batch.sender() != Batch.NO_OWNER) {
+                lending.hear(batch.sender(), batch.backlog());
+            }
+            route(batch);
+        }
     }
 
     /** Gives the shards one waiting batch, and returns false if there is none. */
@@ -137,9 +142,12 @@ final class BatchExchange implements Shards.Outlet {
         if (waitNanos > 0 && !urgent && !(own && shards.outgoingIsLarge())) {
             return waitNanos;
         }
-        inBurst = true; pack(); inBurst = false;
+        inBurst = true;
+        pack();
+        inBurst = false;
         byNextHop.forEach((hop, batches) -> send(owners.get(hop), 0, batches, null));
-        pacing.recordBurst(Iterables.transform(byNextHop.keySet(), owners::get)); byNextHop.clear();
+        pacing.recordBurst(Iterables.transform(byNextHop.keySet(), owners::get));
+        byNextHop.clear();
         return 0;
     }
 
@@ -154,12 +162,15 @@ final class BatchExchange implements Shards.Outlet {
     public void send(int owner, byte[] states) {
         Batch batch = (session.sharesMachine(owners.get(owner))
                         ? Compression.plain(states)
-                        : compression.ifWorthwhile(states)).addressed(owner, self, nextSequence[owner]++, shards.backlog());
+                        : compression.ifWorthwhile(states))
+                .addressed(owner, self, nextSequence[owner]++, shards.backlog());
         sentBytes += batch.content().length;
         creditBytes -= batch.content().length;
- if (inBurst && batch.content().length >= LARGE_BATCH_BYTES && owner != self && nextHop(owner) != owner) {
-   send(owners.get(owner), 0, List.of(batch), null);
- } else { route(batch); }
+        if (inBurst && batch.content().length >= LARGE_BATCH_BYTES && owner != self && nextHop(owner) != owner) {
+            send(owners.get(owner), 0, List.of(batch), null);
+        } else {
+            route(batch);
+        }
     }
 
     /** Owners that work in rounds keep their tables. Those of spilled ones come and go. */
@@ -173,12 +184,20 @@ final class BatchExchange implements Shards.Outlet {
     }
 
     private void route(Batch batch) {
-if (batch.owner() == self) { inbox.add(batch); } else {
- byNextHop.computeIfAbsent(nextHop(batch.owner()), _ -> new ArrayList<>()).add(batch); } }
+        if (batch.owner() == self) {
+            inbox.add(batch);
+        } else {
+            byNextHop
+                    .computeIfAbsent(nextHop(batch.owner()), _ -> new ArrayList<>())
+                    .add(batch);
+        }
+    }
 
- private int nextHop(int owner) { return self == Batch.NO_OWNER ? owner : hops.nextHop(owner); }
+    private int nextHop(int owner) {
+        return self == Batch.NO_OWNER ? owner : hops.nextHop(owner);
+    }
 
- private void send(SearchParty hop, int round, List<Batch> batches, @Nullable StageEnd stageEnd) {
+    private void send(SearchParty hop, int round, List<Batch> batches, @Nullable StageEnd stageEnd) {
         long bytes = 0;
         int from = 0;
         for (int end = 1; end < batches.size(); end++) {

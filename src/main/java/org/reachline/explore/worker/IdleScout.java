@@ -1,14 +1,14 @@
 package org.reachline.explore.worker;
 
-import org.reachline.platform.failure.NoVerdictException;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 import org.reachline.explore.group.SearchSession;
 import org.reachline.explore.shard.Shards;
 import org.reachline.model.State;
+import org.reachline.platform.failure.NoVerdictException;
 import org.reachline.platform.memory.MemoryAccount;
-import org.reachline.semantics.step.Nets;
 import org.reachline.semantics.step.BlindSearch;
+import org.reachline.semantics.step.Nets;
 
 /**
  * Spends an owner's idle time on a {@link BlindSearch}, and sows some of the states that it meets. A deep, narrow graph is then
@@ -57,7 +57,13 @@ final class IdleScout implements AutoCloseable {
             search = new BlindSearch(new Nets(session.space().task()), seed);
         }
         for (long end = effort(search) + STEPS_PER_TURN; effort(search) < end; ) {
-            State state; try { state = search.next(); } catch (NoVerdictException leftToTheSearch) { close(); return true; }
+            State state;
+            try {
+                state = search.next();
+            } catch (NoVerdictException leftToTheSearch) {
+                close();
+                return true;
+            }
             if (++steps % STEPS_PER_SEED == 0) {
                 shards.sow(state);
             }

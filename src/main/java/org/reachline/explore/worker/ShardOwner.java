@@ -39,7 +39,7 @@ final class ShardOwner implements AutoCloseable {
     private final List<SearchMessage.Bundle> early = new ArrayList<>();
 
     private final Timekeeper time;
- private final IdleScout scout;
+    private final IdleScout scout;
     private Shards shards;
     private @Nullable RoundKeeper rounds;
     private @Nullable BatchExchange exchange;
@@ -55,7 +55,7 @@ final class ShardOwner implements AutoCloseable {
     private boolean keepsParts;
     private boolean counted;
     private boolean outgrown;
- private boolean starved;
+    private boolean starved;
     private Activity activity = Activity.WAITING;
 
     ShardOwner(
@@ -73,8 +73,12 @@ final class ShardOwner implements AutoCloseable {
                 && join.spill() == null
                 && session.space().stretches(join.encoding()).isEmpty();
         time = new Timekeeper(session.nanoTime());
- scout = new IdleScout(session, seat.number());
- if (!session.space().gainsByScouts() || join.spill() != null || session.space().stretches(join.encoding()).isPresent()) { scout.close(); }
+        scout = new IdleScout(session, seat.number());
+        if (!session.space().gainsByScouts()
+                || join.spill() != null
+                || session.space().stretches(join.encoding()).isPresent()) {
+            scout.close();
+        }
         log = new FileSeries(session, worker, CheckpointId.logPrefix(session.attempt(), seat.number()));
     }
 
@@ -104,7 +108,9 @@ final class ShardOwner implements AutoCloseable {
             case WaveOrder.Poll poll -> {
                 enter(poll.phase());
                 shards.useThreads(poll.threads());
-                exchange.grant(poll.creditBytes()); starved = poll.starved(); scout.yieldMemoryIfShort();
+                exchange.grant(poll.creditBytes());
+                starved = poll.starved();
+                scout.yieldMemoryIfShort();
             }
             case WaveOrder.Survey survey ->
                 notes.add(new Note.Surveyed(
@@ -113,7 +119,9 @@ final class ShardOwner implements AutoCloseable {
             case WaveOrder.KeepParts _ -> keepsParts = true;
             case WaveOrder.Save save -> save(save, exchange.owners());
             case WaveOrder.TurnBackward(WaveOrder.Assign assignment) -> {
-                scout.close(); shards = owning ? shards.turnBackward(
+                scout.close();
+                shards = owning
+                        ? shards.turnBackward(
                                 assignment.map(), assignment.owners().indexOf(seat))
                         : shards;
                 assign(assignment);
@@ -149,7 +157,9 @@ final class ShardOwner implements AutoCloseable {
             boolean busy = work(exchange);
             spend(Activity.BATCHES);
             restNanos = exchange.sendIfDue(busy, phase == WaveOrder.Phase.HOLD);
- if (busy || scout(exchange)) { restNanos = 0; }
+            if (busy || scout(exchange)) {
+                restNanos = 0;
+            }
         }
         spend(restNanos == 0 ? Activity.BATCHES : Activity.WAITING);
         return restNanos;
@@ -231,10 +241,18 @@ final class ShardOwner implements AutoCloseable {
     }
 
     private boolean scout(BatchExchange batches) {
- spend(Activity.WAITING);
- return starved && phase == WaveOrder.Phase.EXPAND && owning && rounds == null && batches.owners().size() > 1 && !shards.outgoingIsLarge() && scout.advance(shards); }
+        spend(Activity.WAITING);
+        return starved
+                && phase == WaveOrder.Phase.EXPAND
+                && owning
+                && rounds == null
+                && batches.owners().size() > 1
+                && !shards.outgoingIsLarge()
+                && scout.advance(shards);
+    }
 
- private boolean count() { scout.close();
+    private boolean count() {
+        scout.close();
         spend(Activity.SEARCHING);
         if (keeper == null) {
             shards.countSome().ifPresent(all -> {
@@ -297,7 +315,8 @@ final class ShardOwner implements AutoCloseable {
             exchange = new BatchExchange(session, shards, order, self, needsRounds, network);
             rounds =
                     owning && order.owners().size() > 1 && needsRounds ? new RoundKeeper(shards, exchange, self) : null;
-            shards.assign(order.map(), self); shards.lendThrough(exchange.lending);
+            shards.assign(order.map(), self);
+            shards.lendThrough(exchange.lending);
             List<SearchMessage.Bundle> waiting = List.copyOf(early);
             early.clear();
             waiting.forEach(this::accept);
@@ -347,7 +366,8 @@ final class ShardOwner implements AutoCloseable {
 
     @Override
     public void close() {
-        scout.close(); shards.close();
+        scout.close();
+        shards.close();
         log.deleteUnsecured();
     }
 }

@@ -20,6 +20,10 @@ class LendingTest {
     }
 
     private List<Integer> helpers() {
-        return IntStream.range(0, 100).map(_ -> lending.helperFor(1000, 50)).filter(helper -> helper != Lending.NOBODY).boxed().toList();
+        return IntStream.range(0, 100)
+                .map(_ -> lending.helperFor(1000, 50))
+                .filter(helper -> helper != Lending.NOBODY)
+                .boxed()
+                .toList();
     }
 }

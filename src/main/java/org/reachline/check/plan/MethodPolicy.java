@@ -5,160 +5,205 @@ import java.util.Optional;
 /**
  * Decides which of composition and search may work on a task at a given {@link RaceStanding}. Immutable, and free of clocks.
  *
- * <p>The method that answered a similar task works alone, until it has taken far longer than it did then. Otherwise
- * composition gets a trial, and goes on only while it finds states much faster than the search. A policy is for one
- * trial; a composition that was dropped gets a longer one if the search lasts. The constants are measured in {@code
- * journal/choosing-a-method.md}.
+ * <p>The method that answered a similar task works alone, until it has taken far longer than it did then. After that, all follows
+ * from one estimate: how long the search would take for the states that composition knows of. Composition <i>leads</i> while it
+ * has taken much less. The method that is behind gets a small share of the time, so a wrong estimate costs a bounded factor. The
+ * constants are measured in {@code journal/choosing-a-method.md}.
  *
  * @param timed whether the task has clocks, so that a search handles many states at a time
- * @param startMillis the search's time at which the trial begins
- * @param headStartMillis for how long composition leads whatever it finds
- * @param trialMillis for how long composition is kept though it does not lead
- * @param seeksOrder whether the task is known to be long enough for composition to try other orders first
+ * @param hasClaims whether there is more to do than count
  */
-record MethodPolicy(boolean timed, long startMillis, long headStartMillis, long trialMillis, boolean seeksOrder) {
+record MethodPolicy(boolean timed, boolean hasClaims, Optional<Forecast> forecast) {
     /** Within this, composition answers most small tasks. */
-    private static final long QUICK_MILLIS = 600;
+    private static final long QUICK_MILLIS = 400;
 
-    /** Within this, it shows how fast it is on large ones. */
-    private static final long TIMED_TRIAL_MILLIS = 2_500;
-
-    /** A plain net takes longer, since several orders of its places are tried. */
-    private static final long UNTIMED_TRIAL_MILLIS = 5_000;
-
-    private static final int TRIAL_GROWTH = 4;
-
-    /** A forecast holds until its method has taken this many times as long. */
+    /** A forecast holds until its method has taken this many times as long, and a little more. */
     private static final int FORECAST_TOLERANCE = 3;
 
-    /** No forecast keeps other cores from searching for longer. */
+    private static final long FORECAST_SLACK_MILLIS = 2_500;
+
+    /** A search starts narrow, so the forecast's cores count for this part of the forecast's time. */
+    private static final double WIDENING_PART = 0.25;
+
+    /** No forecast by itself keeps other cores from searching for longer. */
     private static final long MOST_MILLIS_ALONE = 10_000;
 
-    /** Composition must be this much faster to lead: it also counts moments of waiting, and has edges and paths to do. */
-    private static final double LEAD = 5;
+    /** Until it has all states, composition must be this much faster to lead. It also counts moments of waiting, and has more left to do. */
+    private static final double LEAD = 6;
 
-    /** The lead that it needs shrinks to this after its trial, since ever more of its work is behind it. */
-    private static final double LATE_LEAD = 2.5;
-
-    /** One that was dropped though it was this much faster may lead in a better order, and soon gets a second trial. */
-    private static final double NEAR_MISS = 1.2;
-
-    /** Trying orders costs little beside this much work. */
-    private static final long LONG_MILLIS = 15_000;
-
-    /** Until it has built its components, and perhaps tried some orders, a composition shows no states. */
-    private static final long PREPARATION_MILLIS = 800;
-
-    private static final long PREPARATION_WITH_ORDERS_MILLIS = 2_500;
-
-    /** This is enough once it has found all states. */
-    private static final double LEAD_WITH_ALL_KNOWN = 2;
-
-    /** It must be this much faster to be waited for when the search has run out of memory and could start again on more nodes. */
-    private static final double LEAD_OVER_RETRY = 10;
-
-    /** And this much faster to make a group of any size needless. */
+    /** It must be this much faster to make a group needless, and this much if it was forecast or the search has lacked memory. */
     private static final double LEAD_OVER_GROUPS = 50;
 
-    /** On a single core, the method that is behind gets this part of the other's time. */
-    private static final double COMPOSITION_SHARE = 0.15;
+    private static final double LEAD_OVER_DOUBTFUL_GROUPS = 10;
 
+    /** With claims, a search takes about this many times as long as for its count. */
+    private static final double JUDGING_FACTOR = 3;
+
+    /** The part of the search's time that a composition gets while it is behind. A plain net may show no states until its order is found. */
+    private static final double TIMED_COMPOSITION_SHARE = 0.05;
+
+    private static final double UNTIMED_COMPOSITION_SHARE = 0.15;
+
+    /** One that rests waits until its share has grown so much, since each turn costs a group two moves. */
+    private static final double TURN_GROWTH = 1.5;
+
+    /** One that has lost its memory starts again when its share is this many times what it had taken. */
+    private static final int RESTART_GROWTH = 4;
+
+    /** The part of a leading composition's time that the search gets, and the part if there is little doubt of the lead. */
     private static final double SEARCH_SHARE = 0.1;
+
+    private static final double SURE_SEARCH_SHARE = 0.02;
 
     /** A search that would get less than this is not worth starting. */
     private static final long LEAST_SEARCH_MILLIS = 200;
 
-    private static final long LEAST_SEARCH_MILLIS_WITH_ALL_KNOWN = 1_000;
+    private static final long LEAST_SURE_SEARCH_MILLIS = 1_000;
 
-    /** A search starts slowly, so it is credited with this much time at a typical speed. The credit fades as it runs. */
-    private static final double PRIOR_MILLIS = 1_000;
+    /** Trying orders costs little beside this much work. */
+    private static final long LONG_MILLIS = 15_000;
 
-    private static final double PRIOR_FADING_MILLIS = 3_000;
+    /** Composition has stalled once it has found no more states for this long, and for some times as long as it took. */
+    private static final long LEAST_STALL_MILLIS = 60_000;
+
+    private static final int STALL_FACTOR = 3;
+
+    /** Once the search is out of room, composition may go on until it has had this many times the search's time. */
+    private static final int LAST_CHANCE_FACTOR = 4;
+
+    private static final long LEAST_LAST_CHANCE_MILLIS = 2_000;
+    private static final long MOST_LAST_CHANCE_MILLIS = 60_000;
+
+    /** What a composition may take if the user allows no search: a fixed time, and that of a slow search. */
+    private static final long FORCED_MILLIS = 120_000;
+
+    private static final double FORCED_MILLIS_PER_STATE = 150e-6;
+
+    /** A search starts slowly, so it is taken to have a typical speed at first. That fades as it runs. */
     private static final double TIMED_STATES_PER_MILLI = 20_000;
+
     private static final double UNTIMED_STATES_PER_MILLI = 2_000;
+    private static final double FADING_MILLIS = 2_000;
 
-    static MethodPolicy first(boolean timed, Optional<Forecast> forecast) {
-        long trialMillis = timed ? TIMED_TRIAL_MILLIS : UNTIMED_TRIAL_MILLIS;
-        if (forecast.isEmpty()) {
-            return new MethodPolicy(timed, 0, QUICK_MILLIS, trialMillis, false);
-        }
-        Forecast past = forecast.orElseThrow();
-        long toleratedMillis = FORECAST_TOLERANCE * past.cpuMillis() + trialMillis;
-        return past.composed()
-                ? new MethodPolicy(timed, 0, toleratedMillis, toleratedMillis, past.cpuMillis() > LONG_MILLIS)
-                : new MethodPolicy(timed, toleratedMillis, 0, trialMillis, false);
+    /** A slower start than this part of the typical speed is put down to cold code. */
+    private static final double SLOWEST_START = 0.05;
+
+    /** Returns the search's time at which the first composition starts. */
+    long startMillis() {
+        return toleratedMillis(false);
     }
 
-    /** Returns the policy for the trial after one that was dropped at this standing. */
-    MethodPolicy next(RaceStanding standing) {
-        if (timed && !seeksOrder && !standing.allKnown() && isFaster(standing, NEAR_MISS)) {
-            long soonMillis = Math.max(standing.searchedMillis(), LONG_MILLIS);
-            return new MethodPolicy(timed, soonMillis, 0, TIMED_TRIAL_MILLIS, true);
-        }
-        long longerMillis = TRIAL_GROWTH * standing.composedMillis();
-        long dueMillis = Math.max(TRIAL_GROWTH * standing.searchedMillis(), (long) (longerMillis / COMPOSITION_SHARE));
-        return new MethodPolicy(timed, dueMillis, 0, longerMillis, true);
+    /** Returns the same for the composition after one that was ended at this standing. */
+    long restartMillis(RaceStanding standing) {
+        return Math.max(RESTART_GROWTH * standing.searchedMillis(), (long)
+                (RESTART_GROWTH * standing.composed().millis() / compositionShare()));
     }
 
-    /** Whether composition promises to answer before a search on one core. One that soon has all states soon ends. */
+    /** Returns the cores that the search will soon have use for, however narrow it is now. */
+    int expectedCores(long searchedMillis) {
+        return forecast.filter(past -> !past.composed() && searchedMillis < WIDENING_PART * past.cpuMillis())
+                .map(Forecast::usefulCores)
+                .orElse(1);
+    }
+
+    /** Whether a composition that starts now will have time enough to try other orders first. */
+    boolean seeksOrder(long searchedMillis) {
+        return searchedMillis * compositionShare() > LONG_MILLIS
+                || forecast.filter(past -> past.composed() && past.cpuMillis() > LONG_MILLIS)
+                        .isPresent();
+    }
+
+    /** Whether composition promises to answer before a search on one core. Once it has all states, it may take what the search still would. */
     boolean compositionLeads(RaceStanding standing) {
-        return standing.allKnown()
-                ? standing.composedMillis() < trialMillis || isFaster(standing, LEAD_WITH_ALL_KNOWN)
-                : standing.composedMillis() < headStartMillis || isFaster(standing, lead(standing));
+        Composing.Standing composed = standing.composed();
+        return composed.millis() < headStartMillis()
+                || (composed.allKnown()
+                        ? composed.millis() < searchMillis(standing) - standing.searchedMillis()
+                        : isFaster(standing, LEAD));
     }
 
     /**
      * Whether it promises to answer before a search on many cores too, so that the task has no use for them. A search that
-     * had begun before the trial is not given up on a promise: its group would have to shrink, and mostly to grow again.
+     * was forecast is not given up on a promise: its group would have to shrink, and mostly to grow again.
      */
     boolean compositionLeadsGroups(RaceStanding standing) {
-        return standing.composedMillis() < millisAlone() || (startMillis == 0 && isFaster(standing, LEAD_OVER_GROUPS));
+        return startMillis() == 0
+                && (standing.composed().millis() < headStartMillis()
+                        ? compositionLeadsRetry(standing)
+                        : isFaster(standing, LEAD_OVER_GROUPS));
     }
 
+    /** Whether it is worth waiting for, though a search that has run out of memory could start again on more nodes. */
     boolean compositionLeadsRetry(RaceStanding standing) {
-        return standing.composedMillis() < millisAlone() || isFaster(standing, LEAD_OVER_RETRY);
+        return standing.composed().millis() < Math.min(headStartMillis(), MOST_MILLIS_ALONE)
+                || isFaster(standing, LEAD_OVER_DOUBTFUL_GROUPS);
     }
 
-    boolean dropsComposition(RaceStanding standing) {
-        return standing.composedMillis() >= trialMillis && !compositionLeads(standing);
+    /** It gets as much time as the search if it has stalled with a lead, or the search shows nothing, since nothing tells which of them is hopeless. */
+    boolean mayCompose(RaceStanding standing, boolean resting) {
+        long millis = standing.composed().millis();
+        double share =
+                standing.searchedStates() == 0 || searchMillis(standing) > LEAD * millis ? 1 : compositionShare();
+        return compositionLeads(standing) || (resting ? TURN_GROWTH : 1) * millis < share * standing.searchedMillis();
     }
 
-    /** In a group composition has a core to itself, since every owner would wait for one that shared its core. */
-    boolean mayCompose(RaceStanding standing, int cores) {
-        double shareMillis = QUICK_MILLIS + COMPOSITION_SHARE * (standing.searchedMillis() - startMillis);
-        return cores > 1 || compositionLeads(standing) || standing.composedMillis() < shareMillis;
-    }
-
-    /**
-     * A search also runs behind a leading composition, since only it can tell its own speed, or prove a net unbounded. Once all
-     * states are known, starting it would cost more than the rest of most compositions.
-     */
+    /** A search also runs behind a leading composition, since only it can tell its own speed, or prove a net unbounded. */
     boolean maySearch(RaceStanding standing, int cores) {
-        boolean behind = cores > 1 ? compositionLeadsGroups(standing) : compositionLeads(standing);
-        double shareMillis = SEARCH_SHARE * (standing.composedMillis() - millisAlone());
-        long leastMillis = standing.allKnown() ? LEAST_SEARCH_MILLIS_WITH_ALL_KNOWN : LEAST_SEARCH_MILLIS;
-        return !behind || shareMillis > Math.max(leastMillis, standing.searchedMillis());
+        if (cores > 1 ? !compositionLeadsGroups(standing) : !compositionLeads(standing)) {
+            return true;
+        }
+        long millis = standing.composed().millis();
+        return standing.composed().allKnown() || millis < headStartMillis()
+                ? SURE_SEARCH_SHARE * millis > Math.max(LEAST_SURE_SEARCH_MILLIS, standing.searchedMillis())
+                : SEARCH_SHARE * millis > Math.max(LEAST_SEARCH_MILLIS, standing.searchedMillis());
     }
 
-    /** Returns how much of the time before its first state is not held against a composition. */
-    long mostPreparationMillis() {
-        return seeksOrder ? PREPARATION_WITH_ORDERS_MILLIS : PREPARATION_MILLIS;
+    /** Whether a composition goes on while the search has no room. */
+    boolean hasLastChance(RaceStanding standing) {
+        long lastChanceMillis = Math.clamp(
+                LAST_CHANCE_FACTOR * standing.searchedMillis(), LEAST_LAST_CHANCE_MILLIS, MOST_LAST_CHANCE_MILLIS);
+        return standing.composed().millis() <= lastChanceMillis
+                || compositionLeads(standing)
+                || isFaster(standing, LEAD / 2);
     }
 
-    private double lead(RaceStanding standing) {
-        return Math.clamp(LEAD * trialMillis / (standing.composedMillis() + 1), LATE_LEAD, LEAD);
+    /** Whether a composition goes on if the user allows no search. */
+    static boolean allowsForced(Composing.Standing composed) {
+        return composed.millis() <= FORCED_MILLIS + FORCED_MILLIS_PER_STATE * composed.states();
     }
 
-    private long millisAlone() {
-        return Math.min(headStartMillis, MOST_MILLIS_ALONE);
+    private long headStartMillis() {
+        return Math.max(QUICK_MILLIS, toleratedMillis(true));
     }
 
-    /** Whether a search on one core needs over {@code factor} times composition's time for the states that it knows of. */
+    private long toleratedMillis(boolean composed) {
+        return forecast.filter(past -> past.composed() == composed)
+                .map(past -> FORECAST_TOLERANCE * past.cpuMillis() + FORECAST_SLACK_MILLIS)
+                .orElse(0L);
+    }
+
+    private double compositionShare() {
+        return timed ? TIMED_COMPOSITION_SHARE : UNTIMED_COMPOSITION_SHARE;
+    }
+
+    /** A composition that has long found no more states promises nothing, unless there are no more to find. */
     private boolean isFaster(RaceStanding standing, double factor) {
-        double typicalStatesPerMilli = timed ? TIMED_STATES_PER_MILLI : UNTIMED_STATES_PER_MILLI;
-        double priorMillis = PRIOR_MILLIS * Math.exp(-standing.searchedMillis() / PRIOR_FADING_MILLIS);
-        double statesPerMilli = (standing.searchedStates() + typicalStatesPerMilli * priorMillis + 1)
-                / (standing.searchedMillis() + priorMillis);
-        return standing.knownStates() / statesPerMilli > factor * standing.composedMillis();
+        Composing.Standing composed = standing.composed();
+        boolean stalled = !composed.allKnown()
+                && composed.millis() - composed.grownAtMillis()
+                        > Math.max(LEAST_STALL_MILLIS, STALL_FACTOR * composed.grownAtMillis());
+        return !stalled && searchMillis(standing) > factor * composed.millis();
+    }
+
+    /** Estimates the time that a search on one core takes for the states that composition knows of, and for the claims if those are all. */
+    private double searchMillis(RaceStanding standing) {
+        double typical = timed ? TIMED_STATES_PER_MILLI : UNTIMED_STATES_PER_MILLI;
+        double measured = (standing.searchedStates() + 1.0) / (standing.countingMillis() + 1.0);
+        double doubt = Math.exp(-standing.countingMillis() / FADING_MILLIS);
+        double statesPerMilli =
+                Math.pow(typical, doubt) * Math.pow(Math.max(doubt * SLOWEST_START * typical, measured), 1 - doubt);
+        long found = Math.min(standing.composed().states(), standing.searchedStates());
+        double countMillis = found / measured + (standing.composed().states() - found) / statesPerMilli;
+        return hasClaims && standing.composed().allKnown() ? JUDGING_FACTOR * countMillis : countMillis;
     }
 }

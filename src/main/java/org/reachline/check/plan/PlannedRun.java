@@ -4,10 +4,13 @@ import static java.util.Objects.requireNonNull;
 
 import java.lang.management.ManagementFactory;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
@@ -17,12 +20,15 @@ import org.reachline.check.Answer;
 import org.reachline.check.Failures;
 import org.reachline.check.Source;
 import org.reachline.check.TaskRun;
+import org.reachline.compose.ComponentUse;
 import org.reachline.compose.ComposedGraph;
 import org.reachline.explore.Assignment.Member;
 import org.reachline.explore.Exploration;
 import org.reachline.explore.shard.Sighting;
 import org.reachline.model.task.ClaimAtHand;
+import org.reachline.model.task.Outcome;
 import org.reachline.model.task.Progress;
+import org.reachline.model.task.Work;
 import org.reachline.platform.concurrent.Interruption;
 import org.reachline.states.markings.MarkingDiagram;
 import org.reachline.states.part.GraphManifest;
@@ -44,7 +50,8 @@ final class PlannedRun implements TaskRun {
     private volatile List<Member> members;
     private volatile @Nullable Exploration exploration;
     private volatile boolean cancelled;
-    private volatile long composedMillis;
+    private final AtomicLong composedNanos = new AtomicLong();
+    private final Map<String, ComponentUse> components = new LinkedHashMap<>();
     private volatile boolean composingAlone;
     private volatile @Nullable ClaimAtHand composedClaim;
     private volatile boolean paused;
@@ -118,13 +125,13 @@ final class PlannedRun implements TaskRun {
         if (shown != null) {
             return shown;
         }
-        boolean composing = composingAlone || paused || (exploration == null && composedMillis > 0);
+        boolean composing = composingAlone || paused || (exploration == null && composedMillis() > 0);
         int usefulCores = search.phase() == Progress.Phase.TRACING ? 1 : Math.max(expectedCores, search.usefulCores());
         return new Progress(
                 search.states(),
                 search.frontier(),
                 composing ? Progress.Phase.COMPOSING : search.phase(),
-                search.cpuMillis() + composedMillis,
+                search.cpuMillis() + composedMillis(),
                 composingAlone ? 1 : Math.max(composing ? 2 : 1, usefulCores),
                 search.memoryBytes(),
                 search.time(),
@@ -166,11 +173,22 @@ final class PlannedRun implements TaskRun {
         return started == null ? Progress.NONE : started.progress();
     }
 
-    /** {@code alone} says that the run has no use for more cores than the one that composes. */
-    void showComposition(long millis, boolean alone) {
+    /** Says whether the run has no use for more cores than the one that composes. */
+    void showComposingAlone(boolean alone) {
         planningReports.incrementAndGet();
-        composedMillis = millis;
         composingAlone = alone;
+    }
+
+    void addComposedNanos(long nanos) {
+        composedNanos.addAndGet(nanos);
+    }
+
+    long composedMillis() {
+        return TimeUnit.NANOSECONDS.toMillis(composedNanos.get());
+    }
+
+    synchronized void noteComponent(ComponentUse use) {
+        components.putIfAbsent(use.instance(), use);
     }
 
     void showComposedClaim(@Nullable ClaimAtHand claim) {
@@ -264,8 +282,16 @@ final class PlannedRun implements TaskRun {
         }
     }
 
+    /** The spaces that a losing composition got to were still built or reused, and tell which modules changed. */
     Answer awaitExploration() {
-        return new Answer(explore().outcome().join(), Source.EXPLORED, List.of());
+        Outcome outcome = explore().outcome().join();
+        List<ComponentUse> used;
+        synchronized (this) {
+            used = List.copyOf(components.values());
+        }
+        long built = used.stream().filter(ComponentUse::built).count();
+        Work work = outcome.work().plus(new Work(0, built, used.size() - built, 0, 0, 0));
+        return new Answer(outcome.withWork(work), Source.EXPLORED, used);
     }
 
     /** Says, before the search starts, that the graph is to be kept whatever that costs. */

@@ -204,7 +204,7 @@ public final class Planner implements AutoCloseable {
                 planners);
         Answer answer = switch (options.method()) {
             case COMPOSE ->
-                compose(task, Map.of(), run, new CompositionAlone(run, new WorkClock()::lap, options.maxStates()));
+                raceOf(task, Optional.empty(), Map::of, options, run).composeAlone();
             case EXPLORE -> run.awaitExploration();
             case AUTO -> options.spread() > 0 ? run.awaitExploration() : choose(task, options, run);
         };
@@ -311,9 +311,8 @@ public final class Planner implements AutoCloseable {
             Supplier<Map<Integer, KeptStates.Known>> known,
             CheckOptions options,
             PlannedRun run) {
-        MethodRace race =
-                new MethodRace(run, profile.clockRange() > 0, forecast, new WorkClock()::lap, options.maxStates());
-        Answer answer = race.decide(budget -> composeFrom(known.get(), task, run, budget));
+        MethodRace race = raceOf(task, forecast, known, options, run);
+        Answer answer = race.decide();
         run.stopExploring();
         if (answer.source() == Source.EXPLORED && answer.outcome().work().configurationsReused() > 0) {
             // Its owners have loaded a kept graph.
@@ -325,6 +324,24 @@ public final class Planner implements AutoCloseable {
             history.record(profile, race.forecast());
         }
         return answer;
+    }
+
+    private MethodRace raceOf(
+            Task task,
+            Optional<Forecast> forecast,
+            Supplier<Map<Integer, KeptStates.Known>> known,
+            CheckOptions options,
+            PlannedRun run) {
+        return new MethodRace(
+                run,
+                new MethodPolicy(
+                        TaskProfile.clockRangeOf(task) > 0, !task.claims().isEmpty(), forecast),
+                seeksOrder -> {
+                    Map<Integer, KeptStates.Known> states = known.get();
+                    return new ComposingThread(run, options.maxStates(), seeksOrder)
+                            .start(budget -> composeFrom(states, task, run, budget), planners);
+                },
+                () -> memory.usedBytes() > memory.surelyGrantedBytes() / 2);
     }
 
     private static Optional<Answer> verified(Task task, Optional<Answer> reading) {

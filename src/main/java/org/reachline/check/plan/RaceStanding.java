@@ -1,13 +1,9 @@
 package org.reachline.check.plan;
 
 /**
- * How far the two methods have come on one task.
+ * How far the two methods have come on one task. Times are processor time on one core.
  *
- * @param composedMillis the processor time that the present composition has taken, apart from a usual preparation
- * @param knownStates the states that composition knows to exist, counting those passed while waiting
- * @param allKnown whether composition has found them all, and has only edges and paths left to do
- * @param searchedMillis the processor time that the search would have taken so far on one core
- * @param searchedStates the states that the search has found
+ * @param searchedMillis all that the search has taken
+ * @param countingMillis the part of that until it had all states
  */
-record RaceStanding(
-        long composedMillis, long knownStates, boolean allKnown, long searchedMillis, long searchedStates) {}
+record RaceStanding(Composing.Standing composed, long searchedMillis, long countingMillis, long searchedStates) {}

@@ -18,6 +18,8 @@ final class SearchCost {
     private long seenMillis;
     private double oneCoreMillis;
     private double usefulCoreMillis;
+    private long countingMillis;
+    private long states;
 
     /** Takes the search's latest progress, and the cores that it has had since the last call. */
     void observe(Progress progress, int cores) {
@@ -27,6 +29,14 @@ final class SearchCost {
         silentNanos = millis > 0 ? 0 : silentNanos;
         oneCoreMillis += onOneCore;
         usefulCoreMillis += onOneCore * progress.usefulCores();
+        states = progress.states();
+        if (progress.phase() != Progress.Phase.JUDGING && progress.phase() != Progress.Phase.TRACING) {
+            countingMillis = oneCoreMillis();
+        }
+    }
+
+    RaceStanding against(Composing.Standing composed) {
+        return new RaceStanding(composed, oneCoreMillis(), countingMillis, states);
     }
 
     /** Takes some time in which the search was free to work. */

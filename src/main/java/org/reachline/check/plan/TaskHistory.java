@@ -21,7 +21,7 @@ import org.reachline.platform.store.Store;
  * processes that record at the same moment may lose one record, which costs time only.
  */
 final class TaskHistory implements AutoCloseable {
-    private static final byte[] KIND = "history 1 ".getBytes(StandardCharsets.US_ASCII);
+    private static final byte[] KIND = "history 2 ".getBytes(StandardCharsets.US_ASCII);
 
     private static final String WHAT = "the history of similar tasks";
 
@@ -52,14 +52,15 @@ final class TaskHistory implements AutoCloseable {
 
     /** Returns the median, by processor time, of the nearest tasks. May block. */
     Optional<Forecast> forecast(TaskProfile profile) {
-        List<Entry> entries = read(profile);
+        List<Entry> entries = read(profile).stream()
+                .filter(entry -> profile.distanceTo(entry.profile()) <= SAME_LINE_DISTANCE)
+                .toList();
         double nearest = entries.stream()
-                .mapToDouble(entry -> profile.distanceTo(entry.profile()))
+                .mapToDouble(entry -> profile.costDistanceTo(entry.profile()))
                 .min()
                 .orElse(0);
-        double furthest = Math.min(SAME_LINE_DISTANCE, VOTING_DISTANCE_FACTOR * nearest);
         List<Forecast> votes = entries.stream()
-                .filter(entry -> profile.distanceTo(entry.profile()) <= furthest)
+                .filter(entry -> profile.costDistanceTo(entry.profile()) <= VOTING_DISTANCE_FACTOR * nearest)
                 .map(Entry::took)
                 .sorted(Comparator.comparingLong(Forecast::cpuMillis))
                 .toList();

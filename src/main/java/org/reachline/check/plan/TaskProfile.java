@@ -17,28 +17,40 @@ import org.reachline.model.task.Task;
  *     and wiring leave alone
  * @param clockRange the sum of the values at which the clocks stop
  * @param parts hashes of the instances' nets and of their wiring; of a large task, only the smallest hashes
+ * @param claims how many the task has
  */
-record TaskProfile(long outline, long clockRange, List<Integer> parts) {
+record TaskProfile(long outline, long clockRange, List<Integer> parts, int claims) {
     private static final int MOST_PARTS = 128;
 
     static TaskProfile of(Task task) {
         long outline = 0;
-        long clockRange = 0;
         List<Long> parts = new ArrayList<>();
         for (Configuration configuration : task.model().configurations()) {
             outline += Hashes.of(outlineOf(configuration.instances(), configuration));
-            clockRange += Arrays.stream(configuration.clockStops()).sum();
             parts.addAll(ModuleHashes.netsAndWiring(configuration));
         }
         return new TaskProfile(
                 outline,
-                clockRange,
+                clockRangeOf(task),
                 parts.stream()
                         .map(Long::intValue)
                         .distinct()
                         .sorted()
                         .limit(MOST_PARTS)
-                        .toList());
+                        .toList(),
+                task.claims().size());
+    }
+
+    static long clockRangeOf(Task task) {
+        return task.model().configurations().stream()
+                .mapToLong(configuration ->
+                        Arrays.stream(configuration.clockStops()).sum())
+                .sum();
+    }
+
+    /** Adds how much their numbers of claims differ, which can change the cost tenfold, and the better method. Ten times as many add 0.2. */
+    double costDistanceTo(TaskProfile other) {
+        return distanceTo(other) + Math.abs(Math.log10((claims + 1.0) / (other.claims + 1.0))) / 5;
     }
 
     /**

@@ -4,20 +4,21 @@ import java.lang.management.ManagementFactory;
 import java.util.concurrent.TimeUnit;
 
 /**
- * Measures the processor time of the thread that uses it, so that a busy machine or a slow store does not count against
+ * Measures the processor time of the thread that makes it, so that a busy machine or a slow store does not count against
  * a composition. It goes by wall time at first, because loading the processor clock takes longer than a small task.
  */
 final class WorkClock {
     private static final long WALL_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
 
+    private final long threadId = Thread.currentThread().threadId();
     private final long startNanos = System.nanoTime();
     private long lastNanos = startNanos;
     private boolean processorTime;
 
-    /** Returns the time worked since the last call. */
+    /** Returns the time worked since the last call. Another thread may be the one that calls. */
     long lap() {
         long now = processorTime ? processorNanos() : System.nanoTime();
-        long lap = now - lastNanos;
+        long lap = Math.max(0, now - lastNanos);
         lastNanos = now;
         if (!processorTime && now - startNanos > WALL_NANOS) {
             processorTime = true;
@@ -27,7 +28,7 @@ final class WorkClock {
         return lap;
     }
 
-    private static long processorNanos() {
-        return ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
+    private long processorNanos() {
+        return ManagementFactory.getThreadMXBean().getThreadCpuTime(threadId);
     }
 }

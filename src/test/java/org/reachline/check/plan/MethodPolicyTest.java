@@ -11,33 +11,40 @@ import org.junit.jupiter.params.provider.CsvSource;
 final class MethodPolicyTest {
     private static final long NEVER = 1_000_000_000_000L;
     private static final long SLICE_MILLIS = 10;
+    private static final MethodPolicy NEW_LINE = new MethodPolicy(true, false, Optional.empty());
 
-    /** A task, and the processor time that each method needs for it. */
-    private record Race(double states, long composeMillis, long searchMillis) {
+    /** A task, the processor time that each method needs for it, and how many times as long that is as for its count. */
+    private record Race(
+            double states, long composeMillis, long searchMillis, double composeFactor, double searchFactor) {
+        Race(double states, long composeMillis, long searchMillis) {
+            this(states, composeMillis, searchMillis, 1, 1);
+        }
+
         /** Returns the processor time of both methods until one has answered. */
         long cost(Optional<Forecast> forecast) {
-            MethodPolicy policy = MethodPolicy.first(true, forecast);
-            long dropped = 0;
+            MethodPolicy policy = new MethodPolicy(true, searchFactor > 1, forecast);
             long composed = 0;
             long searched = 0;
+            boolean resting = false;
             while (composed < composeMillis && searched < searchMillis) {
-                RaceStanding standing =
-                        new RaceStanding(composed, (long) (states * composed / composeMillis), false, searched, (long)
-                                (states * searched / searchMillis));
+                double known = Math.min(1, composeFactor * composed / composeMillis);
+                long counting = Math.min(searched, (long) (searchMillis / searchFactor));
+                RaceStanding standing = new RaceStanding(
+                        new Composing.Standing(composed, (long) (states * known), known == 1, (long)
+                                (known * composeMillis / composeFactor)),
+                        searched,
+                        counting,
+                        (long) (states * searchFactor * counting / searchMillis));
                 if (searched < policy.startMillis()) {
                     searched += SLICE_MILLIS;
-                } else if (policy.dropsComposition(standing)) {
-                    policy = policy.next(standing);
-                    dropped += composed;
-                    composed = 0;
                 } else {
-                    assertThat(policy.mayCompose(standing, 1) || policy.maySearch(standing, 1))
-                            .isTrue();
-                    composed += policy.mayCompose(standing, 1) ? SLICE_MILLIS : 0;
+                    resting = !policy.mayCompose(standing, resting);
+                    assertThat(!resting || policy.maySearch(standing, 1)).isTrue();
+                    composed += resting ? 0 : SLICE_MILLIS;
                     searched += policy.maySearch(standing, 1) ? SLICE_MILLIS : 0;
                 }
             }
-            return dropped + composed + searched;
+            return composed + searched;
         }
     }
 
@@ -56,28 +63,34 @@ final class MethodPolicyTest {
                 .isLessThanOrEqualTo(Math.min(composeMillis, searchMillis) * 13 / 10 + 1_000);
     }
 
-    @Test
-    void aCompositionThatHasLedIsKeptWithHalfTheLead() {
-        MethodPolicy policy = MethodPolicy.first(true, Optional.empty());
-
-        assertThat(policy.dropsComposition(withLead(3, 2_500))).isTrue();
-        assertThat(policy.dropsComposition(withLead(3, 20_000))).isFalse();
-        assertThat(policy.dropsComposition(withLead(2, 20_000))).isTrue();
+    @ParameterizedTest
+    @CsvSource({
+        "1e8, 4000, 100000, 4",
+        "2e8, 10000, 200000, 8",
+        "1.2e10, 600000, 30000000, 60",
+        "4e7, 45000, 1500, 12",
+        "1e9, 9000000, 150000, 100"
+    })
+    void soDoesOneThatCountsFarSoonerThanItJudges(
+            double states, long composeMillis, long searchMillis, double composeFactor) {
+        assertThat(new Race(states, composeMillis, searchMillis, composeFactor, 3).cost(Optional.empty()))
+                .isLessThanOrEqualTo(Math.min(composeMillis, searchMillis) * 13 / 10 + 1_000);
     }
 
     @Test
-    void aNearMissSoonGetsOneMoreTrialWithASearchForItsOrder() {
-        MethodPolicy first = MethodPolicy.first(true, Optional.empty());
-        RaceStanding nearMiss = withLead(2, 2_500);
-
-        assertThat(first.seeksOrder()).isFalse();
-        assertThat(first.next(nearMiss)).isEqualTo(new MethodPolicy(true, nearMiss.searchedMillis(), 0, 2_500, true));
-        assertThat(first.next(nearMiss).next(nearMiss).startMillis()).isGreaterThan(3 * nearMiss.searchedMillis());
-        assertThat(first.next(withLead(1, 2_500)).startMillis()).isGreaterThan(3 * nearMiss.searchedMillis());
+    void aCompositionThatCountsAtOnceAndNeverEndsAtMostDoublesTheTime() {
+        assertThat(new Race(1e9, NEVER, 150_000, NEVER / 1_000.0, 3).cost(Optional.empty()))
+                .isLessThan(300_000);
     }
 
-    private static RaceStanding withLead(int factor, long composedMillis) {
-        return new RaceStanding(composedMillis, factor * composedMillis * 20_000, false, 30_000, 30_000 * 20_000);
+    @Test
+    void aCompositionThatHasStalledFarAheadTakesEqualTurns() {
+        Composing.Standing stalled = new Composing.Standing(100_000, 100_000_000_000L, false, 5_000);
+        RaceStanding searchIsOwed = new RaceStanding(stalled, 10_000, 10_000, 10_000_000);
+        assertThat(NEW_LINE.mayCompose(searchIsOwed, false)).isFalse();
+        assertThat(NEW_LINE.maySearch(searchIsOwed, 1)).isTrue();
+        assertThat(NEW_LINE.mayCompose(new RaceStanding(stalled, 160_000, 160_000, 160_000_000), true))
+                .isTrue();
     }
 
     @Test
@@ -90,6 +103,8 @@ final class MethodPolicyTest {
     void aLineThatWasComposedIsComposedThoughItShowsFewStates() {
         assertThat(new Race(1e6, 6_000, 20_000).cost(Optional.of(new Forecast(true, 5_000, 1))))
                 .isEqualTo(6_000);
+        assertThat(new Race(1e6, 600_000, NEVER).cost(Optional.of(new Forecast(true, 500_000, 1))))
+                .isLessThan(630_000);
     }
 
     @Test
@@ -102,41 +117,54 @@ final class MethodPolicyTest {
 
     @Test
     void noForecastKeepsAGroupIdleForLong() {
-        MethodPolicy policy = MethodPolicy.first(true, Optional.of(new Forecast(true, 275_000, 1)));
-        RaceStanding standing = new RaceStanding(11_000, 0, false, 0, 0);
-
+        MethodPolicy policy = new MethodPolicy(true, false, Optional.of(new Forecast(true, 275_000, 1)));
+        RaceStanding standing = standing(11_000, 0, false, 0, 0);
         assertThat(policy.compositionLeadsGroups(standing)).isFalse();
         assertThat(policy.maySearch(standing, 400)).isTrue();
-        assertThat(policy.mayCompose(standing, 400)).isTrue();
+        assertThat(policy.mayCompose(standing, false)).isTrue();
     }
 
     @Test
     void aGroupThatIsUnderWayIsNotStoppedForALateTrial() {
-        MethodPolicy policy = MethodPolicy.first(true, Optional.of(new Forecast(false, 100_000, 40)));
-        RaceStanding farAhead = new RaceStanding(2_000, 10_000_000_000L, false, 400_000, 1_000_000_000);
-
+        MethodPolicy policy = new MethodPolicy(true, false, Optional.of(new Forecast(false, 100_000, 40)));
+        RaceStanding farAhead = standing(2_000, 10_000_000_000L, false, 400_000, 1_000_000_000);
         assertThat(policy.compositionLeadsGroups(farAhead)).isFalse();
         assertThat(policy.maySearch(farAhead, 40)).isTrue();
-        assertThat(policy.mayCompose(farAhead, 40)).isTrue();
+        assertThat(policy.mayCompose(farAhead, false)).isTrue();
     }
 
     @Test
     void noSearchStartsJustBeforeACompositionEnds() {
-        MethodPolicy policy = MethodPolicy.first(true, Optional.empty());
-
-        assertThat(policy.maySearch(new RaceStanding(4_000, 200_000_000, true, 0, 0), 1))
+        assertThat(NEW_LINE.maySearch(standing(4_000, 200_000_000, true, 0, 0), 1))
                 .isFalse();
-        assertThat(policy.maySearch(new RaceStanding(6_000, 200_000_000, true, 0, 0), 1))
+        assertThat(NEW_LINE.maySearch(standing(11_000, 200_000_000, true, 0, 0), 1))
                 .isTrue();
     }
 
     @Test
     void aSearchIsTriedEvenBehindACompositionThatIsFarAhead() {
-        MethodPolicy policy = MethodPolicy.first(true, Optional.empty());
-
-        assertThat(policy.maySearch(new RaceStanding(10_000, Long.MAX_VALUE, false, 0, 0), 1))
+        assertThat(NEW_LINE.maySearch(standing(10_000, Long.MAX_VALUE, false, 0, 0), 1))
                 .isTrue();
-        assertThat(policy.maySearch(new RaceStanding(10_000, Long.MAX_VALUE, false, 1_000, 1), 1))
+        assertThat(NEW_LINE.maySearch(standing(10_000, Long.MAX_VALUE, false, 1_000, 1), 1))
                 .isFalse();
+    }
+
+    @Test
+    void aForcedCompositionEndsAfterTwoMinutesUnlessItIsAheadOfExploration() {
+        assertThat(MethodPolicy.allowsForced(new Composing.Standing(120_000, 1_000, false, 0)))
+                .isTrue();
+        assertThat(MethodPolicy.allowsForced(new Composing.Standing(180_000, 1_000, false, 0)))
+                .isFalse();
+        assertThat(MethodPolicy.allowsForced(new Composing.Standing(3_600_000, 60_000_000_000L, false, 0)))
+                .isTrue();
+    }
+
+    private static RaceStanding standing(
+            long composedMillis, long states, boolean allKnown, long searchedMillis, long searchedStates) {
+        return new RaceStanding(
+                new Composing.Standing(composedMillis, states, allKnown, composedMillis),
+                searchedMillis,
+                searchedMillis,
+                searchedStates);
     }
 }

@@ -1,15 +1,17 @@
 package org.reachline.check.plan;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Function;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -45,19 +47,19 @@ final class MethodRaceTest {
         exploration.resize(members);
         return exploration;
     });
-    private final MethodRace race = race(Optional.empty());
+    private @Nullable MethodRace race;
+    private boolean memoryIsShort;
 
     @Test
     void aCompositionThatIsFarAheadAnswersWithNoExploration() {
-        assertThat(race.decide(budget -> pollThenAnswer(budget, Long.MAX_VALUE)))
-                .isEqualTo(COMPOSED);
+        assertThat(decide(budget -> pollThenAnswer(budget, Long.MAX_VALUE))).isEqualTo(COMPOSED);
         assertThat(run.exploring()).isFalse();
     }
 
     @Test
     void aCompositionWithAllStatesMayJudgeForFarLongerThanItCounted() {
         exploration.progress = new Progress(10_000_000, 10, Phase.SEARCHING, 10_000, 1, 0);
-        Answer answer = race.decide(budget -> {
+        Answer answer = decide(budget -> {
             budget.allStatesKnown();
             try {
                 for (int poll = 0; poll < 300; poll++) {
@@ -76,7 +78,7 @@ final class MethodRaceTest {
         exploration.outcome().complete(OUTCOME);
         ComponentUse space = new ComponentUse("cyl", true);
 
-        Answer answer = race.decide(budget -> {
+        Answer answer = decide(budget -> {
             budget.used(space);
             return pollThenAnswer(budget, 0);
         });
@@ -92,7 +94,7 @@ final class MethodRaceTest {
         Witness untraced = Witness.untraced(new Goal(Goal.Kind.DEADLOCK, 0, 0), Witness.Path.NOT_FOUND);
         Outcome outcome = new Outcome(true, OUTCOME.shares(), List.of(untraced), OUTCOME.work());
 
-        Answer answer = race.decide(budget -> {
+        Answer answer = decide(budget -> {
             budget.lacksMemoryForPaths();
             if (fails) {
                 exploration.outcome().completeExceptionally(MemoryAccount.full());
@@ -108,7 +110,7 @@ final class MethodRaceTest {
     @Test
     void aCompositionThatBreaksLeavesTheAnswerToExploration() {
         exploration.outcome().complete(OUTCOME);
-        assertThat(race.decide(_ -> {
+        assertThat(decide(_ -> {
                             throw new StackOverflowError();
                         })
                         .source())
@@ -119,21 +121,20 @@ final class MethodRaceTest {
     @EnumSource(names = {"STATE_LIMIT", "OUT_OF_MEMORY", "DISK_FULL", "OVER_BUDGET"})
     void compositionMayStillAnswerWhatExplorationHasNoRoomFor(Reason reason) {
         exploration.outcome().completeExceptionally(new NoVerdictException(reason, "full"));
-        assertThat(race.decide(budget -> pollThenAnswer(budget, 0))).isEqualTo(COMPOSED);
+        assertThat(decide(budget -> pollThenAnswer(budget, 0))).isEqualTo(COMPOSED);
     }
 
     @Test
     void anUnboundedTaskFailsAtOnce() {
         exploration.outcome().completeExceptionally(new NoVerdictException(Reason.UNBOUNDED, "grows"));
-        assertThatThrownBy(() -> race.decide(budget -> pollThenAnswer(budget, 0)))
-                .hasRootCauseMessage("grows");
+        assertThatThrownBy(() -> decide(budget -> pollThenAnswer(budget, 0))).hasRootCauseMessage("grows");
     }
 
     @Test
     void anExplorationThatHitsALimitAlsoSaysWhyCompositionGaveUp() {
         exploration.outcome().completeExceptionally(new NoVerdictException(Reason.STATE_LIMIT, "too many"));
 
-        assertThatThrownBy(() -> race.decide(_ -> {
+        assertThatThrownBy(() -> decide(_ -> {
                     throw new NoVerdictException(Reason.OVER_BUDGET, "a place grows");
                 }))
                 .hasMessage("too many; a place grows");
@@ -143,28 +144,28 @@ final class MethodRaceTest {
     void aCompositionThatTakesTheLeadPausesTheSearchAndGivesBackTheGroup() {
         run.resize(nodes(8));
         OwnerTime time = new OwnerTime(7_000, 2_000, 500);
-        exploration.progress = new Progress(1_000, 10, Phase.SEARCHING, 9_000, 50, 0, time);
+        exploration.progress = new Progress(1_000, 10, Phase.SEARCHING, 90_000, 50, 0, time);
 
-        race.decide(budget -> {
+        decide(budget -> {
             budget.poll(0);
             assertThat(exploration.threads).containsExactly(0, 1, 1, 1, 1, 1, 1, 1);
             assertThat(exploration.paused).isFalse();
-            assertThat(run.progress()).isEqualTo(new Progress(1_000, 10, Phase.SEARCHING, 11_000, 50, 0, time));
+            assertThat(run.progress()).isEqualTo(new Progress(1_000, 10, Phase.SEARCHING, 92_000, 50, 0, time));
 
             budget.poll(1_000_000_000_000L);
             assertThat(exploration.paused).isTrue();
-            assertThat(run.progress()).isEqualTo(new Progress(1_000, 10, Phase.COMPOSING, 13_000, 1, 0, time));
+            assertThat(run.progress()).isEqualTo(new Progress(1_000, 10, Phase.COMPOSING, 94_000, 1, 0, time));
             return COMPOSED;
         });
 
-        assertThat(run.progress().cpuMillis()).isEqualTo(13_000);
+        assertThat(run.progress().cpuMillis()).isEqualTo(94_000);
     }
 
     @Test
     void aSearchSharesNoCoreOfAGroupAndGetsAllOnceCompositionGivesUp() {
         exploration.progress = new Progress(1_000, 10, Phase.SEARCHING, 90_000, 50, 0);
 
-        Answer answer = race.decide(budget -> {
+        Answer answer = decide(budget -> {
             budget.poll(0);
             run.resize(nodes(3));
             assertThat(exploration.threads).containsExactly(0, 1, 1);
@@ -181,28 +182,35 @@ final class MethodRaceTest {
     }
 
     @Test
-    void aLosingCompositionIsDroppedAndTriedForLongerIfTheSearchLasts() {
+    void aLosingCompositionRestsAndGoesOnIfTheSearchLasts() {
+        assertThat(startsOfALosingComposition()).isEqualTo(1);
+    }
+
+    @Test
+    void aLosingCompositionGivesUpScarceMemoryAndStartsAgainIfTheSearchLasts() {
+        memoryIsShort = true;
+        assertThat(startsOfALosingComposition()).isEqualTo(3);
+    }
+
+    /** The composition needs 20 s. Each time that the search gets all cores, it goes on to take 150 times as long as all composing. */
+    private int startsOfALosingComposition() {
         run.resize(nodes(3));
-        List<Integer> polls = new ArrayList<>();
-
-        Answer answer = race.decide(budget -> {
-            if (polls.size() == 2) {
-                return COMPOSED;
+        exploration.whenResized = () -> {
+            if (exploration.threads.equals(List.of(1, 1, 1))) {
+                exploration.progress = new Progress(1, 1, Phase.SEARCHING, 150 * run.composedMillis(), 1, 0);
             }
-            int count = 0;
-            try {
-                for (; ; count++) {
-                    budget.poll(0);
-                }
-            } finally {
-                polls.add(count + 1);
-                exploration.progress = new Progress(1, 1, Phase.SEARCHING, 1_000_000L << (4 * polls.size()), 3, 0);
+        };
+        AtomicInteger starts = new AtomicInteger();
+        Answer answer = decide(budget -> {
+            starts.incrementAndGet();
+            for (int poll = 0; poll < 10; poll++) {
+                budget.poll(0);
             }
+            return COMPOSED;
         });
-
         assertThat(answer).isEqualTo(COMPOSED);
-        assertThat(polls).containsExactly(2, 8);
         assertThat(exploration.starts).isEqualTo(1);
+        return starts.get();
     }
 
     @Test
@@ -210,7 +218,7 @@ final class MethodRaceTest {
         exploration.progress = new Progress(10, 1, Phase.SEARCHING, 100, 1, 0);
         exploration.outcome().complete(OUTCOME);
 
-        Answer answer = race(Optional.of(new Forecast(false, 50_000, 40))).decide(_ -> {
+        Answer answer = decide(Optional.of(new Forecast(false, 50_000, 40)), _ -> {
             throw new AssertionError("composed");
         });
 
@@ -222,12 +230,12 @@ final class MethodRaceTest {
     void aLineThatWasSearchedIsComposedOnceItTakesFarLongerOrIsOutOfRoom() {
         Optional<Forecast> forecast = Optional.of(new Forecast(false, 1_000, 40));
         exploration.progress = new Progress(10, 1, Phase.SEARCHING, 100_000, 1, 0);
-        assertThat(race(forecast).decide(_ -> COMPOSED)).isEqualTo(COMPOSED);
+        assertThat(decide(forecast, _ -> COMPOSED)).isEqualTo(COMPOSED);
         assertThat(run.progress().usefulCores()).isEqualTo(1);
 
         exploration.progress = Progress.NONE;
         exploration.outcome().completeExceptionally(new NoVerdictException(Reason.OUT_OF_MEMORY, "full"));
-        assertThat(race(forecast).decide(budget -> pollThenAnswer(budget, 0))).isEqualTo(COMPOSED);
+        assertThat(decide(forecast, budget -> pollThenAnswer(budget, 0))).isEqualTo(COMPOSED);
     }
 
     @ParameterizedTest
@@ -235,7 +243,7 @@ final class MethodRaceTest {
     @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
     void aSearchThatReportsNothingHoldsNoCompositionBackEvenOnOneCore(long forecastMillis) {
         Answer answer =
-                race(Optional.of(new Forecast(false, forecastMillis, 1))).decide(budget -> pollThenAnswer(budget, 0));
+                decide(Optional.of(new Forecast(false, forecastMillis, 1)), budget -> pollThenAnswer(budget, 0));
 
         assertThat(answer).isEqualTo(COMPOSED);
     }
@@ -244,7 +252,7 @@ final class MethodRaceTest {
     void aLineThatWasSearchedIsComposedOnceItHasMoreStatesThanASearchMay() {
         exploration.outcome().completeExceptionally(new NoVerdictException(Reason.STATE_LIMIT, "too many"));
 
-        assertThat(race(Optional.of(new Forecast(false, 50_000, 40))).decide(budget -> pollThenAnswer(budget, 0)))
+        assertThat(decide(Optional.of(new Forecast(false, 50_000, 40)), budget -> pollThenAnswer(budget, 0)))
                 .isEqualTo(COMPOSED);
         assertThat(run.outOfRoom()).isNotDone();
     }
@@ -256,7 +264,7 @@ final class MethodRaceTest {
         run.explore();
         AtomicInteger trials = new AtomicInteger();
 
-        Answer answer = race.decide(budget -> {
+        Answer answer = decide(budget -> {
             if (trials.incrementAndGet() > 1) {
                 assertThat(exploration.returned).isNotDone();
                 return pollThenAnswer(budget, Long.MAX_VALUE);
@@ -277,7 +285,7 @@ final class MethodRaceTest {
         run.explore();
         AtomicInteger trials = new AtomicInteger();
 
-        Answer answer = race.decide(budget -> {
+        Answer answer = decide(budget -> {
             trials.incrementAndGet();
             while (slow && trials.get() > 1) {
                 budget.poll(0);
@@ -292,14 +300,15 @@ final class MethodRaceTest {
     @Test
     void aGroupThatOutrunsAFarCheaperCompositionTeachesToCompose() {
         exploration.progress = new Progress(10, 1, Phase.SEARCHING, 100_000, 1, 0);
-        run.explore().outcome().complete(OUTCOME);
+        run.explore();
 
-        race.decide(budget -> {
+        decide(budget -> {
+            exploration.outcome().complete(OUTCOME);
             budget.allStatesKnown();
             return pollThenAnswer(budget, 10);
         });
 
-        assertThat(race.forecast()).isEqualTo(new Forecast(true, 2_000, 1));
+        assertThat(requireNonNull(race).forecast()).isEqualTo(new Forecast(true, 2_000, 1));
     }
 
     @Test
@@ -308,7 +317,7 @@ final class MethodRaceTest {
         run.explore().outcome().completeExceptionally(full);
         List<Boolean> reported = new ArrayList<>();
 
-        assertThatThrownBy(() -> race.decide(budget -> {
+        assertThatThrownBy(() -> decide(budget -> {
                     while (true) {
                         budget.poll(1_300_000_000);
                         reported.add(run.outOfRoom().isDone());
@@ -317,15 +326,22 @@ final class MethodRaceTest {
                 .hasRootCauseMessage("full");
 
         // A typical search finds these states in 65 s. Composition promises something for a tenth of that, which is
-        // three polls, and goes on until it is no longer 2.5 times as fast, which takes ten more.
-        assertThat(reported)
-                .containsExactly(false, false, false, true, true, true, true, true, true, true, true, true, true);
+        // three polls, and goes on until it is no longer 3 times as fast, which takes seven more.
+        assertThat(reported).containsExactly(false, false, false, true, true, true, true, true, true, true);
         assertThat(run.outOfRoom()).isCompletedWithValue(full);
     }
 
-    /** Each poll of its composition takes two seconds. */
-    private MethodRace race(Optional<Forecast> forecast) {
-        return new MethodRace(run, true, forecast, Duration.ofSeconds(2)::toNanos, Long.MAX_VALUE);
+    private Answer decide(Function<Budget, Answer> compose) {
+        return decide(Optional.empty(), compose);
+    }
+
+    private Answer decide(Optional<Forecast> forecast, Function<Budget, Answer> compose) {
+        race = new MethodRace(
+                run,
+                new MethodPolicy(true, false, forecast),
+                _ -> new SteppedComposition(run, compose),
+                () -> memoryIsShort);
+        return race.decide();
     }
 
     private static List<Member> nodes(int count) {
@@ -346,6 +362,7 @@ final class MethodRaceTest {
         private List<Integer> threads = List.of();
         private boolean paused;
         private int starts;
+        private Runnable whenResized = () -> {};
         private boolean onDisk;
         private CompletableFuture<Void> returned = new CompletableFuture<>();
 
@@ -370,6 +387,7 @@ final class MethodRaceTest {
         @Override
         public void resize(List<Member> members) {
             threads = members.stream().map(Member::threads).toList();
+            whenResized.run();
         }
 
         @Override

@@ -11,10 +11,15 @@ interface Composing {
      *
      * @param millis its processor time, apart from a usual preparation
      * @param states those known to exist. Until they are counted, those passed while waiting are among them.
-     * @param allKnown whether it has found them all, and has only edges, claims and paths left to do
+     * @param countMillis how long it took to find them all, with its preparation, or 0 until it has
      * @param grownAtMillis when it last found more
      */
-    record Standing(long millis, long states, boolean allKnown, long grownAtMillis) {}
+    record Standing(long millis, long states, long countMillis, long grownAtMillis) {
+        /** Whether only edges, claims and paths are left to do. */
+        boolean allKnown() {
+            return countMillis > 0;
+        }
+    }
 
     /** Completes, with its answer or its failure, once its memory is free. */
     CompletableFuture<Answer> answer();

@@ -40,7 +40,7 @@ final class ComposingThread implements Composing, Budget {
 
     private long nanos;
     private long preparationMillis;
-    private Standing standing = new Standing(0, 0, false, 0);
+    private Standing standing = new Standing(0, 0, 0, 0);
 
     /** More than {@code maxStates} do not count in its standing, since no search would go on to find them. */
     ComposingThread(PlannedRun run, long maxStates, boolean seeksOrder) {
@@ -74,9 +74,10 @@ final class ComposingThread implements Composing, Budget {
             preparationMillis = Math.min(allMillis, seeksOrder ? PREPARATION_WITH_ORDERS_MILLIS : PREPARATION_MILLIS);
         }
         long millis = allMillis - preparationMillis;
+        long countMillis = allKnown && !standing.allKnown() ? allMillis + 1 : standing.countMillis();
         long states = Longs.min(moments, countedStates, maxStates);
-        standing =
-                new Standing(millis, states, allKnown, states > standing.states() ? millis : standing.grownAtMillis());
+        standing = new Standing(
+                millis, states, countMillis, states > standing.states() ? millis : standing.grownAtMillis());
         return standing;
     }
 

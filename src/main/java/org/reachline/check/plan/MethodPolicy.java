@@ -36,6 +36,11 @@ record MethodPolicy(boolean timed, boolean hasClaims, Optional<Forecast> forecas
 
     private static final double LEAD_OVER_DOUBTFUL_GROUPS = 10;
 
+    /** A quick composition may take this many times as long as its count in any case. In a cold process, a search takes as long to start. */
+    private static final int FINISHING_FACTOR = 3;
+
+    private static final long MOST_FINISHING_MILLIS = 3_000;
+
     /** With claims, a search takes about this many times as long as for its count. */
     private static final double JUDGING_FACTOR = 3;
 
@@ -118,7 +123,10 @@ record MethodPolicy(boolean timed, boolean hasClaims, Optional<Forecast> forecas
         Composing.Standing composed = standing.composed();
         return composed.millis() < headStartMillis()
                 || (composed.allKnown()
-                        ? composed.millis() < searchMillis(standing) - standing.searchedMillis()
+                        ? composed.millis()
+                                < Math.max(
+                                        searchMillis(standing) - standing.searchedMillis(),
+                                        Math.min(FINISHING_FACTOR * composed.countMillis(), MOST_FINISHING_MILLIS))
                         : isFaster(standing, LEAD));
     }
 

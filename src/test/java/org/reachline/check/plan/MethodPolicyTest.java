@@ -30,8 +30,11 @@ final class MethodPolicyTest {
                 double known = Math.min(1, composeFactor * composed / composeMillis);
                 long counting = Math.min(searched, (long) (searchMillis / searchFactor));
                 RaceStanding standing = new RaceStanding(
-                        new Composing.Standing(composed, (long) (states * known), known == 1, (long)
-                                (known * composeMillis / composeFactor)),
+                        new Composing.Standing(
+                                composed,
+                                (long) (states * known),
+                                known == 1 ? (long) (composeMillis / composeFactor) : 0,
+                                (long) (known * composeMillis / composeFactor)),
                         searched,
                         counting,
                         (long) (states * searchFactor * counting / searchMillis));
@@ -85,7 +88,7 @@ final class MethodPolicyTest {
 
     @Test
     void aCompositionThatHasStalledFarAheadTakesEqualTurns() {
-        Composing.Standing stalled = new Composing.Standing(100_000, 100_000_000_000L, false, 5_000);
+        Composing.Standing stalled = new Composing.Standing(100_000, 100_000_000_000L, 0, 5_000);
         RaceStanding searchIsOwed = new RaceStanding(stalled, 10_000, 10_000, 10_000_000);
         assertThat(NEW_LINE.mayCompose(searchIsOwed, false)).isFalse();
         assertThat(NEW_LINE.maySearch(searchIsOwed, 1)).isTrue();
@@ -151,18 +154,18 @@ final class MethodPolicyTest {
 
     @Test
     void aForcedCompositionEndsAfterTwoMinutesUnlessItIsAheadOfExploration() {
-        assertThat(MethodPolicy.allowsForced(new Composing.Standing(120_000, 1_000, false, 0)))
+        assertThat(MethodPolicy.allowsForced(new Composing.Standing(120_000, 1_000, 0, 0)))
                 .isTrue();
-        assertThat(MethodPolicy.allowsForced(new Composing.Standing(180_000, 1_000, false, 0)))
+        assertThat(MethodPolicy.allowsForced(new Composing.Standing(180_000, 1_000, 0, 0)))
                 .isFalse();
-        assertThat(MethodPolicy.allowsForced(new Composing.Standing(3_600_000, 60_000_000_000L, false, 0)))
+        assertThat(MethodPolicy.allowsForced(new Composing.Standing(3_600_000, 60_000_000_000L, 0, 0)))
                 .isTrue();
     }
 
     private static RaceStanding standing(
             long composedMillis, long states, boolean allKnown, long searchedMillis, long searchedStates) {
         return new RaceStanding(
-                new Composing.Standing(composedMillis, states, allKnown, composedMillis),
+                new Composing.Standing(composedMillis, states, allKnown ? 1_000 : 0, composedMillis),
                 searchedMillis,
                 searchedMillis,
                 searchedStates);

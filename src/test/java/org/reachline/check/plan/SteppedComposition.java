@@ -20,7 +20,7 @@ final class SteppedComposition implements Composing {
     private final CompletableFuture<Answer> answer = new CompletableFuture<>();
     private final Semaphore mayWork = new Semaphore(0);
     private final Semaphore hasWorked = new Semaphore(0);
-    private Standing standing = new Standing(0, 0, false, 0);
+    private Standing standing = new Standing(0, 0, 0, 0);
     private boolean allKnown;
     private boolean lacksPaths;
     private boolean mayGoOn;
@@ -71,7 +71,10 @@ final class SteppedComposition implements Composing {
         public void poll(long states) {
             long millis = standing.millis() + POLL.toMillis();
             standing = new Standing(
-                    millis, states, allKnown, states > standing.states() ? millis : standing.grownAtMillis());
+                    millis,
+                    states,
+                    allKnown ? POLL.toMillis() : 0,
+                    states > standing.states() ? millis : standing.grownAtMillis());
             run.addComposedNanos(POLL.toNanos());
             hasWorked.release();
             mayWork.acquireUninterruptibly();

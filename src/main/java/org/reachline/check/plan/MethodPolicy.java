@@ -101,7 +101,7 @@ record MethodPolicy(boolean timed, boolean hasClaims, Optional<Forecast> forecas
     /** Returns the same for the composition after one that was ended at this standing. */
     long restartMillis(RaceStanding standing) {
         return Math.max(RESTART_GROWTH * standing.searchedMillis(), (long)
-                (RESTART_GROWTH * standing.composed().millis() / compositionShare()));
+                (RESTART_GROWTH / compositionShare() * standing.composed().millis()));
     }
 
     /** Returns the cores that the search will soon have use for, however narrow it is now. */
@@ -151,7 +151,7 @@ record MethodPolicy(boolean timed, boolean hasClaims, Optional<Forecast> forecas
     boolean mayCompose(RaceStanding standing, boolean resting) {
         long millis = standing.composed().millis();
         double share =
-                standing.searchedStates() == 0 || searchMillis(standing) > LEAD * millis ? 1 : compositionShare();
+                (standing.searchedStates() == 0 || searchMillis(standing) > LEAD * millis) ? 1 : compositionShare();
         return compositionLeads(standing) || (resting ? TURN_GROWTH : 1) * millis < share * standing.searchedMillis();
     }
 

@@ -126,7 +126,7 @@ record MethodPolicy(boolean timed, boolean hasClaims, Optional<Forecast> forecas
                         ? composed.millis()
                                 < Math.max(
                                         searchMillis(standing) - standing.searchedMillis(),
-                                        Math.min(FINISHING_FACTOR * composed.countMillis(), MOST_FINISHING_MILLIS))
+                                        (double) Math.min(FINISHING_FACTOR * composed.countMillis(), MOST_FINISHING_MILLIS))
                         : isFaster(standing, LEAD));
     }
 
@@ -161,7 +161,8 @@ record MethodPolicy(boolean timed, boolean hasClaims, Optional<Forecast> forecas
             return true;
         }
         long millis = standing.composed().millis();
-        return standing.composed().allKnown() || millis < headStartMillis()
+        boolean sure = standing.composed().allKnown() || millis < headStartMillis();
+ return sure
                 ? SURE_SEARCH_SHARE * millis > Math.max(LEAST_SURE_SEARCH_MILLIS, standing.searchedMillis())
                 : SEARCH_SHARE * millis > Math.max(LEAST_SEARCH_MILLIS, standing.searchedMillis());
     }

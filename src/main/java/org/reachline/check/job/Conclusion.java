@@ -67,7 +67,8 @@ final class Conclusion {
         crowded = new CrowdedPaths(agenda, answers);
         exchanged = new ExchangedClaims(parsed.properties(), agenda, answers);
         PlannedEnds.Standstills standstills = properties.reported(
-                answers.stream().flatMap(PartAnswer::findings).toList(), agenda.withUnknownStandstills(answers));
+                answers.stream().flatMap(PartAnswer::findings).toList(),
+                agenda.cutter().withUnknownStandstills(answers));
         reported.addAll(standstills.witnesses());
         standstills.undecided().forEach(index -> doubts.add(new UndecidedProperty(Allowance.NO_STANDSTILL, index)));
 

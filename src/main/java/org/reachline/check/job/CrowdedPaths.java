@@ -137,9 +137,10 @@ final class CrowdedPaths {
             List<Goal> goals, UnaryOperator<Set<Integer>> starts, Consumer<Witness> traced) {
         TraceBudget room = agenda.traces().another();
         return byGroup(goals).map(ofGroup -> {
-            WantedPaths wanted = agenda.pathsTo(ofGroup);
+            WantedPaths wanted = agenda.cutter().pathsTo(ofGroup);
             return new FollowUps.Question(
-                    () -> agenda.cutFor(starts.apply(answerOf(ofGroup).part().entries()), wanted),
+                    () -> agenda.cutter()
+                            .cutFor(starts.apply(answerOf(ofGroup).part().entries()), wanted),
                     answer -> take(wanted.in(answer), room, traced),
                     _ -> {});
         });

@@ -385,7 +385,8 @@ final class JobDriver implements Job {
             takeAnswer(part, soFar.orElseThrow());
             return;
         }
-        if (Failures.hasReason(failure, NoVerdictException.Reason.TOO_MANY_PATHS) && agenda.dropStandstills(part)) {
+        if (Failures.hasReason(failure, NoVerdictException.Reason.TOO_MANY_PATHS)
+                && agenda.cutter().dropStandstills(part)) {
             return;
         }
         String cause = describe(part, failure);
@@ -394,7 +395,8 @@ final class JobDriver implements Job {
         Optional<TaskPlan> plain = Failures.isOutOfMemory(failure) ? agenda.withoutClaims() : Optional.empty();
         if (plain.isPresent()) {
             agenda = plain.orElseThrow();
-        } else if (soFar.isEmpty() && !(Failures.isOutOfMemory(failure) && agenda.dropOwnClaims(part))) {
+        } else if (soFar.isEmpty()
+                && !(Failures.isOutOfMemory(failure) && agenda.cutter().dropOwnClaims(part))) {
             agenda.failed(part, cause, Failures.witnesses(failure));
         }
     }
@@ -406,7 +408,7 @@ final class JobDriver implements Job {
         unwanted.forEach(this::drop);
         for (TaskPlan.Item item : items) {
             UnderWay task = underWay.get(item.entries());
-            TaskRun run = task == null ? launch(agenda.cut(item.entries())) : task.run();
+            TaskRun run = task == null ? launch(agenda.cutter().cut(item.entries())) : task.run();
             if (item.needed() && confirmed.add(run)) {
                 run.confirm();
             }
@@ -414,7 +416,7 @@ final class JobDriver implements Job {
     }
 
     private TaskRun launch(ModelPart part) {
-        List<Integer> judged = agenda.propertiesOf(part);
+        List<Integer> judged = agenda.cutter().propertiesOf(part);
         List<String> claimNames = judged.isEmpty()
                 ? List.of()
                 : part.canonical()

@@ -80,7 +80,7 @@ final class LostEvents {
                 .map(PartAnswer::part)
                 .filter(part -> watchedIn(part).findAny().isPresent())
                 .map(part -> new FollowUps.Question(
-                        () -> plan.cutForInvariants(monitored.get(), part.entries()),
+                        () -> plan.cutter().cutForInvariants(monitored.get(), part.entries()),
                         this::take,
                         cause -> watchedIn(part).forEach(index -> unanswered.put(index, cause))))
                 .toList();

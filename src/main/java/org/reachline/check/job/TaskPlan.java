@@ -3,7 +3,6 @@ package org.reachline.check.job;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.Iterator;
@@ -14,7 +13,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.reachline.check.Answer;
@@ -22,13 +20,10 @@ import org.reachline.check.Counterexample;
 import org.reachline.check.Witnesses;
 import org.reachline.model.Claim;
 import org.reachline.model.Model;
-import org.reachline.model.State;
 import org.reachline.model.task.Goal;
 import org.reachline.model.task.Verdict;
 import org.reachline.model.task.Witness;
-import org.reachline.platform.failure.NoVerdictException;
 import org.reachline.semantics.interpreter.Interpreter;
-import org.reachline.semantics.interpreter.StandstillSearch;
 
 /**
  * What one job knows of its model, and which tasks that calls for. It runs nothing itself. Not thread-safe.
@@ -53,34 +48,19 @@ final class TaskPlan {
     private final KeepGroups groups;
     private final Interpreter interpreter;
     private final BuiltInProperties properties;
-    private final StandstillSearch standstills;
+    private final PartCutter cutter;
     private final TraceBudget traces;
     private final Confirmations confirmations;
+    private final PossibleEntries possible;
 
     /** By their entries, like everything else here that names a task. */
     private final Map<Set<Integer>, PartAnswer> answers = new LinkedHashMap<>();
 
     private final Map<Set<Integer>, String> failures = new LinkedHashMap<>();
 
-    /** The entries of which it cannot be told whether the line moves on from there. */
-    private final Set<Integer> undecided = new HashSet<>();
-    /** The tasks that seek no standstills, since they could not be answered while they did. */
-    private final Set<Set<Integer>> withoutStandstills = new HashSet<>();
-
-    /** The tasks that judge no claims, since they ran out of memory while they did. */
-    private final Set<Set<Integer>> withoutOwnClaims = new HashSet<>();
-
     private final Set<Set<Integer>> narrowed = new HashSet<>();
-    private final BitSet neverTaken = new BitSet();
-
-    /** Complete answers whose unmet exits are not ruled out yet, because their groups may have further entries. */
-    private final List<PartAnswer> withUnmetExits = new ArrayList<>();
-
     /** Answers with a witness that does not count yet, because it may be owed to an unconfirmed entry. */
     private final List<PartAnswer> withUnknownEntry = new ArrayList<>();
-
-    /** For each group that may be entered, where it may be. It only shrinks. */
-    private Map<Integer, Set<Integer>> possible;
 
     /** The groups that may still call for a task. */
     private final Set<Integer> unfinished;
@@ -102,79 +82,14 @@ final class TaskPlan {
         this.claims = PartClaims.ofJob(model, claims);
         groups = new KeepGroups(model, this.claims.needWholeGraph());
         interpreter = new Interpreter(model);
-        standstills = new StandstillSearch(model, interpreter);
+        cutter = new PartCutter(properties, interpreter, groups, this.claims, isQuery);
         confirmations = new Confirmations(model, groups, interpreter, traces);
-        possible = groups.possibleEntries(neverTaken);
-        unfinished = new LinkedHashSet<>(possible.keySet());
-    }
-
-    ModelPart cut(Set<Integer> entries) {
-        return ModelPart.cut(
-                model,
-                groups,
-                entries,
-                properties.seeksStandstill() && !withoutStandstills.contains(entries) ? this::isDeadEnd : null,
-                properties::seeksTimeLock,
-                _ -> false,
-                withoutOwnClaims.contains(entries) ? new PartClaims(model, List.of()) : claims);
-    }
-
-    /** Returns a part in which some paths have no rivals. Other deadlocks and standstills get a way out, unless a wanted one needs them. */
-    ModelPart cutFor(Set<Integer> entries, WantedPaths wanted) {
-        Model asking = wanted.model();
-        Set<Integer> stuck = new HashSet<>(groups.closureWithinGroup(wanted.configurationsWith(Goal.Kind.STANDSTILL)));
-        boolean seeksStandstill = !stuck.isEmpty();
-        stuck.addAll(wanted.configurationsWith(Goal.Kind.DEADLOCK));
-        return ModelPart.cut(
-                asking,
-                groups,
-                entries,
-                seeksStandstill ? this::isDeadEnd : null,
-                wanted.configurationsWith(Goal.Kind.TIME_LOCK)::contains,
-                index -> !stuck.contains(index),
-                new PartClaims(asking, List.of()));
-    }
-
-    /** Returns a part that seeks only the invariants of another model, which has the same configurations and switches. */
-    ModelPart cutForInvariants(Model asking, Set<Integer> entries) {
-        return ModelPart.cut(asking, groups, entries, null, _ -> false, _ -> true, new PartClaims(asking, List.of()));
-    }
-
-    WantedPaths pathsTo(Set<Goal> goals) {
-        return new WantedPaths(model, goals);
+        possible = new PossibleEntries(groups, confirmations);
+        unfinished = new LinkedHashSet<>(possible.byGroup().keySet());
     }
 
     boolean isPlannedEnd(Goal goal) {
         return properties.isPlannedEnd(goal);
-    }
-
-    /** If that cannot be told, either answer serves as long as the entry is never entered. */
-    private boolean isDeadEnd(int entry) {
-        try {
-            return !undecided.contains(entry) && !standstills.canMove(State.declared(model, entry));
-        } catch (NoVerdictException _) {
-            undecided.add(entry);
-            return false;
-        }
-    }
-
-    /** Returns the entered configurations whose answers may have missed a standstill, given the {@link #cover}. */
-    Set<Integer> withUnknownStandstills(List<PartAnswer> cover) {
-        return cover.stream()
-                .filter(answer -> withoutStandstills.contains(answer.part().entries())
-                        || groups.exitsFrom(answer.part().configurations()).stream()
-                                .map(groups::target)
-                                .anyMatch(entry -> undecided.contains(entry)
-                                        && confirmations.entries().contains(entry)))
-                .flatMap(answer -> answer.shares().entrySet().stream())
-                .filter(share -> share.getValue().states().signum() > 0)
-                .map(Map.Entry::getKey)
-                .collect(Collectors.toSet());
-    }
-
-    /** Asks for a part again, without its standstills. Returns false if it did not seek them. */
-    boolean dropStandstills(ModelPart part) {
-        return properties.seeksStandstill() && withoutStandstills.add(part.entries());
     }
 
     /** Returns an agenda that counts the model without judging its own properties, if this one judges any on the whole graph. */
@@ -182,18 +97,6 @@ final class TaskPlan {
         return claims.needWholeGraph() && !isQuery
                 ? Optional.of(new TaskPlan(properties, List.of(), traces, this))
                 : Optional.empty();
-    }
-
-    /** Asks for a part again, without its claims. Returns false if it had none. */
-    boolean dropOwnClaims(ModelPart part) {
-        return !claims.needWholeGraph() && !propertiesOf(part).isEmpty() && withoutOwnClaims.add(part.entries());
-    }
-
-    /** Returns the indexes of the model's own properties that a part judges. */
-    List<Integer> propertiesOf(ModelPart part) {
-        return isQuery || withoutOwnClaims.contains(part.entries())
-                ? List.of()
-                : claims.indexesFor(part.configurations());
     }
 
     /** Returns the agenda that this one has taken over from, if that had counted the model. */
@@ -218,6 +121,10 @@ final class TaskPlan {
     /** Whether the job only counts the states of a formula. */
     boolean isQuery() {
         return isQuery;
+    }
+
+    PartCutter cutter() {
+        return cutter;
     }
 
     PartClaims claims() {
@@ -333,7 +240,7 @@ final class TaskPlan {
 
     /** Returns the tasks that should be under way now, needed ones first. Entries may get confirmed on the way. */
     List<Item> plan() {
-        ruleOutExits();
+        possible.ruleOutExits();
         confirmEntries();
         List<Item> items = items();
         if (items.stream().noneMatch(Item::needed)) {
@@ -346,7 +253,7 @@ final class TaskPlan {
     /** Confirms all the entries that the answers so far and some probes can. */
     void confirmEntries() {
         do {
-            confirmations.probe(possible);
+            confirmations.probe(possible.byGroup());
         } while (withUnknownEntry.removeIf(this::countsInFull));
     }
 
@@ -354,8 +261,8 @@ final class TaskPlan {
         answers.put(answer.part().entries(), answer);
         confirmations.stopsAwaiting(answer.part().entries());
         answer.exits().forEach(confirmations::add);
-        if (answer.complete() && !unmetExits(answer).isEmpty()) {
-            withUnmetExits.add(answer);
+        if (answer.complete()) {
+            possible.add(answer);
         }
         if (answer.hasUnknownEntry()) {
             withUnknownEntry.add(answer);
@@ -363,7 +270,6 @@ final class TaskPlan {
         Set<Witness> tooLong = traces.hold(answer);
         if (!tooLong.isEmpty()) {
             answers.replaceAll((_, held) -> held.withoutTraces(tooLong));
-            withUnmetExits.replaceAll(held -> held.withoutTraces(tooLong));
             withUnknownEntry.replaceAll(held -> held.withoutTraces(tooLong));
         }
     }
@@ -383,7 +289,7 @@ final class TaskPlan {
         List<Item> speculative = new ArrayList<>();
         for (Iterator<Integer> next = unfinished.iterator(); next.hasNext() && needed.size() < MAX_TASKS_UNDER_WAY; ) {
             int group = next.next();
-            Set<Integer> hoped = possible.getOrDefault(group, Set.of());
+            Set<Integer> hoped = possible.byGroup().getOrDefault(group, Set.of());
             Set<Integer> certain = confirmations.byGroup().getOrDefault(group, Set.of());
             Set<Integer> entries = narrowed.contains(certain) && !isAnswered(certain) ? Set.copyOf(certain) : hoped;
             if (hoped.isEmpty() || (hoped.equals(certain) && answers.containsKey(hoped))) {
@@ -400,30 +306,5 @@ final class TaskPlan {
     private boolean isAnswered(Set<Integer> entries) {
         PartAnswer answer = answers.get(entries);
         return answer != null && answer.complete();
-    }
-
-    /** An exit that was not met from all the entries that its group may have is never taken, which rules out more. */
-    private void ruleOutExits() {
-        while (withUnmetExits.removeIf(this::rulesOutExits)) {
-            possible = groups.possibleEntries(neverTaken);
-        }
-    }
-
-    private boolean rulesOutExits(PartAnswer answer) {
-        Set<Integer> entries =
-                possible.get(groups.of(answer.part().configurations().getFirst()));
-        boolean coversGroup = entries == null || answer.part().entries().containsAll(entries);
-        if (coversGroup) {
-            unmetExits(answer).forEach(neverTaken::set);
-        }
-        return coversGroup;
-    }
-
-    /** An exit to a confirmed entry is left aside, since ruling it out would rule out no entry. */
-    private Set<Integer> unmetExits(PartAnswer answer) {
-        Set<Integer> unmet = groups.exitsFrom(answer.part().configurations());
-        unmet.removeIf(exit -> confirmations.entries().contains(groups.target(exit)));
-        answer.exits().forEach(exit -> unmet.remove(exit.goal().index()));
-        return unmet;
     }
 }

@@ -361,7 +361,7 @@ final class ConclusionTest {
         ParsedModel parsed = ModelReader.parse(Models.sources(text));
         BuiltInProperties properties = new BuiltInProperties(parsed);
         TaskPlan agenda = new TaskPlan(properties, List.of(), new TraceBudget(Witness.MAX_MOVES));
-        ModelPart part = agenda.cut(agenda.plan().getFirst().entries());
+        ModelPart part = agenda.cutter().cut(agenda.plan().getFirst().entries());
         agenda.answered(
                 part,
                 new Answer(

@@ -55,7 +55,7 @@ final class OverdueConclusionTest {
         ParsedModel parsed = ModelReader.parse(Models.sources(text));
         BuiltInProperties properties = new BuiltInProperties(parsed);
         TaskPlan agenda = new TaskPlan(properties, List.of(), new TraceBudget(Witness.MAX_MOVES));
-        ModelPart part = agenda.cut(agenda.plan().getFirst().entries());
+        ModelPart part = agenda.cutter().cut(agenda.plan().getFirst().entries());
         ScriptedRunner runner = new ScriptedRunner(0);
         var answer =
                 runner.start(part.canonical().bytes(), CheckOptions.DEFAULT).answer();

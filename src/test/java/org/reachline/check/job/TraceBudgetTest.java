@@ -104,7 +104,7 @@ final class TraceBudgetTest {
         TaskPlan agenda = new TaskPlan(new BuiltInProperties(parse(configurations)), List.of(), new TraceBudget(100));
 
         for (int entry = 0; entry < 3; entry++) {
-            ModelPart part = agenda.cut(Set.of(entry));
+            ModelPart part = agenda.cutter().cut(Set.of(entry));
             Outcome outcome =
                     PlainExplorer.explore(CanonicalTask.decode(part.canonical().bytes()));
             agenda.answered(part, new Answer(outcome, Source.EXPLORED, List.of()));

@@ -124,9 +124,8 @@ record MethodPolicy(boolean timed, boolean hasClaims, Optional<Forecast> forecas
         return composed.millis() < headStartMillis()
                 || (composed.allKnown()
                         ? composed.millis()
-                                < Math.max(
-                                        searchMillis(standing) - standing.searchedMillis(),
-                                        (double) Math.min(FINISHING_FACTOR * composed.countMillis(), MOST_FINISHING_MILLIS))
+                                < Math.max(searchMillis(standing) - standing.searchedMillis(), (double)
+                                        Math.min(FINISHING_FACTOR * composed.countMillis(), MOST_FINISHING_MILLIS))
                         : isFaster(standing, LEAD));
     }
 
@@ -162,7 +161,7 @@ record MethodPolicy(boolean timed, boolean hasClaims, Optional<Forecast> forecas
         }
         long millis = standing.composed().millis();
         boolean sure = standing.composed().allKnown() || millis < headStartMillis();
- return sure
+        return sure
                 ? SURE_SEARCH_SHARE * millis > Math.max(LEAST_SURE_SEARCH_MILLIS, standing.searchedMillis())
                 : SEARCH_SHARE * millis > Math.max(LEAST_SEARCH_MILLIS, standing.searchedMillis());
     }

@@ -33,7 +33,6 @@ import org.reachline.states.markings.MarkingDiagram;
 import org.reachline.states.part.PackedPart;
 import org.reachline.states.part.PartCutter;
 import org.reachline.states.part.PlacedPart;
-import org.reachline.states.symbolic.KeyTable;
 import org.reachline.states.symbolic.Moves;
 import org.reachline.states.symbolic.PartRestorer;
 import org.reachline.states.symbolic.SetGraph;
@@ -94,7 +93,7 @@ final class ClockSetShards implements MemoryShards {
         this.memory = memory;
         graph = new SetGraph(codec, memory);
         diagrams = graph.sets().diagrams();
-        store = new MarkingStore(graph, seed, memory);
+        store = new MarkingStore(graph, seed, portions.batchBytes(), memory);
         expander = new Expander(graph, store, store.visits, growth, Math.min(WorkLimits.WORK_AT_ONCE, portions.work()));
         counting = expander.counting;
         router = new Router(graph, store, counting, portions.batchBytes(), memory);
@@ -367,8 +366,7 @@ final class ClockSetShards implements MemoryShards {
     }
 
     private boolean isHeavy(int group) {
-        KeyTable table = store.table(group);
-        return table != null && table.size() > HEAVY_GROUP_PER_PORTION * portions.work();
+        return store.sizeOf(group) > (long) HEAVY_GROUP_PER_PORTION * portions.work();
     }
 
     private int shardOf(State state) {

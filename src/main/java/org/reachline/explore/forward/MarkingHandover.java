@@ -1,5 +1,6 @@
 package org.reachline.explore.forward;
 
+import com.google.common.primitives.Ints;
 import java.util.ArrayDeque;
 import java.util.BitSet;
 import java.util.Deque;
@@ -16,7 +17,6 @@ import org.reachline.explore.tables.StoreCursor;
 import org.reachline.explore.tables.TableStretch;
 import org.reachline.platform.memory.MemoryAccount;
 import org.reachline.states.clocks.ClockSets;
-import org.reachline.states.symbolic.KeyTable;
 import org.reachline.states.symbolic.SetGraph;
 
 /**
@@ -64,13 +64,13 @@ final class MarkingHandover implements ClockSets.Roots {
         OwnedShards before = owners;
         owners = next;
         for (int group = 0; group < ShardFunction.GROUPS; group++) {
-            KeyTable table = store.table(group);
+
             int held = before.ownShards(group);
-            if (table != null && (held & ~owners.ownShards(group)) != 0) {
+            if (!store.tablesOf(group).isEmpty() && (held & ~owners.ownShards(group)) != 0) {
                 if (owners.soleOwner(group, held) == OwnedShards.SEVERAL) {
                     divided.set(group);
                 } else {
-                    leaving.add(new TableCutter(new TableStretch(group, table, 0, 1), held, counting.sumsOf(group)));
+                    TableStretch.ofGroup(store, group, 1).forEach(stretch -> leaving.add(cutterOf(stretch, held)));
                 }
                 counting.forget(group);
             }
@@ -110,8 +110,7 @@ final class MarkingHandover implements ClockSets.Roots {
     /** See {@link Shards#snapshot}. There is a graph for each thread of the crew. */
     <T> Iterator<T> snapshot(List<SetGraph> graphs, Function<byte[], T> pack) {
         List<TableCutter> tables = TableStretch.of(store, _ -> true, graphs.size()).stream()
-                .map(stretch ->
-                        new TableCutter(stretch, owners.ownShards(stretch.group), counting.sumsOf(stretch.group)))
+                .map(stretch -> cutterOf(stretch, owners.ownShards(stretch.group)))
                 .toList();
         return new Snapshot<>(
                 tables, StoreCursor.overPending(store, graphs.size()), graphs, pack, batchBytes, pieceBytes());
@@ -120,6 +119,11 @@ final class MarkingHandover implements ClockSets.Roots {
     @Override
     public void update(IntUnaryOperator keep) {
         leaving.forEach(cutter -> MarkingStore.update(cutter.table, keep));
+    }
+
+    private TableCutter cutterOf(TableStretch stretch, int shards) {
+        return new TableCutter(
+                stretch, shards, Ints.saturatedCast(store.sizeOf(stretch.group)), counting.sumsOf(stretch.group));
     }
 
     private int pieceBytes() {

@@ -22,7 +22,6 @@ import org.reachline.explore.tables.SetOutbox;
 import org.reachline.explore.tables.ShardFunction;
 import org.reachline.platform.memory.MemoryAccount;
 import org.reachline.states.clocks.ClockSets;
-import org.reachline.states.symbolic.KeyTable;
 import org.reachline.states.symbolic.LabelledSets;
 import org.reachline.states.symbolic.Moves;
 import org.reachline.states.symbolic.SetGraph;
@@ -159,13 +158,13 @@ final class Router implements ClockSets.Roots {
     Sample weigh() {
         WorkMeter meter = new WorkMeter();
         for (int group = 0; group < ShardFunction.GROUPS; group++) {
-            KeyTable table = store.table(group);
-            if (table != null && table.size() > 0) {
+            long size = store.sizeOf(group);
+            if (size > 0) {
                 int first = group * ShardFunction.SHARDS_PER_GROUP;
                 int[] own = IntStream.range(first, first + ShardFunction.SHARDS_PER_GROUP)
                         .filter(shard -> !owners.isForeign(shard))
                         .toArray();
-                meter.record(own, own.length, WEIGHT_PER_MARKING * table.size());
+                meter.record(own, own.length, WEIGHT_PER_MARKING * size);
             }
         }
         return meter.take();

@@ -16,6 +16,7 @@ final class TableCutter {
     final int group;
     final KeyTable table;
     private final int shards;
+    private final int tableSize;
     private Map<Integer, Tally> counted;
     private final TableStretch stretch;
 
@@ -26,11 +27,12 @@ final class TableCutter {
     }
 
     /** See {@link TablePiece} for the arguments. */
-    TableCutter(TableStretch stretch, int shards, Map<Integer, Tally> counted) {
+    TableCutter(TableStretch stretch, int shards, int tableSize, Map<Integer, Tally> counted) {
         this.stretch = stretch;
         group = stretch.group;
         table = stretch.table;
         this.shards = shards;
+        this.tableSize = tableSize;
         this.counted = stretch.isFirst ? counted : Map.of();
     }
 
@@ -45,7 +47,7 @@ final class TableCutter {
             writer.add(table.cells, stretch.slot, stretch.visited(), EMPTY);
             listener.written(table.cells, stretch.slot, stretch.visited());
         }
-        TablePiece piece = new TablePiece(group, shards, table.size(), counted, writer.finish());
+        TablePiece piece = new TablePiece(group, shards, tableSize, counted, writer.finish());
         counted = Map.of();
         return piece;
     }

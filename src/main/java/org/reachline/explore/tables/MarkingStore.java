@@ -4,12 +4,9 @@ import static com.google.common.base.Preconditions.checkState;
 import static org.reachline.states.clocks.Sets.EMPTY;
 
 import it.unimi.dsi.fastutil.HashCommon;
-import java.util.Arrays;
-import java.util.Comparator;
 import java.util.List;
 import java.util.function.IntPredicate;
 import java.util.function.IntUnaryOperator;
-import org.jspecify.annotations.Nullable;
 import org.reachline.platform.concurrent.Crew;
 import org.reachline.platform.memory.MemoryAccount;
 import org.reachline.states.clocks.ClockSets;
@@ -26,7 +23,7 @@ import org.reachline.states.symbolic.marking.MarkingCodec;
  * One owner's markings, each with the clock values that were <i>visited</i> and those that are <i>pending</i>, which may
  * overlap. One thread uses it at a time, unless it is {@link #share shared}.
  *
- * <p>A marking costs its words and one int, in the table of its group. That int is its visited set. While it has a pending
+ * <p>A marking costs its words and one int, in the table of its shard. That int is its visited set. While it has a pending
  * set, it is that set instead, marked as {@link #QUEUED}, and the visited set waits in the {@link MarkingFrontier}.
  */
 public final class MarkingStore implements ClockSets.DividedRoots {
@@ -46,9 +43,9 @@ public final class MarkingStore implements ClockSets.DividedRoots {
     private final int words;
     private final LabelledSets sets;
     private final UnionBatch unions;
-    private final long seed;
+
     private final MemoryAccount memory;
-    private final @Nullable KeyTable[] tables = new KeyTable[ShardFunction.GROUPS];
+    final ShardTables tables;
     private final KeySearches searches;
     private final StateCounts counts;
     private long size;
@@ -65,11 +62,12 @@ public final class MarkingStore implements ClockSets.DividedRoots {
         void accept(int[] markings, int at, int shard, int visited, int pending);
     }
 
-    public MarkingStore(SetGraph graph, long seed, MemoryAccount memory) {
-        this.seed = HashCommon.mix(seed + 1);
+    /** See {@link ShardTables} for the size from which a table is split. */
+    public MarkingStore(SetGraph graph, long seed, int bytesToSplit, MemoryAccount memory) {
         this.memory = memory;
         codec = graph.codec();
         words = codec.words();
+        tables = new ShardTables(words, HashCommon.mix(seed + 1), bytesToSplit, memory);
         searches = new KeySearches(words);
         sets = graph.sets();
         unions = new UnionBatch(sets);
@@ -87,10 +85,14 @@ public final class MarkingStore implements ClockSets.DividedRoots {
         return counts.byConfiguration();
     }
 
-    /** Returns null if the group has no markings. */
-    @Nullable
-    public KeyTable table(int group) {
-        return tables[group];
+    /** Returns the tables that have a group's markings between them. */
+    public List<KeyTable> tablesOf(int group) {
+        return tables.ofGroups(group, group + 1);
+    }
+
+    /** Returns how many markings a group has. */
+    public long sizeOf(int group) {
+        return tablesOf(group).stream().mapToLong(KeyTable::size).sum();
     }
 
     /** Adds to the pending sets of some markings. */
@@ -121,6 +123,9 @@ public final class MarkingStore implements ClockSets.DividedRoots {
             if (value == EMPTY) {
                 searches.add(index, table, slot, offers.markings, at, pending);
                 size++;
+                if (table.isFull()) {
+                    tables.grow(offers.shards[index]);
+                }
             } else {
                 table.setValue(slot, pending);
             }
@@ -147,19 +152,25 @@ public final class MarkingStore implements ClockSets.DividedRoots {
 
     /** Adds a marking that this owner lacks, with its visited set. */
     public void restore(int[] markings, int at, int group, int visited) {
-        KeyTable table = tableOfGroup(group);
-        restore(table, table.find(markings, at, codec.hash(markings, at)), markings, at, group, visited);
+        long hash = codec.hash(markings, at);
+        KeyTable table = tableOf(ShardFunction.shardIn(group, hash));
+        restore(table, table.find(markings, at, hash), markings, at, group, visited);
     }
 
     /** Does the same for some markings of one group, which is about to hold at least {@code expected}. */
     public void restoreAll(StateSets arrived, int[] visited, int group, int expected) {
-        KeyTable table = tableOfGroup(group);
-        table.reserve(expected);
+        if (tablesOf(group).size() <= 1) {
+            tableOf(ShardFunction.shardIn(group, 0)).reserve(expected);
+        }
+        int[] shards = slots;
         for (int index = 0; index < arrived.size; index++) {
-            searches.set(index, table, arrived.markings[index * words], codec.hash(arrived.markings, index * words));
+            long hash = codec.hash(arrived.markings, index * words);
+            shards[index] = ShardFunction.shardIn(group, hash);
+            searches.set(index, tableOf(shards[index]), arrived.markings[index * words], hash);
         }
         searches.fetch(arrived.size);
         for (int index = 0; index < arrived.size; index++) {
+            KeyTable table = tableOf(shards[index]);
             int slot = searches.find(index, table, arrived.markings, index * words);
             restore(table, slot, arrived.markings, index * words, group, visited[index]);
         }
@@ -175,8 +186,8 @@ public final class MarkingStore implements ClockSets.DividedRoots {
 
     /** Returns the visited set of a marking, or the empty set if this owner lacks it or it has pending states. */
     public int visited(int[] marking) {
-        KeyTable table = tables[ShardFunction.groupOf(shardOf(marking))];
-        return table == null ? EMPTY : Math.max(EMPTY, table.value(table.find(marking, 0, codec.hash(marking, 0))));
+        KeyTable table = tableOf(shardOf(marking));
+        return Math.max(EMPTY, table.value(table.find(marking, 0, codec.hash(marking, 0))));
     }
 
     /** Adds expanded states to the {@link #visited} set of a marking, which is not empty. */
@@ -212,23 +223,15 @@ public final class MarkingStore implements ClockSets.DividedRoots {
 
     /** Begins a burst of so many threads, which use {@link Visits} and {@link SharedOffers}. Nothing else is used until that ends. */
     public SharedFrontier share(int threads) {
-        for (int group = 0; group < tables.length; group++) {
-            tableOfGroup(group).reserve(FEWEST_SHARED_CELLS / (words + 1));
+        for (int group = 0; group < ShardFunction.GROUPS; group++) {
+            tableOf(ShardFunction.shardIn(group, 0)).reserve(FEWEST_SHARED_CELLS / (words + 1));
         }
         return frontier.share(threads);
     }
 
-    /** After a burst. Those that are nearly full grow too, so that they will not end the next one. */
+    /** After a burst. */
     public void growFullTables(Crew crew) {
-        List<KeyTable> full = Arrays.stream(tables)
-                .filter(table -> table != null && table.isNearlyFull())
-                .sorted(Comparator.comparingInt(KeyTable::size).reversed())
-                .toList();
-        if (full.size() > 1 && memory.roomBytes() > memory.heldBytes()) {
-            crew.forEach(full.size(), (_, index) -> full.get(index).makeRoom());
-        } else {
-            full.forEach(KeyTable::makeRoom);
-        }
+        tables.growAllFull(crew);
     }
 
     /** Returns the pending set of a record of the frontier. */
@@ -260,22 +263,23 @@ public final class MarkingStore implements ClockSets.DividedRoots {
 
     /** Hands over the other markings of some shards of a group, and frees their room. */
     public void release(int group, IntPredicate leaves, Visitor leaving) {
-        KeyTable table = tableOfGroup(group);
-        size -= table.size();
-        table.removeIf(slot -> {
-            int shard = ShardFunction.shardIn(group, codec.hash(table.cells, slot));
-            if (leaves.test(shard) && table.value(slot) != GONE) {
-                leave(table.cells, slot, shard, table.value(slot), EMPTY, leaving);
-            }
-            return leaves.test(shard);
-        });
-        size += table.size();
+        for (KeyTable table : tablesOf(group)) {
+            size -= table.size();
+            table.removeIf(slot -> {
+                int shard = ShardFunction.shardIn(group, codec.hash(table.cells, slot));
+                if (leaves.test(shard) && table.value(slot) != GONE) {
+                    leave(table.cells, slot, shard, table.value(slot), EMPTY, leaving);
+                }
+                return leaves.test(shard);
+            });
+            size += table.size();
+        }
     }
 
-    /** Gives a group's table up. Its states count as this owner's until they are {@link #subtract}ed. */
+    /** Gives a group's tables up. Its states count as this owner's until they are {@link #subtract}ed. */
     public void detach(int group) {
-        size -= tableOfGroup(group).size();
-        tables[group] = null;
+        size -= sizeOf(group);
+        tables.forget(group);
     }
 
     /** A marking's visited states have left. */
@@ -294,10 +298,8 @@ public final class MarkingStore implements ClockSets.DividedRoots {
 
     @Override
     public void updatePart(IntUnaryOperator keep, int part, int parts) {
-        for (KeyTable table : tables) {
-            if (table != null) {
-                update(table, keep, part, parts);
-            }
+        for (KeyTable table : tables.ofGroups(0, ShardFunction.GROUPS)) {
+            update(table, keep, part, parts);
         }
         List<RecordQueue> queues = frontier.queues();
         for (int index = part; index < queues.size(); index += parts) {
@@ -315,16 +317,6 @@ public final class MarkingStore implements ClockSets.DividedRoots {
     }
 
     KeyTable tableOf(int shard) {
-        return tableOfGroup(ShardFunction.groupOf(shard));
-    }
-
-    KeyTable tableOfGroup(int group) {
-        KeyTable table = tables[group];
-        return table != null ? table : newTable(group);
-    }
-
-    private KeyTable newTable(int group) {
-        tables[group] = new KeyTable(words, seed, memory);
-        return tables[group];
+        return tables.of(shard);
     }
 }

@@ -4,6 +4,7 @@ import static org.reachline.explore.tables.MarkingStore.QUEUED;
 import static org.reachline.states.clocks.Sets.EMPTY;
 
 import java.util.Arrays;
+import org.reachline.explore.shard.ShardMap;
 import org.reachline.platform.memory.MemoryAccount;
 import org.reachline.states.clocks.Prefetch;
 import org.reachline.states.symbolic.KeySearches;
@@ -36,8 +37,8 @@ public final class SharedOffers {
     /** New markings with their sets and shards. */
     private final RecordQueue postponed;
 
-    /** For each group, how many more markings it may add to the table. */
-    private final int[] room = new int[ShardFunction.GROUPS];
+    /** By the first shard of each table, how many more markings it may add to that. */
+    private final int[] room = new int[ShardMap.SHARDS];
 
     private long added;
 
@@ -90,10 +91,10 @@ public final class SharedOffers {
 
     /** After a burst, makes the sizes of the store and its tables exact. */
     public void returnRoom() {
-        for (int group = 0; group < room.length; group++) {
-            if (room[group] > 0) {
-                store.tableOfGroup(group).returnRoom(room[group]);
-                room[group] = 0;
+        for (int shard = 0; shard < room.length; shard++) {
+            if (room[shard] > 0) {
+                store.tableOf(shard).returnRoom(room[shard]);
+                room[shard] = 0;
             }
         }
         store.countMarkings(added);
@@ -201,17 +202,17 @@ public final class SharedOffers {
     }
 
     private boolean hasRoom(int index) {
-        int group = ShardFunction.groupOf(offers.shards[index]);
-        if (room[group] == 0) {
-            room[group] = tableOf(index).takeRoom();
+        int first = store.tables.firstBeside(offers.shards[index]);
+        if (room[first] == 0) {
+            room[first] = tableOf(index).takeRoom();
         }
-        return room[group] > 0;
+        return room[first] > 0;
     }
 
     private boolean addMarking(int index, int pending) {
         boolean done = tableOf(index).addShared(~slots[index], offers.markings, offers.starts[index], pending | QUEUED);
         if (done) {
-            room[ShardFunction.groupOf(offers.shards[index])]--;
+            room[store.tables.firstBeside(offers.shards[index])]--;
             added++;
         }
         return done;

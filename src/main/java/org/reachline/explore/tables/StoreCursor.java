@@ -3,8 +3,10 @@ package org.reachline.explore.tables;
 import static org.reachline.states.clocks.Sets.EMPTY;
 
 import com.google.common.collect.Lists;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Queue;
 import java.util.function.IntPredicate;
 import org.reachline.states.symbolic.KeyTable;
 
@@ -13,7 +15,8 @@ public final class StoreCursor {
     private final MarkingStore store;
     private final List<RecordQueue> queuesLeft;
     private final IntPredicate wanted;
-    private int group;
+    private final Queue<KeyTable> tablesLeft = new ArrayDeque<>();
+    private int group = -1;
     private int slot;
     private int index;
 
@@ -47,11 +50,18 @@ public final class StoreCursor {
                 .toList();
     }
 
+    private boolean hasTable() {
+        while (tablesLeft.isEmpty() && group + 1 < ShardFunction.GROUPS) {
+            tablesLeft.addAll(store.tablesOf(++group));
+        }
+        return !tablesLeft.isEmpty();
+    }
+
     /** Moves on, and returns false if there is no further marking. */
     public boolean advance() {
-        for (; group < ShardFunction.GROUPS; group++, slot = 0) {
-            KeyTable table = store.table(group);
-            while (table != null && wanted.test(group) && (slot = table.nextFrom(slot)) < table.cells.length) {
+        for (; hasTable(); tablesLeft.remove(), slot = 0) {
+            KeyTable table = tablesLeft.element();
+            while (wanted.test(group) && (slot = table.nextFrom(slot)) < table.cells.length) {
                 markings = table.cells;
                 at = slot;
                 slot = table.after(slot);

@@ -6,12 +6,13 @@ import java.util.List;
 import java.util.function.IntPredicate;
 import org.reachline.states.symbolic.KeyTable;
 
-/** Some neighbouring slots of a group's table, which one thread can go through. The table keeps its keys meanwhile. */
+/** Some neighbouring slots of one of a group's tables, which one thread can go through. The table keeps its keys meanwhile. */
 public final class TableStretch {
     private static final int STRETCHES_PER_THREAD = 8;
 
     public final int group;
     public final KeyTable table;
+    /** Whether it is the first of its group. */
     public final boolean isFirst;
 
     /** The slot that it has advanced to. */
@@ -21,10 +22,10 @@ public final class TableStretch {
     private int next;
 
     /** Makes one of some equal parts. */
-    public TableStretch(int group, KeyTable table, int part, int parts) {
+    private TableStretch(int group, KeyTable table, boolean isFirst, int part, int parts) {
         this.group = group;
         this.table = table;
-        isFirst = part == 0;
+        this.isFirst = isFirst;
         next = table.startOfPart(part, parts);
         end = table.startOfPart(part + 1, parts);
     }
@@ -33,16 +34,25 @@ public final class TableStretch {
     public static List<TableStretch> of(MarkingStore store, IntPredicate wanted, int threads) {
         List<TableStretch> stretches = new ArrayList<>();
         for (int group = 0; group < ShardFunction.GROUPS; group++) {
-            KeyTable table = store.table(group);
-            if (table != null && table.size() > 0 && wanted.test(group)) {
-                int parts = 1 + (int) ((threads - 1L) * STRETCHES_PER_THREAD * table.size() / store.size());
-                for (int part = 0; part < parts; part++) {
-                    stretches.add(new TableStretch(group, table, part, parts));
-                }
+            if (wanted.test(group)) {
+                stretches.addAll(ofGroup(store, group, threads));
             }
         }
+        stretches.removeIf(stretch -> store.sizeOf(stretch.group) == 0);
         if (threads > 1) {
             stretches.sort(Comparator.comparingInt(stretch -> -stretch.table.size()));
+        }
+        return stretches;
+    }
+
+    /** Divides one group's tables. For one thread, each stays whole. */
+    public static List<TableStretch> ofGroup(MarkingStore store, int group, int threads) {
+        List<TableStretch> stretches = new ArrayList<>();
+        for (KeyTable table : store.tablesOf(group)) {
+            int parts = 1 + (int) ((threads - 1L) * STRETCHES_PER_THREAD * table.size() / Math.max(1, store.size()));
+            for (int part = 0; part < parts; part++) {
+                stretches.add(new TableStretch(group, table, stretches.isEmpty(), part, parts));
+            }
         }
         return stretches;
     }

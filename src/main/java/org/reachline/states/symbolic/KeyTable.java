@@ -6,6 +6,8 @@ import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.util.function.IntPredicate;
 import java.util.function.IntUnaryOperator;
+import java.util.function.LongPredicate;
+import org.jspecify.annotations.Nullable;
 import org.reachline.platform.concurrent.Backoff;
 import org.reachline.platform.memory.MemoryAccount;
 import org.reachline.states.symbolic.marking.PackedWords;
@@ -30,6 +32,7 @@ public final class KeyTable {
 
     private static final int MOST_ROOM_AT_ONCE = 1024;
     private static final int FEWEST_SLOTS = 8;
+    private static final int SAMPLED_KEYS = 256;
 
     /** A small table stays emptier, so that most searches end at their first slot. */
     private static final int SMALL_SLOTS = 1 << 12;
@@ -48,10 +51,14 @@ public final class KeyTable {
 
     /** Tables that pass keys to each other have different seeds, or they would fill each other in clusters. */
     public KeyTable(int words, long seed, MemoryAccount memory) {
+        this(words, seed, FEWEST_SLOTS, memory);
+    }
+
+    private KeyTable(int words, long seed, int slots, MemoryAccount memory) {
         this.words = words;
         this.seed = seed | 1;
         this.memory = memory;
-        cells = allocate(FEWEST_SLOTS);
+        cells = allocate(slots);
     }
 
     public int size() {
@@ -76,8 +83,7 @@ public final class KeyTable {
         while (table[slot + words] != 0
                 && (((table[slot] ^ first) | (table[slot + 1] ^ second)) != 0
                         || !PackedWords.restEquals(table, slot, keys, at, words))) {
-            slot += words + 1;
-            slot = slot == table.length ? 0 : slot;
+            slot = following(table, slot);
         }
         return slot;
     }
@@ -170,8 +176,7 @@ public final class KeyTable {
                     && PackedWords.restEquals(table, slot, keys, at, words)) {
                 return slot;
             }
-            slot += words + 1;
-            slot = slot == table.length ? 0 : slot;
+            slot = following(table, slot);
         }
         return ~slot;
     }
@@ -218,12 +223,57 @@ public final class KeyTable {
         return size >= mostSize - mostSize / (memory.roomBytes() > memory.heldBytes() ? 6 : 32);
     }
 
+    /** Whether the next key would make it grow. */
+    public boolean isFull() {
+        return size >= mostSize;
+    }
+
+    /**
+     * Moves the keys whose hashes a test accepts into a new table of its own size, and returns that. It does nothing, and returns
+     * null, unless those seem to be about half of them and the memory would let it double.
+     */
+    public @Nullable KeyTable split(LongPredicate leaves) {
+        if (!mayDouble() || !seemsToHalve(leaves)) {
+            return null;
+        }
+        KeyTable other = new KeyTable(words, seed, slots, memory);
+        int[] table = cells;
+        int free = freeFrom(table, 0);
+        // No search passes a free slot. So from one on, each key that stays can only move back, to a slot that is done
+        // with.
+        for (int slot = following(table, free); slot != free; slot = following(table, slot)) {
+            int value = table[slot + words];
+            if (value != 0) {
+                table[slot + words] = 0;
+                long hash = PackedWords.hash(table, slot, words);
+                int leaving = leaves.test(hash) ? 1 : 0;
+                other.size += leaving;
+                put(leaving == 1 ? other.cells : table, hash, table, slot, value);
+            }
+        }
+        size -= other.size;
+        return other;
+    }
+
+    private boolean seemsToHalve(LongPredicate leaves) {
+        int leaving = 0;
+        int seen = 0;
+        for (int slot = nextFrom(0); slot < cells.length && seen < SAMPLED_KEYS; slot = after(slot), seen++) {
+            leaving += leaves.test(PackedWords.hash(cells, slot, words)) ? 1 : 0;
+        }
+        return Math.min(leaving, seen - leaving) >= seen / 4;
+    }
+
+    private boolean mayDouble() {
+        return memory.roomBytes() > 2 * memory.heldBytes();
+    }
+
     /** Doubling moves each key less often, but leaves more room unused. So the less memory is left, the less it grows. */
     public void makeRoom() {
         long room = memory.roomBytes();
         long mostIfShort = (long) slots * FULLEST_PERCENT_IF_SHORT / 100;
         if (room >= memory.heldBytes() / 4) {
-            rebuild(slots + (long) (room > 2 * memory.heldBytes() ? slots : slots / 3));
+            rebuild(slots + (long) (mayDouble() ? slots : slots / 3));
         } else if (Math.max(size - 1, mostSize) >= mostIfShort) {
             rebuild(slots + (long) slots / 4);
         } else {
@@ -237,17 +287,30 @@ public final class KeyTable {
         int[] table = allocate(newSlots);
         for (int from = 0; from < old.length; from += words + 1) {
             if (old[from + words] != 0) {
-                int slot = home(PackedWords.hash(old, from, words));
-                while (table[slot + words] != 0) {
-                    slot += words + 1;
-                    slot = slot == table.length ? 0 : slot;
-                }
-                PackedWords.copy(old, from, table, slot, words);
-                table[slot + words] = old[from + words];
+                put(table, PackedWords.hash(old, from, words), old, from, old[from + words]);
             }
         }
         cells = table;
         memory.free(old);
+    }
+
+    /** Writes a key into cells of this table's size, which lack it. */
+    private void put(int[] table, long hash, int[] keys, int at, int value) {
+        int slot = freeFrom(table, home(hash));
+        PackedWords.copy(keys, at, table, slot, words);
+        table[slot + words] = value;
+    }
+
+    private int freeFrom(int[] table, int start) {
+        int slot = start;
+        while (table[slot + words] != 0) {
+            slot = following(table, slot);
+        }
+        return slot;
+    }
+
+    private int following(int[] table, int slot) {
+        return slot + words + 1 == table.length ? 0 : slot + words + 1;
     }
 
     private int[] allocate(long newSlots) {

@@ -12,7 +12,7 @@ import org.reachline.platform.memory.MemoryAccount;
 
 /**
  * A store of sets of clock values, with every operation on them. One thread uses it at a time.
- * Its {@link #newSibling siblings} have the same interned sets, and other threads may use those meanwhile.
+ * Its {@link #newSibling siblings} have the same interned sets and instructions, and other threads may use those meanwhile.
  *
  * <p>A set stays valid until the next {@link #tidy}, or if it is {@link #intern interned} until the next {@link #collect}. Any operation may throw {@link
  * org.reachline.platform.failure.NoVerdictException} for lack of memory, after which the store is of no further use.
@@ -42,7 +42,7 @@ public final class ClockSets {
     private final TimeElapse elapse;
     private final MomentCounter counter;
     private final CacheSize cacheSize = new CacheSize();
-    private final Interner interner = new Interner();
+    private final Interner interner;
     private @Nullable BackwardSets backward;
     private long youngLimitWords = FIRST_YOUNG_WORDS;
     private long workWhenTidied;
@@ -50,11 +50,12 @@ public final class ClockSets {
     private long tests;
 
     public ClockSets(MemoryAccount memory) {
-        this(new OldNodes(memory), memory);
+        this(new OldNodes(memory), new Interner(), memory);
     }
 
-    private ClockSets(OldNodes old, MemoryAccount memory) {
+    private ClockSets(OldNodes old, Interner interner, MemoryAccount memory) {
         this.old = old;
+        this.interner = interner;
         this.memory = memory;
         store = new NodeStore(old.range, memory);
         stack = new EntryStack(memory);
@@ -68,7 +69,7 @@ public final class ClockSets {
 
     /** Returns a store with the same interned sets, which charges all else to an account. No sibling is in use. */
     public ClockSets newSibling(MemoryAccount own) {
-        return new ClockSets(old, own);
+        return new ClockSets(old, interner, own);
     }
 
     /** This sibling is of no further use. The sets that it has interned stay. No other is in use. */

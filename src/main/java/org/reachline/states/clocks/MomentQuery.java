@@ -3,14 +3,15 @@ package org.reachline.states.clocks;
 import static java.util.Objects.requireNonNull;
 import static org.reachline.states.clocks.Sets.INFINITY;
 
-import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Asks, from one level down, which members can wait for some time and then lie in a guard. Valid only for the {@link
- * ClockSets} that made it, and used by its thread.
+ * ClockSets} that made it, and its siblings. Thread-safe.
  *
  * <p>Clocks do not stop here, so that different waits lead to different moments. A member can wait until it first
  * enters a box in which time stands still. For a box on one level, that level alone tells when. For a box on several,
@@ -25,7 +26,7 @@ public final class MomentQuery {
 
     private final Interner interner;
     private final List<Interval> crossings;
-    private final Long2ObjectOpenHashMap<Branch> byValue = new Long2ObjectOpenHashMap<>(0);
+    private final Map<Long, Branch> byValue;
     private @Nullable Branch forAllValues;
 
     /**
@@ -81,6 +82,7 @@ public final class MomentQuery {
             anySide |= !crossings.get(box).isEmpty() && !level.sides().get(box).isAll();
         }
         branches = anySide;
+        byValue = branches ? new ConcurrentHashMap<>() : Map.of();
     }
 
     /** See {@link ClockSets#momentQuery}. */
@@ -118,8 +120,12 @@ public final class MomentQuery {
 
     Branch branch(long value) {
         if (!branches) {
-            forAllValues = forAllValues == null ? follow(0) : forAllValues;
-            return forAllValues;
+            Branch same = forAllValues;
+            if (same == null) {
+                same = follow(0);
+                forAllValues = same;
+            }
+            return same;
         }
         Branch known = byValue.get(value);
         if (known == null) {

@@ -11,7 +11,7 @@ import org.reachline.states.clocks.Interval;
 import org.reachline.states.clocks.MomentQuery;
 import org.reachline.states.clocks.Projection;
 
-/** What a step or a switch does to clocks. Moves that differ only in their untimed places share one. */
+/** What a step or a switch does to clocks. Moves that differ only in their untimed places share one. Threads share it, as they do its {@link Timing}. */
 final class ClockAction {
     /** The source of a clock that starts anew. */
     static final int RESET = -1;
@@ -89,7 +89,7 @@ final class ClockAction {
             return sets.size(sets.project(set, restriction));
         }
         if (passing == null) {
-            passing = timing.passing(guard);
+            passing = timing.passing(sets, guard);
         }
         if (switches) {
             return edgesUntilStopped(sets, set, passing, guard, keptStops);
@@ -116,7 +116,7 @@ final class ClockAction {
             if (stopped.isEmpty()) {
                 return edges;
             }
-            repeating = timing.passing(stopped);
+            repeating = timing.passing(sets, stopped);
         }
         return edges - sets.count(set, repeating, new Interval(1, longest));
     }

@@ -41,6 +41,7 @@ final class ClockEffects {
     private final Effects effects;
     private final Instances<Timing> timings;
     private final Instances<ClockAction> actions;
+    private final InstanceKey description = new InstanceKey();
 
     /** The number of the action or timing for a layout, a shape and an effect. */
     private final KeyTable numbers;
@@ -56,14 +57,20 @@ final class ClockEffects {
     /** One of those, whose source is a place or a level. */
     private record Clock(long stop, int source) {}
 
-    ClockEffects(ClockSets sets, ClockLayouts layouts, MarkingCodec codec, Effects effects, MemoryAccount memory) {
+    ClockEffects(
+            ClockSets sets,
+            ClockLayouts layouts,
+            ClockPlans plans,
+            MarkingCodec codec,
+            Effects effects,
+            MemoryAccount memory) {
         this.sets = sets;
         this.layouts = layouts;
         this.codec = codec;
         this.effects = effects;
         numbers = new KeyTable(KEY_WORDS, 1, memory);
-        timings = new Instances<>(memory);
-        actions = new Instances<>(memory);
+        timings = plans.timings();
+        actions = plans.actions();
     }
 
     Timing timing(int layout, TimingShape shape) {
@@ -124,38 +131,38 @@ final class ClockEffects {
     private ClockAction addAction(int layout, TimingShape shape, int effect) {
         Interruption.poll();
         Effect wanted = effects.get(effect);
-        ClockAction action = wanted.kind() == Effect.Kind.SWITCH
+        int action = wanted.kind() == Effect.Kind.SWITCH
                 ? ofSwitch(timing(layout, shape), shape, wanted)
                 : ofStep(timing(layout, shape), shape, wanted);
-        numbers.add(find(layout, shape.id, effect), key, 0, actions.lastId());
-        return action;
+        numbers.add(find(layout, shape.id, effect), key, 0, action);
+        return actions.get(action);
     }
 
     /** Returns the timing under which no time passes. */
     private Timing instant(ClockLayout layout) {
-        timings.beginKey();
-        timings.write(layout.id);
-        timings.write(INSTANT);
-        timings.write(0);
+        description.clear();
+        description.write(layout.id);
+        description.write(INSTANT);
+        description.write(0);
         return internTiming(layout);
     }
 
     private Timing waiting(ClockLayout layout, TimingShape shape) {
         IndexedNet net = codec.nets().get(shape.configuration);
-        timings.beginKey();
-        timings.write(layout.id);
-        timings.write(WAITING);
+        description.clear();
+        description.write(layout.id);
+        description.write(WAITING);
         int[] kept = shape.everyMoment ? keptClocks(shape) : new int[0];
-        timings.write(kept.length);
+        description.write(kept.length);
         for (int place : kept) {
-            addWindow(timings, layout.levels[clocksBefore(shape, place)], 0, net.stop(place) - 1);
+            addWindow(layout.levels[clocksBefore(shape, place)], 0, net.stop(place) - 1);
         }
         for (int starter : shape.starters) {
             Take[] takes = net.timedTakes(starter);
-            timings.write(net.anytime(starter) ? NEVER_DUE : net.lingers(starter) ? LINGERS : EAGER);
-            timings.write(takes.length);
+            description.write(net.anytime(starter) ? NEVER_DUE : net.lingers(starter) ? LINGERS : EAGER);
+            description.write(takes.length);
             for (Take take : takes) {
-                addWindow(timings, layout.levels[clocksBefore(shape, take.place())], take.earliest(), take.latest());
+                addWindow(layout.levels[clocksBefore(shape, take.place())], take.earliest(), take.latest());
             }
         }
         return internTiming(layout);
@@ -174,30 +181,30 @@ final class ClockEffects {
     }
 
     /** The key names only the clocks that the step ends or starts, so its length does not grow with the plant. */
-    private ClockAction ofStep(Timing timing, TimingShape shape, Effect effect) {
+    private int ofStep(Timing timing, TimingShape shape, Effect effect) {
         beginAction(timing, effect.kind(), effect.guard().length);
         for (Effect.Window window : effect.guard()) {
             int level = timing.layout.levels[clocksBefore(shape, window.place())];
-            addWindow(actions, level, window.interval().low(), window.interval().high());
+            addWindow(level, window.interval().low(), window.interval().high());
         }
         for (Effect.Reset reset : effect.resets()) {
-            actions.write(clocksBefore(shape, reset.place()) << 1 | (shape.isMarked(reset.place()) ? 1 : 0));
-            actions.write(
+            description.write(clocksBefore(shape, reset.place()) << 1 | (shape.isMarked(reset.place()) ? 1 : 0));
+            description.write(
                     reset.marked() ? (int) codec.nets().get(shape.configuration).stop(reset.place()) : 0);
         }
         return internAction(timing);
     }
 
     /** A switch that keeps no running clock leads to the same state at every moment, so it needs no wait. */
-    private ClockAction ofSwitch(Timing own, TimingShape shape, Effect effect) {
+    private int ofSwitch(Timing own, TimingShape shape, Effect effect) {
         Targets targets = targetsOf(shape, effect);
         boolean keeps = Arrays.stream(targets.places()).anyMatch(place -> place != ClockAction.RESET);
         Timing timing = keeps ? own : instant(own.layout);
         beginAction(timing, Effect.Kind.SWITCH, 0);
         for (int clock = 0; clock < targets.stops().length; clock++) {
             int place = targets.places()[clock];
-            actions.write((int) targets.stops()[clock]);
-            actions.write(place == ClockAction.RESET ? place : own.layout.levels[clocksBefore(shape, place)]);
+            description.write((int) targets.stops()[clock]);
+            description.write(place == ClockAction.RESET ? place : own.layout.levels[clocksBefore(shape, place)]);
         }
         return internAction(timing);
     }
@@ -254,10 +261,10 @@ final class ClockEffects {
     }
 
     private void beginAction(Timing timing, Effect.Kind kind, int windows) {
-        actions.beginKey();
-        actions.write(timing.id);
-        actions.write(kind.code());
-        actions.write(windows);
+        description.clear();
+        description.write(timing.id);
+        description.write(kind.code());
+        description.write(windows);
     }
 
     /** Returns how many of a shape's clocks stand before that of a timed place. */
@@ -268,36 +275,35 @@ final class ClockEffects {
         return index >= 0 ? index : ~index;
     }
 
-    private static void addWindow(Instances<?> key, int level, long low, long high) {
-        key.write(level);
-        key.write((int) low);
-        key.write((int) Math.min(high, INFINITY));
+    private void addWindow(int level, long low, long high) {
+        description.write(level);
+        description.write((int) low);
+        description.write((int) Math.min(high, INFINITY));
     }
 
     private Timing internTiming(ClockLayout layout) {
-        Timing known = timings.find();
-        if (known != null) {
-            return known;
-        }
-        List<Timing.Starter> starters = new ArrayList<>();
-        List<Timing.Window> watched = windowsAt(timings, 2);
-        int first = 3 + WINDOW_WORDS * watched.size();
-        for (int at = first; at < timings.keyLength(); at += 2 + WINDOW_WORDS * timings.keyWord(at + 1)) {
-            starters.add(new Timing.Starter(
-                    windowsAt(timings, at + 1), timings.keyWord(at) == LINGERS, timings.keyWord(at) == NEVER_DUE));
-        }
-        int kind = timings.keyWord(1);
-        return timings.add(new Timing(timings.nextId(), sets, layout, kind == INSTANT ? null : starters, watched));
+        return timings.get(timings.intern(description, id -> newTiming(id, layout)));
     }
 
-    private ClockAction internAction(Timing timing) {
-        ClockAction known = actions.find();
-        return known != null ? known : actions.add(newAction(timing));
+    private Timing newTiming(int id, ClockLayout layout) {
+        List<Timing.Starter> starters = new ArrayList<>();
+        List<Timing.Window> watched = windowsAt(2);
+        int first = 3 + WINDOW_WORDS * watched.size();
+        for (int at = first; at < description.length(); at += 2 + WINDOW_WORDS * description.word(at + 1)) {
+            starters.add(new Timing.Starter(
+                    windowsAt(at + 1), description.word(at) == LINGERS, description.word(at) == NEVER_DUE));
+        }
+        int kind = description.word(1);
+        return new Timing(id, sets, layout, kind == INSTANT ? null : starters, watched);
+    }
+
+    private int internAction(Timing timing) {
+        return actions.intern(description, _ -> newAction(timing));
     }
 
     private ClockAction newAction(Timing timing) {
-        List<Timing.Window> guard = windowsAt(actions, 2);
-        Effect.Kind kind = Effect.Kind.of(actions.keyWord(1));
+        List<Timing.Window> guard = windowsAt(2);
+        Effect.Kind kind = Effect.Kind.of(description.word(1));
         int start = 3 + WINDOW_WORDS * guard.size();
         List<Clock> clocks = kind == Effect.Kind.STEP ? editedClocks(timing.layout, start) : listedClocks(start);
         long[] stops = new long[clocks.size()];
@@ -316,30 +322,30 @@ final class ClockEffects {
         for (int clock = 0; clock < layout.levels.length; clock++) {
             clocks.add(new Clock(layout.stops[clock], layout.levels[clock]));
         }
-        for (int at = actions.keyLength() - 2; at >= start; at -= 2) {
-            edit(clocks, actions.keyWord(at) >>> 1, (actions.keyWord(at) & 1) == 1, unsigned(actions, at + 1));
+        for (int at = description.length() - 2; at >= start; at -= 2) {
+            edit(clocks, description.word(at) >>> 1, (description.word(at) & 1) == 1, unsigned(at + 1));
         }
         return clocks;
     }
 
     private List<Clock> listedClocks(int start) {
         List<Clock> clocks = new ArrayList<>();
-        for (int at = start; at < actions.keyLength(); at += 2) {
-            clocks.add(new Clock(unsigned(actions, at), actions.keyWord(at + 1)));
+        for (int at = start; at < description.length(); at += 2) {
+            clocks.add(new Clock(unsigned(at), description.word(at + 1)));
         }
         return clocks;
     }
 
     /** Reads how many windows there are, and then each. */
-    private static List<Timing.Window> windowsAt(Instances<?> key, int start) {
+    private List<Timing.Window> windowsAt(int start) {
         List<Timing.Window> windows = new ArrayList<>();
-        for (int at = start + 1; windows.size() < key.keyWord(start); at += WINDOW_WORDS) {
-            windows.add(new Timing.Window(key.keyWord(at), new Interval(unsigned(key, at + 1), unsigned(key, at + 2))));
+        for (int at = start + 1; windows.size() < description.word(start); at += WINDOW_WORDS) {
+            windows.add(new Timing.Window(description.word(at), new Interval(unsigned(at + 1), unsigned(at + 2))));
         }
         return windows;
     }
 
-    private static long unsigned(Instances<?> key, int index) {
-        return Integer.toUnsignedLong(key.keyWord(index));
+    private long unsigned(int index) {
+        return Integer.toUnsignedLong(description.word(index));
     }
 }

@@ -18,9 +18,13 @@ import org.reachline.states.clocks.Projection;
 
 /** Finds {@link ClockLayout}s, and rewrites sets from one into another. One thread uses it at a time. */
 public final class ClockLayouts {
+    /** What an entry takes of a map that has just doubled. */
+    private static final long BYTES_PER_ENTRY = 32;
+
     private final ClockSets sets;
     private final MemoryAccount memory;
-    private final LayoutTable layouts;
+    private final ClockPlans plans;
+    private final InstanceKey key = new InstanceKey();
     private final Long2ObjectOpenHashMap<Conversion> conversions = new Long2ObjectOpenHashMap<>();
     private final @Nullable Conversion[] fetched = new Conversion[Prefetch.AT_ONCE];
     private final Prefetch prefetch = new Prefetch();
@@ -31,18 +35,23 @@ public final class ClockLayouts {
     /** A level on its way into another layout: where its values come from, and its stop, or 0 if it is to go. */
     private record Level(int source, long stop) {}
 
-    ClockLayouts(ClockSets sets, LayoutTable layouts, MemoryAccount memory) {
+    ClockLayouts(ClockSets sets, ClockPlans plans, MemoryAccount memory) {
         this.sets = sets;
         this.memory = memory;
-        this.layouts = layouts;
+        this.plans = plans;
     }
 
     public ClockLayout get(int id) {
-        return layouts.get(id);
+        return plans.layouts().get(id);
     }
 
     ClockLayout of(long[] stops, int[] levels) {
-        return layouts.of(stops, levels);
+        key.clear();
+        for (int clock = 0; clock < levels.length; clock++) {
+            key.write((int) stops[clock]);
+            key.write(levels[clock]);
+        }
+        return get(plans.layouts().intern(key, id -> new ClockLayout(id, stops, levels)));
     }
 
     public static void write(ClockLayout layout, NumberWriter out) {
@@ -70,9 +79,12 @@ public final class ClockLayouts {
         long pair = (long) from << Integer.SIZE | other;
         Conversion known = conversions.get(pair);
         if (known == null) {
-            memory.take(Instances.BYTES_EACH);
-            ClockLayout joined = refinement(get(from), get(other));
-            known = new Conversion(joined.id, passes(get(from), joined));
+            memory.take(BYTES_PER_ENTRY);
+            int id = plans.conversions().intern(new InstanceKey(new int[] {from, other}, 2), _ -> {
+                ClockLayout joined = refinement(get(from), get(other));
+                return new Conversion(joined.id, passes(get(from), joined));
+            });
+            known = plans.conversions().get(id);
             conversions.put(pair, known);
         }
         return known;

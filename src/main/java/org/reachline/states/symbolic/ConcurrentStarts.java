@@ -66,12 +66,12 @@ final class ConcurrentStarts {
         if (tokensMattered || !images.remembers(from, source)) {
             return listed.toIntArray();
         }
-        if (lists.find(listed.elements(), 0, listed.size()) == null) {
+        int number = lists.intern(new InstanceKey(listed.elements(), listed.size()), _ -> {
             memory.take((long) listed.size() * Integer.BYTES);
-            lists.add(listed.toIntArray());
-        }
-        images.rememberStarts(from, source, lists.lastId());
-        return lists.get(lists.lastId());
+            return listed.toIntArray();
+        });
+        images.rememberStarts(from, source, number);
+        return lists.get(number);
     }
 
     private void list(StateSets from, int source) {

@@ -22,6 +22,7 @@ final class Effects {
     private final MemoryAccount memory;
     private final Instances<Effect> effects;
     private final Instances<int[]> steps;
+    private final InstanceKey key = new InstanceKey();
 
     Effects(MemoryAccount memory) {
         this.memory = memory;
@@ -48,11 +49,10 @@ final class Effects {
 
     /** Returns the positive number of the first {@code count} transitions. */
     int numberOfStep(int[] transitions, int count) {
-        if (steps.find(transitions, 0, count) == null) {
+        return steps.intern(new InstanceKey(transitions, count), _ -> {
             memory.take((long) Integer.BYTES * count);
-            steps.add(Arrays.copyOf(transitions, count));
-        }
-        return steps.lastId();
+            return Arrays.copyOf(transitions, count);
+        });
     }
 
     /** Callers do not change the array. */
@@ -61,27 +61,26 @@ final class Effects {
     }
 
     private int intern(Effect.Kind kind, int switchIndex, ClockGuard guard, List<Effect.Reset> resets) {
-        effects.beginKey();
-        effects.write(kind.code());
-        effects.write(switchIndex);
-        effects.write(guard.size());
+        key.clear();
+        key.write(kind.code());
+        key.write(switchIndex);
+        key.write(guard.size());
         for (int index = 0; index < guard.size(); index++) {
-            effects.write(guard.place(index));
-            effects.write((int) guard.low(index));
-            effects.write((int) Math.min(guard.high(index), INFINITY));
+            key.write(guard.place(index));
+            key.write((int) guard.low(index));
+            key.write((int) Math.min(guard.high(index), INFINITY));
         }
         for (Effect.Reset reset : resets) {
-            effects.write(reset.marked() ? reset.place() : ~reset.place());
+            key.write(reset.marked() ? reset.place() : ~reset.place());
         }
-        if (effects.find() == null) {
+        return effects.intern(key, id -> {
             memory.take(WINDOW_BYTES * guard.size() + RESET_BYTES * resets.size());
             Effect.Window[] windows = new Effect.Window[guard.size()];
             Arrays.setAll(
                     windows,
                     index -> new Effect.Window(
                             guard.place(index), new Interval(guard.low(index), Math.min(guard.high(index), INFINITY))));
-            effects.add(new Effect(effects.nextId(), kind, switchIndex, windows, resets.toArray(Effect.Reset[]::new)));
-        }
-        return effects.lastId();
+            return new Effect(id, kind, switchIndex, windows, resets.toArray(Effect.Reset[]::new));
+        });
     }
 }

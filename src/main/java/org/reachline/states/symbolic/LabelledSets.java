@@ -16,7 +16,7 @@ import org.reachline.states.symbolic.marking.MarkingCodec;
  * Sets of a marking's clock values, each {@link ClockSets#label labelled} with its {@link ClockLayout}. Markings share
  * interned sets, and memos answer most questions about those. One thread uses it at a time.
  *
- * <p>Each helper of its {@link #crew} has a <i>sibling</i>, with the same interned sets and layouts, and memos of its own.
+ * <p>Each helper of its {@link #crew} has a <i>sibling</i>, with the same interned sets and {@link ClockPlans}, and memos of its own.
  */
 public final class LabelledSets {
     /** A memo may take this much however few the markings are. It suffices for the counts of one group of shards. */
@@ -45,15 +45,15 @@ public final class LabelledSets {
     private final long[] additions = new long[Prefetch.AT_ONCE];
 
     /** What siblings have in common. There is one of them for each member of the crew, in the same order. */
-    private record Family(LayoutTable layouts, List<LabelledSets> siblings, Crew crew) {}
+    private record Family(ClockPlans plans, List<LabelledSets> siblings, Crew crew) {}
 
     /** It becomes a sibling of {@code first}, if there is one. */
     LabelledSets(MarkingCodec codec, Effects effects, @Nullable LabelledSets first, MemoryAccount memory) {
         this.memory = memory;
-        family = first == null ? new Family(new LayoutTable(memory), new ArrayList<>(), new Crew()) : first.family;
+        family = first == null ? new Family(new ClockPlans(memory), new ArrayList<>(), new Crew()) : first.family;
         sets = first == null ? new ClockSets(memory) : first.sets.newSibling(memory);
-        layouts = new ClockLayouts(sets, family.layouts(), memory);
-        actions = new ClockEffects(sets, layouts, codec, effects, memory);
+        layouts = new ClockLayouts(sets, family.plans(), memory);
+        actions = new ClockEffects(sets, layouts, family.plans(), codec, effects, memory);
         smallSets = new SmallSets(this, effects, actions, codec.nets(), memory);
         images = new ShapeMemo(memory);
         counts = new ShapeMemo(memory);

@@ -148,7 +148,7 @@ final class MoveImages {
         long stuck = recall(images, set, shape, STUCK);
         if (stuck == UNKNOWN) {
             FewStates few = smallSets.statesOf(set, shape);
-            stuck = few != null ? few.countStuck() : timing(set, shape).countStuck(sets.unlabel(set));
+            stuck = few != null ? few.countStuck() : timing(set, shape).countStuck(sets, sets.unlabel(set));
             remember(images, set, shape, STUCK, stuck);
         }
         return stuck;
@@ -160,7 +160,7 @@ final class MoveImages {
             return countStuck(set, shape);
         }
         FewStates few = smallSets.statesOf(set, shape);
-        return few != null ? few.countAtRest() : timing(set, shape).countAtRest(sets.unlabel(set));
+        return few != null ? few.countAtRest() : timing(set, shape).countAtRest(sets, sets.unlabel(set));
     }
 
     private Timing timing(int set, TimingShape shape) {
@@ -195,7 +195,7 @@ final class MoveImages {
             return EMPTY;
         }
         if (action.waits && from.moments[source] == EMPTY) {
-            from.moments[source] = action.timing.moments(sets.unlabel(set));
+            from.moments[source] = action.timing.moments(sets, sets.unlabel(set));
         }
         int moments = action.waits ? from.moments[source] : sets.unlabel(set);
         if (action.tests) {

@@ -80,7 +80,7 @@ public final class RecordTable {
     }
 
     /** Takes two words at a time, since each multiplication waits for the one before. */
-    private static int hash(int[] words, int from, int length) {
+    static int hash(int[] words, int from, int length) {
         long hash = length % 2 == 0 ? length : (long) words[from] << Integer.SIZE | length;
         for (int index = from + length % 2; index < from + length; index += 2) {
             long pair = ((long) words[index] << Integer.SIZE) + words[index + 1];

@@ -26,7 +26,7 @@ public final class SortedLevels implements AutoCloseable {
         this.original = original;
         memory = new MemoryAccount(pool);
         ClockSets sets = new ClockSets(memory);
-        ClockLayouts layouts = new ClockLayouts(sets, new LayoutTable(memory), memory);
+        ClockLayouts layouts = new ClockLayouts(sets, new ClockPlans(memory), memory);
         loader = new PartLoader(sets, layouts, original);
         copyOriginal = sorted.copierFrom(original);
         copyRewritten = sorted.copierFrom(new SetDiagrams(sets, layouts));

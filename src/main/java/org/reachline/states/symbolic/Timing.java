@@ -20,6 +20,8 @@ import org.reachline.states.clocks.WaitRule;
  *
  * <p>Their <i>moments</i> are a set with the levels of the layout and, if time passes, one more for the clocks that
  * were 0. Its levels are called positions here, and count from 0.
+ *
+ * <p>Threads share it. Its queries are interned, so it does no harm if several make one at once.
  */
 final class Timing {
     final int id;
@@ -39,7 +41,6 @@ final class Timing {
     /** Turns a set into its first moments. */
     final Projection addZeros;
 
-    private final ClockSets sets;
     private final List<Box> feasible = new ArrayList<>();
     /** Where a starter is feasible that falls due. */
     private final List<Box> fallingDue = new ArrayList<>();
@@ -62,7 +63,6 @@ final class Timing {
      */
     Timing(int id, ClockSets sets, ClockLayout layout, @Nullable List<Starter> starters, List<Window> watched) {
         this.id = id;
-        this.sets = sets;
         this.layout = layout;
         positionOf = new int[layout.levelCount() + 1];
         Arrays.fill(positionOf, -1);
@@ -142,30 +142,30 @@ final class Timing {
         return fallingDue.size() < feasible.size();
     }
 
-    int moments(int set) {
+    int moments(ClockSets sets, int set) {
         return rule == null ? set : sets.moments(sets.project(set, addZeros), rule);
     }
 
     /** Returns the question which states pass a moment in a guard. Time {@link #waits}. */
-    MomentQuery passing(Box guard) {
+    MomentQuery passing(ClockSets sets, Box guard) {
         return sets.momentQuery(positionOf[ZERO], due, guard);
     }
 
     /** Counts the states of a set from which no wait leads to a step. Where no time passes, there are none. */
-    long countStuck(int set) {
+    long countStuck(ClockSets sets, int set) {
         if (!mayStick || feasible.isEmpty() || set == EMPTY) {
             return mayStick ? sets.size(set) : 0;
         }
         if (neverFeasible == null) {
             neverFeasible = sets.momentQuery(positionOf[ZERO], feasible, Box.all(levelAt.length));
         }
-        return countEndless(set, neverFeasible);
+        return countEndless(sets, set, neverFeasible);
     }
 
     /** Counts the states of a set in which time passes and nothing ever falls due. */
-    long countAtRest(int set) {
+    long countAtRest(ClockSets sets, int set) {
         if (!hasAnytime()) {
-            return countStuck(set);
+            return countStuck(sets, set);
         }
         if (!mayRest || fallingDue.isEmpty() || set == EMPTY) {
             return mayRest ? sets.size(set) : 0;
@@ -173,10 +173,10 @@ final class Timing {
         if (neverDue == null) {
             neverDue = sets.momentQuery(positionOf[ZERO], fallingDue, Box.all(levelAt.length));
         }
-        return countEndless(set, neverDue);
+        return countEndless(sets, set, neverDue);
     }
 
-    private long countEndless(int set, MomentQuery query) {
+    private long countEndless(ClockSets sets, int set, MomentQuery query) {
         long afterAllStops = Arrays.stream(layout.levelStops).max().orElseThrow() + 1;
         return sets.count(set, query, new Interval(afterAllStops, afterAllStops));
     }

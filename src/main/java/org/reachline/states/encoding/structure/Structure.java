@@ -23,7 +23,7 @@ public final class Structure {
             groups = ExclusiveGroups.find(concurrency);
         } else {
             flow = whole;
-            groups = List.of();
+            groups = TokenRanges.find(flow);
         }
         int grouped = groups.stream().mapToInt(group -> group.places().length).sum();
         bounds = grouped == flow.placeCount() ? new long[grouped] : Bounds.of(flow);
@@ -34,7 +34,7 @@ public final class Structure {
         }
     }
 
-    /** Returns disjoint groups, large ones first. */
+    /** Returns disjoint groups. */
     public List<Group> groups() {
         return groups;
     }

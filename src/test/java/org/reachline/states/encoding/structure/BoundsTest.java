@@ -25,7 +25,7 @@ class BoundsTest {
         assertThat(Arrays.copyOf(bounds, 4)).containsExactly(3, 6, 6, 0);
     }
 
-    private static Flow.Arcs moving(int from, int to, int tokens) {
+    static Flow.Arcs moving(int from, int to, int tokens) {
         return new Flow.Arcs(
                 List.of(new Transition.Take(from, 1, 0, Transition.Take.INFINITY)),
                 List.of(new Transition.Put(to, tokens)));

@@ -186,7 +186,7 @@ public final class SharedOffers {
     /** The set is interned. It has the offer, and the pending set that was read. */
     private void commit(int index, int pending) {
         int value = values[index];
-        if (value == (pending | QUEUED)) {
+        if ((value & ~QUEUED) == pending) {
             return;
         }
         if (value == EMPTY && !hasRoom(index)) {

@@ -305,11 +305,16 @@ final class Merger {
             }
             drafts[at + UNION_LAST] = fillIn(entries, base, drafts[at + UNION_LAST], Integer.SIZE);
         }
-        int leaf = Sets.asLeaf(entries, base, drafts[at + UNION_LAST]);
-        if (leaf != EMPTY) {
-            finish(entries, at, leaf);
+        int last = drafts[at + UNION_LAST];
+        int offered = newOf(requests[request]);
+        int union = Sets.asLeaf(entries, base, last);
+        if (union == EMPTY && offered < NodeStore.FIRST_YOUNG && store.has(offered, entries, base, last + 1 - base)) {
+            union = offered;
         }
-        return leaf != EMPTY;
+        if (union != EMPTY) {
+            finish(entries, at, union);
+        }
+        return union != EMPTY;
     }
 
     /** Replaces requests by one half of their results, and returns the last entry's index. */

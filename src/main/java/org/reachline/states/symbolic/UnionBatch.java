@@ -17,7 +17,7 @@ public final class UnionBatch {
     private final ClockSets sets;
     private final int[] ones = new int[Prefetch.AT_ONCE];
     private final int[] others = new int[Prefetch.AT_ONCE];
-    private final int[] models = new int[Prefetch.AT_ONCE];
+
     private final int[] fitted = new int[Prefetch.AT_ONCE];
     private final int[] tags = new int[Prefetch.AT_ONCE];
     private final long[] pairs = new long[Prefetch.AT_ONCE];
@@ -40,11 +40,11 @@ public final class UnionBatch {
     }
 
     /**
-     * Returns a set as an interned one, or a ticket. It will later be added to {@code model}, which may be empty, and takes on
-     * that one's layout now, while its nodes are in the processor's cache.
+     * Returns an interned set, or a ticket for one, that adds as much to {@code known} as some set does. If that must be copied anyway, it is
+     * united with the known one at once. That makes nodes only where something is new, which often is nowhere.
      */
-    public int intern(int set, int model, int tag) {
-        return ClockSets.isInterned(set) ? set : putOff(EMPTY, set, model, tag);
+    public int intern(int set, int known, int tag) {
+        return ClockSets.isInterned(set) ? set : putOff(known, set, tag);
     }
 
     /** Returns the interned union of an interned set or a ticket and a set that is not empty, or a ticket for it. */
@@ -55,7 +55,7 @@ public final class UnionBatch {
             return one;
         }
         int union = labelled.recallUnion(one, other);
-        return union != EMPTY ? union : putOff(one, other, one, tag);
+        return union != EMPTY ? union : putOff(one, other, tag);
     }
 
     /** Tells a ticket from a set that is not empty. */
@@ -65,10 +65,10 @@ public final class UnionBatch {
 
     /** Computes the unions of all tickets, which are void afterwards. */
     public void finish(Results results) {
-        sets.prefetch(models, size);
-        labelled.prefetchFits(others, models, size);
+        sets.prefetch(ones, size);
+        labelled.prefetchFits(others, ones, size);
         for (int index = 0; index < size; index++) {
-            fitted[index] = models[index] == EMPTY ? others[index] : labelled.fit(others[index], models[index]);
+            fitted[index] = ones[index] == EMPTY ? others[index] : labelled.fit(others[index], ones[index]);
         }
         for (int extra = 0; extra < extraCount; extra++) {
             int index = extraIndexes[extra];
@@ -89,10 +89,10 @@ public final class UnionBatch {
         extraCount = 0;
     }
 
-    private int putOff(int one, int other, int model, int tag) {
+    private int putOff(int one, int other, int tag) {
         ones[size] = one;
         others[size] = other;
-        models[size] = model;
+
         tags[size] = tag;
         return FIRST_TICKET + size++;
     }

@@ -76,10 +76,18 @@ final class FormulaSets {
                 yield common;
             }
             case StateFormula.ExistsNext next -> algebra.predecessors(satisfying(next.operand()), moves);
-            case StateFormula.ExistsUntil until ->
-                algebra.somePath(satisfying(until.through()), satisfying(until.goal()), moves);
+            case StateFormula.ExistsUntil until when holdsByExits(until) -> states;
+ case StateFormula.ExistsUntil until -> algebra.somePath(satisfying(until.through()), satisfying(until.goal()), moves);
             case StateFormula.AllUntil until -> allUntil(until);
         };
+    }
+
+    /** A goal that is met beyond an exit has the form "some markings or more". The rest, which may be dear, is then seldom needed. */
+    private boolean holdsByExits(StateFormula.ExistsUntil until) {
+        return !scope.isLocal()
+                && until.through().equals(StateFormula.truth())
+                && until.goal() instanceof StateFormula.Not(StateFormula.And(List<StateFormula> unmet))
+                && unmet.stream().anyMatch(part -> StateFormula.not(part) instanceof StateFormula.Marking met && algebra.allLeaveThrough(met));
     }
 
     /** Returns a set that has the same of some states as the formula's. A search with a guard needs only the cone of those. */

@@ -20,18 +20,30 @@ import org.reachline.model.task.Task;
  * to. So a goal's own search keeps to the states that cannot get home, and most lines have none.
  */
 final class HomeStates implements AutoCloseable {
+    /**
+     * The search for the entry state costs several for a large goal. Where the exits serve most goals, it is not known how many
+     * are left, so this many get their own search first.
+     */
+    private static final int DIRECT_SEARCHES = 3;
+
     private final Task task;
     private final ReachableSets sets;
     private final SetAlgebra own;
     private final boolean worthSharing;
     private final Home entry = new Home();
     private final Home exits = new Home();
+    private int directSearches;
 
     HomeStates(Task task, ReachableSets sets, IntSupplier numbers) {
         this.task = task;
         this.sets = sets;
         own = new SetAlgebra(sets, numbers);
         worthSharing = task.claims().stream().mapToLong(HomeStates::searches).sum() > 1;
+ directSearches = hasExits() ? DIRECT_SEARCHES : 0;
+ }
+
+    private boolean hasExits() {
+        return task.model().switches().stream().anyMatch(change -> change.target() == Switch.OUTSIDE);
     }
 
     /** Returns the states from which any path leads to a goal. */
@@ -48,20 +60,31 @@ final class HomeStates implements AutoCloseable {
         return maker.complement(maker.difference(stranded, saved));
     }
 
+    /** Whether every state leads to one of a goal in which an exit is open. Returns false if it cannot tell. */
+    boolean allLeaveThrough(int goal) {
+        return worthSharing && containsExits(goal) && sets.isEmpty(exits.stranded());
+    }
+
+    private boolean containsExits(int goal) {
+        if (!hasExits()) {
+            return false;
+        }
+        exits.states = StateFormula.opening(task.model(), index -> task.model().switches().get(index).target() == Switch.OUTSIDE);
+        int leaving = own.where(exits.states);
+        try (SetAlgebra scratch = own.scratch()) {
+            return !scratch.isEmpty(leaving) && scratch.isEmpty(scratch.difference(leaving, goal));
+        }
+    }
+
     /** Returns a home whose states all lead to a goal that is not empty. */
     private @Nullable Home homeBefore(int goal) {
         Model model = task.model();
         try (SetAlgebra scratch = own.scratch()) {
-            if (model.switches().stream().anyMatch(change -> change.target() == Switch.OUTSIDE)) {
-                StateFormula.Marking open = StateFormula.opening(
-                        model, index -> model.switches().get(index).target() == Switch.OUTSIDE);
-                int leaving = scratch.where(open);
-                if (!scratch.isEmpty(leaving) && scratch.isEmpty(scratch.difference(leaving, goal))) {
-                    exits.states = open;
-                    return exits;
-                }
-            }
-            if (!entry.tried && task.entries().size() == 1) {
+            if (containsExits(goal)) {
+ return exits; }
+            if (directSearches-- > 0) {
+ return null; }
+ if (!entry.tried && task.entries().size() == 1) {
                 entry.tried = true;
                 StateFormula.Marking marking =
                         markingOf(State.declared(model, task.entries().getFirst()));

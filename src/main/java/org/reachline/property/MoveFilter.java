@@ -48,7 +48,7 @@ public record MoveFilter(
     }
 
     /** Takes a model's steps, and the switches whose indexes a test accepts. */
-    static MoveFilter stepsAnd(Model model, IntPredicate switches) {
+    public static MoveFilter stepsAnd(Model model, IntPredicate switches) {
         Set<Integer> barred = IntStream.range(0, model.switches().size())
                 .filter(switches.negate())
                 .boxed()

@@ -82,6 +82,11 @@ final class SetAlgebra implements AutoCloseable {
                 : of(new SetOperation.SomePath(through, goal, moves));
     }
 
+    /** See {@link HomeStates#allLeaveThrough}. */
+    boolean allLeaveThrough(StateFormula.Marking goal) {
+        return homes != null && homes.allLeaveThrough(where(goal));
+    }
+
     /** Returns false if it cannot tell. */
     boolean surelyLead(int starts, StateFormula through, StateFormula goal) {
         return someStranded(starts, through, goal).stream().anyMatch(sets::isEmpty);

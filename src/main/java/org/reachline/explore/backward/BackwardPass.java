@@ -1,6 +1,5 @@
 package org.reachline.explore.backward;
 
-import static org.reachline.explore.backward.MarkingGraph.PAIR;
 import static org.reachline.states.clocks.Sets.EMPTY;
 import static org.reachline.states.symbolic.MovePreimages.EVERYTHING;
 
@@ -20,22 +19,15 @@ import org.reachline.states.symbolic.Moves;
 import org.reachline.states.symbolic.SetGraph;
 
 /**
- * One owner's part of a search that runs backwards through the counted states. One thread uses it at a time.
+ * A pass that follows sets of clock values backwards.
  *
  * <p>A marking has <i>pending</i> states. When its turn comes, those that are <i>news</i> are followed back along every move that enters
- * it, and sent to its subscribers, where they are pending in their copies. The pass is over when nothing is pending anywhere.
- * The order matters for speed only.
+ * it, and sent to its subscribers, where they are pending in their copies. 
  */
-abstract class BackwardPass implements ClockSets.Roots {
-    final MarkingGraph markings;
-    final MovePreimages preimages;
+abstract class BackwardPass extends GraphPass {
     final ClockSets diagrams;
     final BackwardSets backward;
-
-    private final MoveLabels labels;
-    final BitSet barred;
     private final LabelledSets sets;
-    private final MemoryAccount memory;
     private final List<int[]> columns = new ArrayList<>();
     private final int[] pending;
 
@@ -46,54 +38,18 @@ abstract class BackwardPass implements ClockSets.Roots {
     /** How many own markings may still have their turn in this round, or -1 if that is yet to be fixed. */
     private int turnsLeft = Integer.MAX_VALUE;
 
-    /** What all passes of an owner work on, who has some share of the shards. */
-    record Ground(
-            SetGraph graph,
-            MarkingGraph markings,
-            MovePreimages preimages,
-            MoveLabels labels,
-            Moves moves,
-            double share,
-            MemoryAccount memory) {
-        boolean ownsAll() {
-            return share == 1;
-        }
-
-        MoveFilter steps() {
-            return MoveFilter.stepsOf(graph.codec().nets().task().model());
-        }
-    }
-
-    /** What a pass sends to other owners. */
-    interface Mail {
-        /**
-         * Takes interned news for a copy that another owner has. The summary is an interned set that the subscriber needs
-         * besides, and the layer is a number whose meaning is up to the pass.
-         */
-        void send(int owner, int copy, int layer, int summary, int news);
-
-        /** Names a copy's marking to its owner. */
-        void name(int copy);
-    }
-
-    /**
-     * It follows only the moves that a filter takes.
-     *
-     * @param passable the states that its paths pass, if it is worth a search to give them their turns {@link TargetsFirst}
+    /** @param passable the states that its paths pass, if it is worth a search to give them their turns {@link TargetsFirst}
      */
-    BackwardPass(Ground ground, MoveFilter filter, @Nullable IntUnaryOperator passable) {
-        labels = ground.labels();
-        barred = labels.barredBy(filter);
-        markings = ground.markings();
-        preimages = ground.preimages();
-        sets = ground.graph().sets();
+    BackwardPass(Ground ground, MoveFilter filter, @Nullable StateColumn passable) {
+        super(ground, filter);
+ sets = ground.graph().sets();
         diagrams = sets.diagrams();
         backward = diagrams.backward();
-        memory = ground.memory();
+        
         pending = newColumn();
         own = passable == null
                 ? new IntRing(markings.ownCount(), memory)
-                : turnsOf(marking -> passable.applyAsInt(marking) != EMPTY, ground.ownsAll());
+                : turnsOf(passable::has, ground.ownsAll());
         copies = new IntRing(markings.count() - markings.ownCount(), memory);
     }
 
@@ -103,13 +59,11 @@ abstract class BackwardPass implements ClockSets.Roots {
                 : new PatientTurns(markings, passable, this::takes, memory);
     }
 
-    /** Does a small part of the work that comes before {@link #begin}, and returns whether more is left. */
-    final boolean prepare() {
+    @Override final boolean prepare() {
         return own.prepare();
     }
 
-    /** Is called for each own marking before any has its turn. */
-    abstract void begin(int marking);
+    
 
     /** Takes the pending states of an own marking, and returns the news, interned. */
     int accept(int marking, int states) {
@@ -119,15 +73,14 @@ abstract class BackwardPass implements ClockSets.Roots {
     /** Follows the news of a target back along a move. */
     void follow(int source, int effect, int target, int news) {}
 
-    /** Returns the set of an own marking, once the pass is over. */
-    abstract int result(int marking);
+    
 
     /** Tells a subscriber the news of an own marking that has just had its turn. */
-    void tell(Mail mail, int owner, int copy, int marking, int news) {
+    void tell(BackwardMail mail, int owner, int copy, int marking, int news) {
         mail.send(owner, copy, 0, EMPTY, news);
     }
 
-    void receive(int copy, int layer, int summary, int news) {
+    @Override void receive(int copy, int layer, int summary, int news) {
         offer(copy, news);
     }
 
@@ -155,7 +108,7 @@ abstract class BackwardPass implements ClockSets.Roots {
         return pending[marking];
     }
 
-    final int pendingCount() {
+    @Override final int pendingCount() {
         return own.size() + copies.size();
     }
 
@@ -163,60 +116,39 @@ abstract class BackwardPass implements ClockSets.Roots {
      * Until the next round, only the copies have turns, and then the own markings that are pending after those. So news go one
      * move back in each round, whoever owns their markings, and those that meet in a marking are followed together.
      */
-    final void beginRound() {
+    @Override final void beginRound() {
         turnsLeft = -1;
     }
 
-    final boolean canAdvance() {
+    @Override final boolean canAdvance() {
         return copies.size() > 0 || (own.size() > 0 && turnsLeft != 0);
     }
 
-    /** Gives the next marking with pending states its turn, and returns how many moves it has looked at. */
-    final int advance(Mail mail) {
+    @Override final int advance(BackwardMail mail) {
         if (copies.size() == 0 && turnsLeft != Integer.MAX_VALUE) {
             turnsLeft = (turnsLeft < 0 ? own.size() : turnsLeft) - 1;
         }
         int marking = (copies.size() > 0 ? copies : own).remove();
         if (marking == Turns.NONE) {
-            return 0;
+            return 1;
         }
         own.hadTurn(marking);
         int states = pending[marking];
         pending[marking] = EMPTY;
-        return takeTurn(marking, states, mail);
-    }
-
-    int takeTurn(int marking, int states, Mail mail) {
-        int news = states;
+        int news = marking < markings.ownCount() ? accept(marking, states) : states;
+        if (news == EMPTY) {
+            return 1;
+        }
         if (marking < markings.ownCount()) {
-            news = accept(marking, news);
-            MarkingGraph.Lists subscribers = markings.subscribers();
-            int[] cells = subscribers.cells();
-            for (int at = subscribers.first()[marking];
-                    news != EMPTY && at < subscribers.first()[marking + 1];
-                    at += PAIR) {
-                tell(mail, cells[at], cells[at + 1], marking, news);
+            markings.forEachSubscriber(marking, (owner, copy) -> tell(mail, owner, copy, marking, news));
+        }
+        LinkLists entering = markings.entering();
+        for (int move = entering.first(marking); move < entering.limit(marking); move++) {
+            if (takes(entering.label(move))) {
+                follow(entering.end(move), effectOf(entering.label(move)), marking, news);
             }
         }
-        MarkingGraph.Lists entering = markings.entering();
-        int first = entering.first()[marking];
-        int limit = news == EMPTY ? first : entering.first()[marking + 1];
-        for (int at = first; at < limit; at += PAIR) {
-            int label = entering.cells()[at + 1];
-            if (takes(label)) {
-                follow(entering.cells()[at], effectOf(label), marking, news);
-            }
-        }
-        return (limit - first) / PAIR;
-    }
-
-    /** Whether a path may take the moves with this label. */
-    final boolean takes(int label) {
-        return !barred.get(label);
-    }
-
-    final int effectOf(int label) {
-        return labels.effectOf(label);
+        return 1 + entering.countOf(marking);
     }
 
     final int sources(int marking, int set, int effect, int targets) {
@@ -228,7 +160,7 @@ abstract class BackwardPass implements ClockSets.Roots {
         columns.forEach(column -> IntColumn.update(column, keep));
     }
 
-    void free() {
+    @Override void free() {
         columns.forEach(memory::free);
         own.free();
         copies.free();

@@ -18,12 +18,12 @@ class EveryPathPass extends SomePathPass {
     private final boolean mayLackMoves;
 
     /** If it takes all moves, each state that a path may pass has one. */
-    EveryPathPass(Ground ground, IntUnaryOperator through, IntUnaryOperator goal, MoveFilter moves) {
+    EveryPathPass(Ground ground, StateColumn through, IntUnaryOperator goal, MoveFilter moves) {
         this(ground, through, goal, moves, !moves.equals(MoveFilter.ALL));
     }
 
     EveryPathPass(
-            Ground ground, IntUnaryOperator through, IntUnaryOperator goal, MoveFilter moves, boolean mayLackMoves) {
+            Ground ground, StateColumn through, IntUnaryOperator goal, MoveFilter moves, boolean mayLackMoves) {
         super(ground, through, goal, moves);
         this.mayLackMoves = mayLackMoves;
         Arrays.fill(doubtful, MovePreimages.EVERYTHING);
@@ -42,13 +42,13 @@ class EveryPathPass extends SomePathPass {
     int accept(int marking, int states) {
         int inGoal = backward.difference(states, left[marking]);
         int sure = backward.intersection(states, left[marking]);
-        MarkingGraph.Lists leaving = markings.leaving();
-        for (int at = leaving.first()[marking];
-                sure != EMPTY && at < leaving.first()[marking + 1];
-                at += MarkingGraph.PAIR) {
-            if (takes(leaving.cells()[at + 1])) {
+        LinkLists leaving = markings.leaving();
+        for (int at = leaving.first(marking);
+                sure != EMPTY && at < leaving.limit(marking);
+                at++) {
+            if (takes(leaving.label(at))) {
                 sure = backward.difference(
-                        sure, sources(marking, sure, effectOf(leaving.cells()[at + 1]), doubtful[leaving.cells()[at]]));
+                        sure, sources(marking, sure, effectOf(leaving.label(at)), doubtful[leaving.end(at)]));
             }
         }
         int news = diagrams.intern(diagrams.union(inGoal, sure));
@@ -56,13 +56,13 @@ class EveryPathPass extends SomePathPass {
             return EMPTY;
         }
         int before =
-                doubtful[marking] == MovePreimages.EVERYTHING ? markings.visited.cells[marking] : doubtful[marking];
+                doubtful[marking] == MovePreimages.EVERYTHING ? markings.all(marking) : doubtful[marking];
         doubtful[marking] = diagrams.intern(backward.difference(before, news));
         return super.accept(marking, news);
     }
 
     @Override
-    void tell(Mail mail, int owner, int copy, int marking, int news) {
+    void tell(BackwardMail mail, int owner, int copy, int marking, int news) {
         mail.send(owner, copy, 0, doubtful[marking], news);
     }
 

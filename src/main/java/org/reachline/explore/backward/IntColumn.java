@@ -21,36 +21,11 @@ final class IntColumn {
         cells[size++] = value;
     }
 
-    /** Fills an empty list with zeros. */
-    void allocate(long length) {
-        replace(memory.newInts(length));
-    }
-
-    /** The new cells are from its account. */
-    void replace(int[] full) {
-        memory.free(cells);
-        cells = full;
-        size = full.length;
-    }
-
-    /** Moves each row of some width to its rank, which counts from 1. */
-    void permute(int[] ranks, int width) {
-        int[] moved = memory.newInts(size);
-        for (int row = 0; row < size / width; row++) {
-            for (int cell = 0; cell < width; cell++) {
-                moved[(ranks[row] - 1) * width + cell] = cells[row * width + cell];
-            }
+    /** Replaces each count by its sum with those before it. */
+    static void accumulate(int[] counts) {
+        for (int index = 1; index < counts.length; index++) {
+            counts[index] += counts[index - 1];
         }
-        replace(moved);
-    }
-
-    boolean isZero() {
-        for (int index = 0; index < size; index++) {
-            if (cells[index] != 0) {
-                return false;
-            }
-        }
-        return true;
     }
 
     /** Follows some sets through a collection. Most are empty. */
@@ -63,6 +38,8 @@ final class IntColumn {
     }
 
     void free() {
-        replace(new int[0]);
+        memory.free(cells);
+ cells = new int[0];
+ size = 0;
     }
 }

@@ -20,87 +20,53 @@ final class LocalOperations {
     private final SetGraph graph;
     private final MarkingGraph markings;
     private final MovePreimages preimages;
-    private final BackwardSets backward;
-    private final IntFunction<IntUnaryOperator> sets;
+    private final MarkingTest urgency;
     private final MoveLabels labels;
 
-    /** {@code sets} gives, for the number of a set, its states in each marking. */
-    LocalOperations(BackwardPass.Ground ground, IntFunction<IntUnaryOperator> sets) {
-        this.sets = sets;
+    LocalOperations(GraphPass.Ground ground) {
         graph = ground.graph();
         markings = ground.markings();
         preimages = ground.preimages();
-        backward = graph.sets().diagrams().backward();
+        urgency = MarkingTest.ofUrgency(ground);
         labels = ground.labels();
     }
 
-    /** Returns the function from each own marking to its states in the result. */
-    IntUnaryOperator of(SetOperation operation) {
-        return switch (operation) {
-            case SetOperation.Marking(List<Formula> formulas) -> satisfying(formulas);
-            case SetOperation.Fires(List<List<Integer>> transitions) ->
-                withMove(MoveFilter.ALL.firing(new StateFormula.Fires(transitions)));
-            case SetOperation.AtRest() -> marking -> preimages.atRest(all(marking), markings.shapeOf(marking));
-            case SetOperation.Frozen(int among) -> frozen(sets.apply(among));
-            default -> throw new IllegalArgumentException("it is computed elsewhere: " + operation);
-        };
+    /** Returns the function from each own marking to its states at rest. */
+    IntUnaryOperator atRest() {
+        return marking -> preimages.atRest(all(marking), markings.shapeOf(marking));
     }
 
     /** Does the same for the states of a set in which time can pass, all clocks have stopped or an urgent switch is open. */
-    IntUnaryOperator timeIsFree(int among) {
-        IntUnaryOperator states = sets.apply(among);
-        IntUnaryOperator urgent = urgent();
-        return marking -> {
-            int set = states.applyAsInt(marking);
-            return set == EMPTY || urgent.applyAsInt(marking) != EMPTY
-                    ? set
-                    : preimages.waitingOrStopped(set, markings.shapeOf(marking));
-        };
+    IntUnaryOperator timeIsFree(StateColumn among) {
+        return marking -> !among.has(marking) || urgency.holdsIn(marking)
+                    ? among.get(marking)
+                    : preimages.waitingOrStopped(among.get(marking), markings.shapeOf(marking));
     }
 
     /** Does the same for the states that are not in a set. */
-    IntUnaryOperator outside(int set) {
-        IntUnaryOperator states = sets.apply(set);
-        return marking -> backward.difference(all(marking), states.applyAsInt(marking));
+    IntUnaryOperator outside(StateColumn set) {
+        return marking -> graph.sets().diagrams().backward().difference(all(marking), set.get(marking));
     }
 
-    private IntUnaryOperator frozen(IntUnaryOperator states) {
-        IntUnaryOperator urgent = urgent();
-        return marking -> {
-            int set = states.applyAsInt(marking);
-            return set == EMPTY || urgent.applyAsInt(marking) != EMPTY
-                    ? set
-                    : preimages.dueAtOnce(set, markings.shapeOf(marking));
-        };
+    /** Does the same for {@link SetOperation.Frozen}. */
+    IntUnaryOperator frozen(StateColumn among) {
+        return marking -> !among.has(marking) || urgency.holdsIn(marking)
+                    ? among.get(marking)
+                    : preimages.dueAtOnce(among.get(marking), markings.shapeOf(marking));
     }
 
-    private IntUnaryOperator urgent() {
-        return satisfying(graph.codec().nets().task().model().switchesBySource().stream()
-                .<Formula>map(indexes -> new Formula.Or(indexes.stream()
-                        .map(graph.codec().nets()::switchAt)
-                        .filter(Switch::urgent)
-                        .map(Switch::guard)
-                        .toList()))
-                .toList());
-    }
-
-    private IntUnaryOperator satisfying(List<Formula> formulas) {
-        MarkingTest test = new MarkingTest(formulas, graph.codec(), markings);
-        return marking -> test.holdsIn(marking) ? all(marking) : EMPTY;
-    }
-
-    /** Does as {@link #of} for the states with one of some moves, after any wait. */
+    /** Does the same for the states with one of some moves, after any wait. */
     IntUnaryOperator withMove(MoveFilter moves) {
         BitSet others = labels.barredBy(moves);
-        MarkingGraph.Lists leaving = markings.leaving();
+        LinkLists leaving = markings.leaving();
         return marking -> {
             int moving = EMPTY;
-            for (int at = leaving.first()[marking];
-                    moving != all(marking) && at < leaving.first()[marking + 1];
-                    at += MarkingGraph.PAIR) {
-                int label = leaving.cells()[at + 1];
+            for (int at = leaving.first(marking);
+                    moving != all(marking) && at < leaving.limit(marking);
+                    at++) {
+                int label = leaving.label(at);
                 if (!others.get(label)) {
-                    moving = graph.sets()
+                    moving = labels.guardOf(label) == MoveLabels.NO_GUARD ? all(marking) : graph.sets()
                             .diagrams()
                             .union(
                                     moving,
@@ -117,6 +83,6 @@ final class LocalOperations {
     }
 
     private int all(int marking) {
-        return markings.visited.cells[marking];
+        return markings.all(marking);
     }
 }

@@ -1,5 +1,7 @@
 package org.reachline.explore.backward;
 
+import org.reachline.states.symbolic.KeyTable;
+import org.reachline.platform.memory.MemoryAccount;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.Arrays;
@@ -16,16 +18,22 @@ final class MarkingLinker {
     private final SetGraph graph;
     private final MarkingGraph markings;
     private final MoveLabels labels;
-    private final short[] owners;
+    private final MemoryAccount memory;
+    /** Has one more than the number of each copy. */
+    private final KeyTable copies;
+
     private final BackwardMail mail;
     private final StateSets sources;
     private final Moves moves;
-    private long[] bySource = {};
+    // The moves of a source form a chain.
+    private final int[] firstMoves = new int[StateSets.CAPACITY];
+    private int[] nextMoves = {};
     private int[] targets = {};
     private int atOnce = 1;
 
-    MarkingLinker(BackwardPass.Ground ground, short[] owners, BackwardMail mail) {
-        this.owners = owners;
+    MarkingLinker(GraphPass.Ground ground, BackwardMail mail) {
+ memory = ground.memory();
+ copies = new KeyTable(ground.markings().own.words, 1, memory);
         this.mail = mail;
         graph = ground.graph();
         markings = ground.markings();
@@ -40,44 +48,46 @@ final class MarkingLinker {
         int limit = Math.min(markings.ownCount(), first + atOnce);
         sources.size = 0;
         for (int marking = first; marking < limit; marking++) {
-            sources.add(markings.markings(), marking * markings.words, markings.visited.cells[marking]);
+            sources.add(markings.own.cells, marking * sources.words, markings.all(marking));
         }
         graph.findMoves(sources, moves);
         graph.findImages(sources, moves);
-        bySource = LongArrays.grow(bySource, moves.size);
+        nextMoves = IntArrays.grow(nextMoves, moves.size);
         targets = IntArrays.grow(targets, moves.size);
-        for (int move = 0; move < moves.size; move++) {
-            if (move % Prefetch.AT_ONCE == 0) {
-                markings.prefetch(moves.targets, move, moves.size);
-            }
-            targets[move] = targetOf(move);
-            bySource[move] = (long) moves.sources[move] << Integer.SIZE | move;
+        markings.own.findTargets(moves, targets);
+        Arrays.fill(firstMoves, 0, sources.size, -1);
+        for (int move = moves.size - 1; move >= 0; move--) {
+            nextMoves[move] = firstMoves[moves.sources[move]];
+            firstMoves[moves.sources[move]] = move;
         }
-        Arrays.sort(bySource, 0, moves.size);
-        for (int source = 0, index = 0; source < sources.size; source++) {
-            for (; index < moves.size && bySource[index] >>> Integer.SIZE == source; index++) {
-                int move = (int) bySource[index];
-                markings.addMove(
-                        targets[move],
-                        labels.labelOf(
-                                sources.configuration(source), moves.step(move), MovePreimages.effectOf(moves, move)));
+        for (int source = 0; source < sources.size; source++) {
+            int configuration = sources.configuration(source);
+            for (int move = firstMoves[source]; move >= 0; move = nextMoves[move]) {
+                markings.leaving().add(
+                        targets[move] == OwnMarkings.ABSENT ? copyOf(move) : targets[move],
+                        labels.labelOf(configuration, moves.step(move), MovePreimages.effectOf(moves, move)));
             }
-            markings.endMoves(MovePreimages.shapeOf(sources, source));
+            markings.endMoves(first + source, MovePreimages.shapeOf(sources, source));
         }
         boolean cheap = graph.sets().diagrams().work() - before < WorkLimits.WORK_AT_ONCE;
         atOnce = Math.clamp(cheap ? 2L * atOnce : atOnce / 2, 1, sources.capacity());
         return limit;
     }
 
-    private int targetOf(int move) {
-        int at = move * markings.words;
-        int target = markings.numberOf(moves.targets, at);
-        if (target == MarkingGraph.ABSENT) {
-            int shard =
-                    ShardFunction.shardOf(moves.clockHashes[move], graph.codec().hash(moves.targets, at));
-            target = markings.addCopy(moves.targets, at, owners[shard]);
-            mail.name(target);
+    void free() {
+        memory.free(copies.cells);
+    }
+
+    private int copyOf(int move) {
+        int at = move * sources.words;
+        long hash = graph.codec().hash(moves.targets, at);
+        int slot = copies.find(moves.targets, at, hash);
+        int copy = copies.value(slot) - 1;
+        if (copy == OwnMarkings.ABSENT) {
+            copy = markings.addCopy(moves.targets, at, ShardFunction.shardOf(moves.clockHashes[move], hash));
+            copies.add(slot, moves.targets, at, copy + 1);
+            mail.name(copy);
         }
-        return target;
+        return copy;
     }
 }

@@ -1,46 +1,57 @@
 package org.reachline.explore.backward;
 
 import java.util.Arrays;
-import java.util.List;
-import org.reachline.model.Formula;
 import org.reachline.states.symbolic.marking.Condition;
+import org.reachline.model.Formula;
+import java.util.List;
 import org.reachline.states.symbolic.marking.MarkingBlock;
 import org.reachline.states.symbolic.marking.MarkingCodec;
-
-/** Tells which own markings satisfy the formula of their configuration. It tests the next few with each, as a sweep will ask for those. */
+import org.reachline.model.Model;
+import org.reachline.model.StateFormula;
+/** Tells which own markings satisfy the formula of their configuration. It tests 64 at once, as a sweep will ask for those. */
 final class MarkingTest {
-    private final MarkingGraph markings;
+    private final OwnMarkings markings;
     private final Condition[] conditions;
     private final MarkingBlock block = new MarkingBlock();
-
-    /** The first marking of the block. */
-    private int first;
-
+    private int testedWord = -1;
     private long holding;
 
-    MarkingTest(List<Formula> formulas, MarkingCodec codec, MarkingGraph markings) {
+    MarkingTest(List<Formula> formulas, MarkingCodec codec, OwnMarkings markings) {
         this.markings = markings;
         conditions = new Condition[formulas.size()];
         Arrays.setAll(conditions, index -> Condition.of(formulas.get(index), codec.fields(index)));
+        block.markings = markings.cells;
+    }
+
+    /** Returns the test whether an urgent switch is open. */
+    static MarkingTest ofUrgency(GraphPass.Ground ground) {
+        Model model = ground.model();
+        return new MarkingTest(
+                StateFormula.opening(model, index -> model.switches().get(index).urgent()).formulas(),
+                ground.graph().codec(),
+                ground.markings().own);
     }
 
     boolean holdsIn(int marking) {
-        if (marking < first || marking >= first + block.size) {
-            testFrom(marking);
+        if (marking / Long.SIZE != testedWord) {
+            testedWord = marking / Long.SIZE;
+            holding = test(testedWord);
         }
-        return (holding >>> (marking - first) & 1) != 0;
+        return (holding >>> marking & 1) != 0;
     }
 
-    private void testFrom(int marking) {
-        first = marking;
-        int configuration = markings.configurationOf(first);
-        int most = Math.min(markings.ownCount() - first, MarkingBlock.CAPACITY);
-        block.markings = markings.markings();
-        for (block.size = 0;
-                block.size < most && markings.configurationOf(first + block.size) == configuration;
-                block.size++) {
-            block.starts[block.size] = (first + block.size) * markings.words;
+    /** Returns a word of {@link MarkingBits}. */
+    long test(int word) {
+        long bits = 0;
+        int limit = (int) Math.min(markings.count, (word + 1L) * Long.SIZE);
+        for (int first = word * Long.SIZE; first < limit; first += block.size) {
+            int configuration = markings.configurationOf(first);
+            block.size = Math.min(limit, markings.limitOf(configuration)) - first;
+            for (int index = 0; index < block.size; index++) {
+                block.starts[index] = (first + index) * markings.words;
+            }
+            bits |= conditions[configuration].holdsIn(block) << first;
         }
-        holding = conditions[configuration].holdsIn(block);
+        return bits;
     }
 }

@@ -1,5 +1,8 @@
 package org.reachline.explore.backward;
 
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
 import com.google.common.primitives.Ints;
 import it.unimi.dsi.fastutil.longs.Long2IntMap;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
@@ -15,6 +18,9 @@ import org.reachline.states.symbolic.SetGraph;
  * clocks, so that a listed move needs one number for all three. One thread uses it at a time.
  */
 final class MoveLabels {
+    /** The guard of the moves that every state of their marking can take at once. */
+    static final int NO_GUARD = 0;
+
     private static final int NONE = -1;
 
     private static final int EFFECT = 0;
@@ -23,16 +29,20 @@ final class MoveLabels {
     /** Configurations share the numbers of steps and effects. Their labels for the same two form a chain. */
     private static final int NEXT = 3;
 
-    private static final int LABEL_INTS = 4;
+    private static final int GUARD = 4;
+    private static final int LABEL_INTS = 5;
 
     /** What the hash map takes for an entry, when it is emptiest. */
     private static final int BYTES_OF_A_KEY = 32;
+
+    private static final int BYTES_OF_A_GUARD = 80;
 
     private final SetGraph graph;
     private final MovePreimages preimages;
     private final MemoryAccount memory;
     private final IntColumn labels;
     private final Long2IntMap chains = new Long2IntOpenHashMap();
+    private final Map<List<?>, Integer> guards = new HashMap<>(Map.of(List.of(), NO_GUARD));
 
     MoveLabels(SetGraph graph, MovePreimages preimages, MemoryAccount memory) {
         this.graph = graph;
@@ -56,12 +66,28 @@ final class MoveLabels {
         labels.add(step);
         labels.add(configuration);
         labels.add(first);
+        labels.add(guards.computeIfAbsent(preimages.guardOf(effect), _ -> {
+ memory.take(BYTES_OF_A_GUARD); return guards.size(); }));
         chains.put(key, label);
         return label;
     }
 
     int effectOf(int label) {
         return field(label, EFFECT);
+    }
+
+    /** Returns a number below {@link #guardCount}. Moves of a marking that have the same can be taken at the same moments. */
+    int guardOf(int label) {
+        return field(label, GUARD);
+    }
+
+    int guardCount() {
+        return guards.size();
+    }
+
+    /** Whether some state has a move that a filter takes, whatever its wait. */
+    boolean anyTakenBy(MoveFilter filter) {
+        return barredBy(filter).cardinality() < labels.size / LABEL_INTS;
     }
 
     /** Returns the labels of the moves that a filter does not take, whatever their waits. */

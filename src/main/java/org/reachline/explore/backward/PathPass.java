@@ -37,10 +37,10 @@ final class PathPass extends SomePathPass {
     private static final int LEAST_INTS_TO_FORGET = 1_024 * ENTRY_INTS;
 
     private final SetGraph graph;
-    private final MemoryAccount memory;
+    
     private final IntUnaryOperator goal;
     private final MoveFilter filter;
-    private final MoveLabels labels;
+    
     private final IntColumn log;
     private final State start;
     private final int startMarking;
@@ -51,18 +51,18 @@ final class PathPass extends SomePathPass {
     /** The most that the owner has held at a time when it forgot. */
     private long mostHeldBytes;
 
-    PathPass(Ground ground, State start, IntUnaryOperator through, IntUnaryOperator goal, MoveFilter filter) {
+    PathPass(Ground ground, State start, StateColumn through, IntUnaryOperator goal, MoveFilter filter) {
         super(ground, through, goal, filter, true);
         this.filter = filter;
-        labels = ground.labels();
+        
         this.goal = goal;
         graph = ground.graph();
-        memory = ground.memory();
+        
         log = new IntColumn(memory);
         source = graph.newSources(1);
         moves = ground.moves();
         this.start = start;
-        startMarking = markings.ownNumberOf(start);
+        startMarking = markings.own.numberOf(start);
     }
 
     /** Returns the start once it has a path, and else no state. */
@@ -127,11 +127,12 @@ final class PathPass extends SomePathPass {
             }
             log.size -= ENTRY_INTS;
         } while (!explains(log.size, marking, state));
-        int at = log.cells[log.size + TARGET] * markings.words;
+        int[] target = new int[source.words];
+ markings.spell(log.cells[log.size + TARGET], target);
         source.size = 0;
-        source.add(markings.markings(), marking * markings.words, graph.only(markings.visited.cells[marking], state));
+        source.add(markings.own.cells, marking * source.words, graph.only(markings.all(marking), state));
         graph.findMoves(source, moves);
-        moves.retainTarget(source, Arrays.copyOfRange(markings.markings(), at, at + markings.words));
+        moves.retainTarget(source, target);
         graph.findImages(source, moves);
         for (int move = 0; move < moves.size; move++) {
             int common = preimages.common(moves.images[move], log.cells[log.size + NEWS]);
@@ -139,7 +140,7 @@ final class PathPass extends SomePathPass {
                     && labels.takes(
                             filter, state.configuration(), moves.step(move), MovePreimages.effectOf(moves, move))) {
                 source.size = 0;
-                source.add(markings.markings(), at, common);
+                source.add(target, 0, common);
                 return graph.pick(source, 0, common, _ -> true);
             }
         }

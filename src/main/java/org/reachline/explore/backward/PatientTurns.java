@@ -1,6 +1,5 @@
 package org.reachline.explore.backward;
 
-import static org.reachline.explore.backward.MarkingGraph.PAIR;
 
 import java.util.BitSet;
 import java.util.function.IntPredicate;
@@ -61,11 +60,11 @@ final class PatientTurns implements Turns {
     }
 
     private boolean lacksNews(int marking) {
-        MarkingGraph.Lists leaving = markings.leaving();
-        int limit = passable.test(marking) ? leaving.first()[marking + 1] : 0;
-        for (int at = leaving.first()[marking]; at < limit; at += PAIR) {
-            int target = leaving.cells()[at];
-            if (!heard.get(target) && target != marking && takes.test(leaving.cells()[at + 1])) {
+        LinkLists leaving = markings.leaving();
+        int limit = passable.test(marking) ? leaving.limit(marking) : 0;
+        for (int at = leaving.first(marking); at < limit; at++) {
+            int target = leaving.end(at);
+            if (!heard.get(target) && target != marking && takes.test(leaving.label(at))) {
                 return true;
             }
         }

@@ -6,11 +6,11 @@ import org.reachline.states.symbolic.MovePreimages;
 
 /** Finds the states with one of some moves into a set. Only the set's own states are ever news. */
 final class PredecessorPass extends BackwardPass {
-    private final IntUnaryOperator targets;
+    private final StateColumn targets;
     private final MoveFilter.Delay delays;
     private final int[] left = newColumn();
 
-    PredecessorPass(Ground ground, IntUnaryOperator targets, MoveFilter moves) {
+    PredecessorPass(Ground ground, StateColumn targets, MoveFilter moves) {
         super(ground, moves, null);
         this.targets = targets;
         delays = moves.delay();
@@ -18,13 +18,13 @@ final class PredecessorPass extends BackwardPass {
 
     @Override
     void begin(int marking) {
-        left[marking] = markings.visited.cells[marking];
-        offer(marking, targets.applyAsInt(marking));
+        left[marking] = markings.all(marking);
+        offer(marking, targets.get(marking));
     }
 
     @Override
     int accept(int marking, int states) {
-        return states == markings.visited.cells[marking] ? MovePreimages.EVERYTHING : states;
+        return states == markings.all(marking) ? MovePreimages.EVERYTHING : states;
     }
 
     @Override
@@ -38,6 +38,6 @@ final class PredecessorPass extends BackwardPass {
 
     @Override
     int result(int marking) {
-        return backward.difference(markings.visited.cells[marking], left[marking]);
+        return backward.difference(markings.all(marking), left[marking]);
     }
 }

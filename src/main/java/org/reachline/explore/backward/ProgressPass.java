@@ -17,14 +17,14 @@ import org.reachline.states.symbolic.MovePreimages;
  * with a switch into that. All begin with every state and only shrink, and the last is the result.
  */
 final class ProgressPass extends BackwardPass {
-    private final IntUnaryOperator within;
-    private final IntUnaryOperator ends;
+    private final StateColumn within;
+    private final StateColumn ends;
     private final int[][] layers;
     /** The layers that have shrunk in the turn at hand. */
     private final BitSet shrunk = new BitSet();
 
     /** {@code row} is the most switches in a row that count. */
-    ProgressPass(Ground ground, IntUnaryOperator within, IntUnaryOperator ends, MoveFilter moves, int row) {
+    ProgressPass(Ground ground, StateColumn within, StateColumn ends, MoveFilter moves, int row) {
         super(ground, moves, within);
         this.within = within;
         this.ends = ends;
@@ -38,17 +38,17 @@ final class ProgressPass extends BackwardPass {
     @Override
     void begin(int marking) {
         for (int[] layer : layers) {
-            layer[marking] = markings.visited.cells[marking];
+            layer[marking] = markings.all(marking);
         }
-        offer(marking, markings.visited.cells[marking]);
+        offer(marking, markings.all(marking));
     }
 
     @Override
     int accept(int marking, int states) {
         shrunk.clear();
-        int outside = backward.difference(states, within.applyAsInt(marking));
+        int outside = backward.difference(states, within.get(marking));
         int news = EMPTY;
-        int unsupported = backward.difference(backward.difference(states, outside), ends.applyAsInt(marking));
+        int unsupported = backward.difference(backward.difference(states, outside), ends.get(marking));
         for (int layer = 0; layer < layers.length; layer++) {
             unsupported = withoutSupport(marking, unsupported, layer);
             int lost = backward.intersection(diagrams.union(outside, unsupported), layers[layer][marking]);
@@ -63,21 +63,21 @@ final class ProgressPass extends BackwardPass {
 
     /** Takes out of some states, none of which belongs in the layer before, those that have a move that puts them in a layer. */
     private int withoutSupport(int marking, int states, int layer) {
-        MarkingGraph.Lists leaving = markings.leaving();
+        LinkLists leaving = markings.leaving();
         int[] targets = layers[layer == 0 ? layers.length - 1 : layer - 1];
         int left = states;
-        for (int at = leaving.first()[marking];
-                left != EMPTY && at < leaving.first()[marking + 1];
-                at += MarkingGraph.PAIR) {
-            int effect = effectOf(leaving.cells()[at + 1]);
+        for (int at = leaving.first(marking);
+                left != EMPTY && at < leaving.limit(marking);
+                at++) {
+            int effect = effectOf(leaving.label(at));
             boolean isSwitch = preimages.isSwitch(effect);
-            if (takes(leaving.cells()[at + 1]) && (layer == 0 || isSwitch)) {
+            if (takes(leaving.label(at)) && (layer == 0 || isSwitch)) {
                 MovePreimages.Delay delay =
                         layer == 0 && isSwitch ? MovePreimages.Delay.POSITIVE : MovePreimages.Delay.ANY;
                 left = backward.difference(
                         left,
                         preimages.sources(
-                                left, markings.shapeOf(marking), effect, targets[leaving.cells()[at]], delay));
+                                left, markings.shapeOf(marking), effect, targets[leaving.end(at)], delay));
             }
         }
         return left;
@@ -89,7 +89,7 @@ final class ProgressPass extends BackwardPass {
     }
 
     @Override
-    void tell(Mail mail, int owner, int copy, int marking, int news) {
+    void tell(BackwardMail mail, int owner, int copy, int marking, int news) {
         shrunk.stream().forEach(layer -> mail.send(owner, copy, layer, layers[layer][marking], news));
     }
 

@@ -1,35 +1,36 @@
 package org.reachline.explore.backward;
 
-import static org.reachline.states.clocks.Sets.EMPTY;
-
 import org.reachline.states.clocks.ClockSets;
-
-/** Combines two sets of states, marking by marking. In most markings one is empty or both are equal, which needs no diagram. */
+import static org.reachline.states.clocks.Sets.EMPTY;
+/** Combines two sets of states. Only the markings that both have, and one of them in part, need a diagram. */
 enum SetCombination {
     INTERSECTION,
     UNION,
     DIFFERENCE;
 
-    private static final int MARKINGS_AT_ONCE = 512;
-
-    /** Does a few markings from the first on, and returns the next. */
-    int apply(int[] left, int[] right, int[] result, int first, int count, ClockSets diagrams) {
-        int limit = (int) Math.min(count, (long) first + MARKINGS_AT_ONCE);
-        for (int marking = first; marking < limit; marking++) {
-            int one = left[marking];
-            int other = right[marking];
-            if (one != EMPTY && other != EMPTY && one != other) {
-                result[marking] = diagrams.intern(
-                        switch (this) {
-                            case INTERSECTION -> diagrams.backward().intersection(one, other);
-                            case UNION -> diagrams.union(one, other);
-                            case DIFFERENCE -> diagrams.backward().difference(one, other);
-                        });
-                return marking + 1;
-            }
-            // The empty set is 0.
-            result[marking] = this == INTERSECTION ? one & other : this == UNION ? one | other : one & ~other;
+    /** Does all at once if both have only whole markings, and tells whether it has. */
+    boolean applyToBits(StateColumn left, StateColumn right, StateColumn result) {
+        if (left.hasParts() || right.hasParts()) {
+            return false;
         }
-        return limit;
+        for (int word = 0; word < result.present.words.length; word++) {
+            long one = left.present.words[word];
+            long other = right.present.words[word];
+            result.present.words[word] = this == INTERSECTION ? one & other : this == UNION ? one | other : one & ~other;
+        }
+        return true;
+    }
+
+    /** Takes two sets of one marking. */
+    int apply(int one, int other, ClockSets diagrams) {
+        if (one == EMPTY || other == EMPTY || one == other) {
+            // The empty set is 0.
+            return this == INTERSECTION ? one & other : this == UNION ? one | other : one & ~other;
+        }
+        return switch (this) {
+            case INTERSECTION -> diagrams.backward().intersection(one, other);
+            case UNION -> diagrams.union(one, other);
+            case DIFFERENCE -> diagrams.backward().difference(one, other);
+        };
     }
 }

@@ -11,16 +11,16 @@ class SomePathPass extends BackwardPass {
     /** The states that a path may pass, and that are not yet news. */
     final int[] left = newColumn();
 
-    private final IntUnaryOperator through;
+    private final StateColumn through;
     private final IntUnaryOperator goal;
 
-    SomePathPass(Ground ground, IntUnaryOperator through, IntUnaryOperator goal, MoveFilter moves) {
+    SomePathPass(Ground ground, StateColumn through, IntUnaryOperator goal, MoveFilter moves) {
         this(ground, through, goal, moves, false);
     }
 
     /** Paths are short only if markings have their turns in the order of arrival. */
     SomePathPass(
-            Ground ground, IntUnaryOperator through, IntUnaryOperator goal, MoveFilter moves, boolean needsShortPaths) {
+            Ground ground, StateColumn through, IntUnaryOperator goal, MoveFilter moves, boolean needsShortPaths) {
         super(ground, moves, needsShortPaths ? null : through);
         this.through = through;
         this.goal = goal;
@@ -29,15 +29,15 @@ class SomePathPass extends BackwardPass {
     @Override
     void begin(int marking) {
         int arrived = goal.applyAsInt(marking);
-        left[marking] = diagrams.intern(backward.difference(through.applyAsInt(marking), arrived));
+        left[marking] = diagrams.intern(backward.difference(through.get(marking), arrived));
         offer(marking, arrived);
     }
 
     @Override
     int accept(int marking, int states) {
         left[marking] = diagrams.intern(backward.difference(left[marking], states));
-        int all = markings.visited.cells[marking];
-        return states == all || (left[marking] == EMPTY && through.applyAsInt(marking) == all)
+        int all = markings.all(marking);
+        return states == all || (left[marking] == EMPTY && through.get(marking) == all)
                 ? MovePreimages.EVERYTHING
                 : states;
     }
@@ -52,6 +52,6 @@ class SomePathPass extends BackwardPass {
     @Override
     int result(int marking) {
         return diagrams.union(
-                goal.applyAsInt(marking), backward.difference(through.applyAsInt(marking), left[marking]));
+                goal.applyAsInt(marking), backward.difference(through.get(marking), left[marking]));
     }
 }

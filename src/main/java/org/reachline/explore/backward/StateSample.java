@@ -13,23 +13,21 @@ import org.reachline.states.symbolic.StateSets;
 
 /** Draws some markings of a set, each as likely as any other and the same in each run, and gives a state of each. */
 final class StateSample {
-    private final BackwardPass.Ground ground;
-    private final IntUnaryOperator set;
+    private final GraphPass.Ground ground;
+    private final StateColumn set;
     private final int most;
     private final SplittableRandom random = new SplittableRandom(0);
     private final IntList drawn = new IntArrayList();
     private int offered;
 
-    StateSample(BackwardPass.Ground ground, IntUnaryOperator set, int most) {
+    StateSample(GraphPass.Ground ground, StateColumn set, int most) {
         this.ground = ground;
         this.set = set;
         this.most = most;
     }
 
     void offer(int marking) {
-        if (set.applyAsInt(marking) == EMPTY) {
-            return;
-        }
+        
         int index = random.nextInt(++offered);
         if (drawn.size() < most) {
             drawn.add(marking);
@@ -44,7 +42,7 @@ final class StateSample {
         List<State> states = new ArrayList<>();
         for (int marking : drawn) {
             source.size = 0;
-            source.add(markings.markings(), marking * markings.words, set.applyAsInt(marking));
+            source.add(markings.own.cells, marking * source.words, set.get(marking));
             states.add(ground.graph().pick(source, 0, source.sets[0], _ -> true));
             if (states.size() == states.getLast().mostAtOnce(most)) {
                 break;

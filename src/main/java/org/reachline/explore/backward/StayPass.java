@@ -24,8 +24,8 @@ final class StayPass extends BackwardPass {
     /** Stays without a bound keep coming back, so it is enough to hold some of the news to the limit. */
     private static final int TURNS_PER_CHECK = 16;
 
-    private final IntUnaryOperator within;
-    private final IntUnaryOperator ends;
+    private final StateColumn within;
+    private final StateColumn ends;
     private final long limit;
     private final WaitEffect waits;
 
@@ -40,8 +40,8 @@ final class StayPass extends BackwardPass {
     /** See {@link SetOrder.Stays}. */
     StayPass(
             Ground ground,
-            IntUnaryOperator within,
-            IntUnaryOperator ends,
+            StateColumn within,
+            StateColumn ends,
             MoveFilter moves,
             boolean longest,
             long limit) {
@@ -55,16 +55,16 @@ final class StayPass extends BackwardPass {
 
     @Override
     void begin(int marking) {
-        int inside = within.applyAsInt(marking);
-        int ending = ends.applyAsInt(marking);
+        int inside = within.get(marking);
+        int ending = ends.get(marking);
         turnsAllowed += inside != EMPTY ? MOST_TURNS_PER_MARKING : ending != EMPTY ? 1 : 0;
         givenUp |= limit != NO_LIMIT && inside != EMPTY && preimages.atRest(inside, markings.shapeOf(marking)) != EMPTY;
         offer(marking, ending == EMPTY ? EMPTY : preimages.withTime(ending, ended));
-        MarkingGraph.Lists leaving = markings.leaving();
-        for (int at = leaving.first()[marking];
-                inside != EMPTY && at < leaving.first()[marking + 1];
-                at += MarkingGraph.PAIR) {
-            int label = leaving.cells()[at + 1];
+        LinkLists leaving = markings.leaving();
+        for (int at = leaving.first(marking);
+                inside != EMPTY && at < leaving.limit(marking);
+                at++) {
+            int label = leaving.label(at);
             if (!takes(label) && !preimages.isSwitch(effectOf(label))) {
                 offer(
                         marking,
@@ -92,7 +92,7 @@ final class StayPass extends BackwardPass {
 
     @Override
     void follow(int source, int effect, int target, int news) {
-        offer(source, preimages.sources(within.applyAsInt(source), markings.shapeOf(source), effect, news, waits));
+        offer(source, preimages.sources(within.get(source), markings.shapeOf(source), effect, news, waits));
     }
 
     @Override

@@ -34,13 +34,23 @@ final class Sweeps {
     }
 
     void forEach(IntConsumer action) {
+        forEach(marking -> marking, action);
+    }
+
+    /** Takes only the markings of which a set has states. */
+    void forEachOf(StateColumn set, IntConsumer action) {
+        forEach(set.present::nextFrom, action);
+    }
+
+    /** {@code next} gives the first marking from one on that is wanted, or a number beyond all. */
+    void forEach(IntUnaryOperator next, IntConsumer action) {
         inSteps(first -> {
             long work = diagrams.work();
-            int limit = Math.min(markings.ownCount(), first + MARKINGS_PER_STEP);
-            int marking = first;
-            do {
-                action.accept(marking++);
-            } while (marking < limit && diagrams.work() == work);
+            int marking = next.applyAsInt(first);
+            for (int step = 0; step < MARKINGS_PER_STEP && marking < markings.ownCount() && diagrams.work() == work; step++) {
+                action.accept(marking);
+                marking = next.applyAsInt(marking + 1);
+            }
             return marking;
         });
     }

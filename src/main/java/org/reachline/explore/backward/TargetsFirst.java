@@ -1,6 +1,5 @@
 package org.reachline.explore.backward;
 
-import static org.reachline.explore.backward.MarkingGraph.PAIR;
 
 import java.util.function.IntPredicate;
 import org.reachline.platform.memory.MemoryAccount;
@@ -14,7 +13,7 @@ final class TargetsFirst implements Turns {
     private static final int MOVES_AT_ONCE = 64;
     private static final int OPEN = -1;
 
-    private final MarkingGraph.Lists leaving;
+    private final LinkLists leaving;
     private final IntPredicate passable;
     private final IntPredicate takes;
     private final MemoryAccount memory;
@@ -25,16 +24,15 @@ final class TargetsFirst implements Turns {
     /** One more than each marking's index in the order, or 0 if the search has not met it. */
     private final int[] ranks;
 
-    /** Has a bit for each index in the order. */
-    private final long[] waiting;
+    /** Holds indexes in the order. */
+    private final CircularTurns waiting;
 
     /** The search's path: each marking, and where its next move is listed. */
     private final IntColumn path;
 
     private int ordered;
     private int nextRoot;
-    private int size;
-    private int cursor;
+    
 
     /** Only the moves from {@code passable} markings count, and only those with labels that it {@code takes}. */
     TargetsFirst(MarkingGraph markings, IntPredicate passable, IntPredicate takes, MemoryAccount memory) {
@@ -44,7 +42,7 @@ final class TargetsFirst implements Turns {
         leaving = markings.leaving();
         order = memory.newInts(markings.ownCount());
         ranks = memory.newInts(markings.ownCount());
-        waiting = memory.newLongs(markings.ownCount() / Long.SIZE + 1);
+        waiting = new CircularTurns(markings.ownCount(), memory);
         path = new IntColumn(memory);
     }
 
@@ -66,16 +64,16 @@ final class TargetsFirst implements Turns {
     }
 
     private void followNextMove() {
-        int marking = path.cells[path.size - PAIR];
+        int marking = path.cells[path.size - 2];
         int at = path.cells[path.size - 1];
-        if (at == leaving.first()[marking + 1]) {
-            path.size -= PAIR;
+        if (at == leaving.limit(marking)) {
+            path.size -= 2;
             append(marking);
             return;
         }
-        path.cells[path.size - 1] = at + PAIR;
-        int target = leaving.cells()[at];
-        if (ranks[target] == 0 && takes.test(leaving.cells()[at + 1])) {
+        path.cells[path.size - 1] = at + 1;
+        int target = leaving.end(at);
+        if (ranks[target] == 0 && takes.test(leaving.label(at))) {
             if (passable.test(target)) {
                 enter(target);
             } else {
@@ -87,7 +85,7 @@ final class TargetsFirst implements Turns {
     private void enter(int marking) {
         ranks[marking] = OPEN;
         path.add(marking);
-        path.add(leaving.first()[marking]);
+        path.add(leaving.first(marking));
     }
 
     private void append(int marking) {
@@ -95,14 +93,11 @@ final class TargetsFirst implements Turns {
         ranks[marking] = ordered;
     }
 
-    /** Returns the new number of each marking, plus 1, if they are to be numbered in this order. All are passable. */
-    int[] ranks() {
-        return ranks;
-    }
+    
 
     @Override
     public int size() {
-        return size;
+        return waiting.size();
     }
 
     @Override
@@ -110,31 +105,19 @@ final class TargetsFirst implements Turns {
         if (ranks[marking] == 0) {
             append(marking);
         }
-        int index = ranks[marking] - 1;
-        waiting[index / Long.SIZE] |= 1L << index;
-        size++;
+        waiting.add(ranks[marking] - 1);
     }
 
     @Override
     public int remove() {
-        int word = cursor / Long.SIZE;
-        long bits = waiting[word] & -1L << cursor;
-        while (bits == 0) {
-            word = word >= ordered / Long.SIZE ? 0 : word + 1;
-            bits = waiting[word];
-        }
-        int index = word * Long.SIZE + Long.numberOfTrailingZeros(bits);
-        waiting[word] &= ~(1L << index);
-        size--;
-        cursor = index + 1;
-        return order[index];
+        return order[waiting.remove()];
     }
 
     @Override
     public void free() {
         memory.free(order);
         memory.free(ranks);
-        memory.free(waiting);
+        waiting.free();
         path.free();
     }
 }

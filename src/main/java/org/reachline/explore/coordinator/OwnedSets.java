@@ -1,5 +1,11 @@
 package org.reachline.explore.coordinator;
 
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Set;
+import org.reachline.model.StateFormula;
 import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -35,6 +41,12 @@ final class OwnedSets implements ExploredSets {
     private final Interpreter interpreter;
     private final FormulaBytes formulaBytes;
     private final List<SetOrder> waiting = new ArrayList<>();
+    /** The sets of the states with some steps that are not made yet. Of most, it is only asked whether they are empty. */
+    private final Map<Integer, SetOperation.Fires> unmade = new LinkedHashMap<>();
+    /** The sets that are known to have all or none of each marking's states. */
+    private final Set<Integer> whole = new HashSet<>(Set.of(ALL));
+
+    private final Map<Integer, Boolean> empty = new HashMap<>();
     private boolean linked;
     private int mostSearches = MOST_SEARCHES;
 
@@ -50,10 +62,35 @@ final class OwnedSets implements ExploredSets {
 
     @Override
     public void compute(int set, SetOperation operation) {
-        tell(
-                operation instanceof SetOperation.Marking(List<Formula> formulas)
-                        ? new SetOrder.Select(set, formulaBytes.write(formulas))
-                        : new SetOrder.Compute(set, operation));
+        switch (operation) {
+            case SetOperation.Marking(List<Formula> formulas) -> tell(new SetOrder.Select(set, formulaBytes.write(formulas)));
+            case SetOperation.Fires steps -> unmade.put(set, steps);
+            case SetOperation.SomePath paths when whole.contains(paths.through()) -> beginOnMarkings(set, paths);
+            default -> tell(new SetOrder.Compute(set, operation));
+        }
+        if (isWhole(operation)) {
+            whole.add(set);
+        }
+    }
+
+    private boolean isWhole(SetOperation operation) {
+        return switch (operation) {
+            case SetOperation.Intersection(int left, int right) -> whole.contains(left) && whole.contains(right);
+            case SetOperation.Union(int left, int right) -> whole.contains(left) && whole.contains(right);
+            case SetOperation.Difference(int left, int right) -> whole.contains(left) && whole.contains(right);
+            default -> operation instanceof SetOperation.Marking;
+        };
+    }
+
+    /** Looks at clocks only for what a search without them leaves open. */
+    private void beginOnMarkings(int set, SetOperation.SomePath paths) {
+        int sure = --lastOwnSet;
+        int open = --lastOwnSet;
+        tell(new SetOrder.SurePaths(sure, paths));
+        compute(open, new SetOperation.Difference(paths.through(), sure));
+        tell(new SetOrder.Compute(set, isEmpty(open) ? new SetOperation.Union(sure, open) : new SetOperation.SomePath(paths.through(), sure, paths.moves())));
+        release(sure);
+        release(open);
     }
 
     @Override
@@ -64,6 +101,7 @@ final class OwnedSets implements ExploredSets {
     @Override
     public void computeCone(int set, int from, @Nullable MoveFilter first, int through, MoveFilter moves) {
         tell(new SetOrder.Cone(set, from, first, through, moves));
+ whole.add(set);
     }
 
     @Override
@@ -77,7 +115,9 @@ final class OwnedSets implements ExploredSets {
 
     @Override
     public void release(int set) {
-        tell(new SetOrder.Release(set));
+        whole.remove(set);
+ empty.remove(set);
+ if (unmade.remove(set) == null) { waiting.add(new SetOrder.Release(set)); }
     }
 
     @Override
@@ -94,12 +134,16 @@ final class OwnedSets implements ExploredSets {
 
     @Override
     public boolean isEmpty(int set) {
-        return numbers(new SetOrder.Any(set), Math::max)[0] == 0;
+        SetOperation.Fires steps = unmade.get(set);
+        SetOrder question = steps == null
+                ? new SetOrder.Any(set)
+                : new SetOrder.AnyMove(MoveFilter.ALL.firing(new StateFormula.Fires(steps.transitions())));
+        return empty.computeIfAbsent(set, _ -> numbers(question, Math::max)[0] == 0);
     }
 
     @Override
     public BitSet members(int set, List<State> states) {
-        long[] found = numbers(new SetOrder.LookUp(set, List.copyOf(states)), Math::max);
+        long[] found = numbers(new SetOrder.LookUp(set, false, List.copyOf(states)), Math::max);
         BitSet members = new BitSet();
         IntStream.range(0, found.length).filter(index -> found[index] != 0).forEach(members::set);
         return members;
@@ -195,7 +239,7 @@ final class OwnedSets implements ExploredSets {
 
         @Override
         public long[] from(List<State> states) {
-            return Arrays.stream(numbers(new SetOrder.LookUp(stays, List.copyOf(states)), Math::max))
+            return Arrays.stream(numbers(new SetOrder.LookUp(stays, true, List.copyOf(states)), Math::max))
                     .map(time -> longest ? time : time == 0 ? TOO_LONG : LONGEST_STAY - time)
                     .toArray();
         }
@@ -215,19 +259,31 @@ final class OwnedSets implements ExploredSets {
     }
 
     private void tell(SetOrder order) {
-        if (order.needsLinks() && !linked) {
-            linked = true;
-            ask(new SetOrder.Link());
-        }
+        enqueue(order);
         if (order.needsBatches()) {
-            ask(order);
-        } else {
-            waiting.add(order);
+            send();
         }
     }
 
     private List<SetOrder.Answer> ask(SetOrder order) {
+        enqueue(order);
+        return send();
+    }
+
+    private void enqueue(SetOrder order) {
+        if (!linked && (order.needsLinks() || !unmade.isEmpty())) {
+            linked = true;
+            waiting.add(new SetOrder.Link());
+            send();
+        }
+        if (!(order instanceof SetOrder.AnyMove)) {
+            unmade.forEach((set, steps) -> waiting.add(new SetOrder.Compute(set, steps)));
+            unmade.clear();
+        }
         waiting.add(order);
+    }
+
+    private List<SetOrder.Answer> send() {
         List<SetOrder> orders = List.copyOf(waiting);
         waiting.clear();
         return owners.apply(orders);

@@ -39,26 +39,21 @@ final class TeamPolicy {
         startNanos = session.nanoTime();
     }
 
-    /** Whether a search may have a team. Claims, time locks and parts get one thread an owner, so a task that may have those needs many owners. */
+    /** Whether a search may have a team. Parts get one thread an owner, so a task that keeps its graph needs many owners. */
     static boolean suits(
             SearchSession session, CheckOptions options, Manifest from, Crowding crowding, SpillPolicy spill) {
         return session.environment().mostThreads() > 1
                 && session.space().sharesTables()
-                && session.space().task().claims().isEmpty()
+                
                 && session.space().stretches(from.encoding()).isEmpty()
                 && !options.keepGraph()
                 && options.spread() == 0
                 && crowding == Crowding.NONE
                 && !spill.spilling()
-                && !mayHaveTimeLock(session.space().task());
+                ;
     }
 
-    private static boolean mayHaveTimeLock(Task task) {
-        return task.seeksTimeLock()
-                && !task.model().configurations().stream()
-                        .allMatch(
-                                net -> TimeLockProof.succeeds(net, task.model().rules(), List.of()));
-    }
+    
 
     static boolean isOneNode(SearchSession session, List<Assignment.Member> members) {
         return localThreads(session, members) == allThreads(members);
@@ -116,9 +111,9 @@ final class TeamPolicy {
         return Math.max(granted(phase), staysTogether() ? 1 : usefulOwners);
     }
 
-    /** The count is as wide as the search has ever been. */
+    /** The count, and the work on the counted states, is as wide as the search has ever been. */
     private int usefulThreads(Progress.Phase phase) {
-        return phase == Progress.Phase.COUNTING ? mostUseful : phase == Progress.Phase.SEARCHING ? useful : 1;
+        return phase == Progress.Phase.COUNTING || phase == Progress.Phase.JUDGING ? mostUseful : phase == Progress.Phase.SEARCHING ? useful : 1;
     }
 
     private boolean hasOneOwner() {

@@ -1,5 +1,6 @@
 package org.reachline.explore.forward;
 
+import org.reachline.explore.backward.BackwardTeam;
 import java.util.Arrays;
 import java.util.Deque;
 import java.util.Iterator;
@@ -76,6 +77,7 @@ final class ClockSetShards implements MemoryShards {
     private boolean loaded;
 
     private int threads = 1;
+    private int countingThreads = 1;
     private List<State> unsown = List.of();
     private @Nullable Deque<TableStretch> uncounted;
     private @Nullable MarkingLister lister;
@@ -290,6 +292,7 @@ final class ClockSetShards implements MemoryShards {
             collectIfDue();
             long done = expander.countSome(uncounted, lister, loaded);
             if (done == 0) {
+ countingThreads = Math.max(countingThreads, threads);
                 threads = 1;
                 team.resize(1);
                 return lister != null && lister.listSome() ? Optional.empty() : Optional.of(counting.tallies());
@@ -303,7 +306,10 @@ final class ClockSetShards implements MemoryShards {
     @Override
     public BackwardShards turnBackward(ShardMap map, int self) {
 
-        return BackwardClockSets.of(this, graph, store, memory, map, self, portions);
+        team.resize(BackwardTeam.hasRoom(graph, store, memory) ? countingThreads : 1);
+        return team.hasHelpers()
+                ? new BackwardTeam(this, team.graphs(), store, memory, portions)
+                : new BackwardClockSets(this, graph, store, memory, map, self, portions);
     }
 
     @Override

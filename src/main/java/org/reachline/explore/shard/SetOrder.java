@@ -22,15 +22,14 @@ public sealed interface SetOrder {
                         || compute.operation() instanceof SetOperation.EndlessSteps
                         || compute.operation() instanceof SetOperation.SomePath
                         || compute.operation() instanceof SetOperation.EveryPath;
-            case Link _, Cone _, Stepping _, Stays _, Progressing _, Seek _ -> true;
+            case Link _, Cone _, SurePaths _, Stepping _, Stays _, Progressing _, Seek _ -> true;
             default -> false;
         };
     }
 
     /** Whether it reads the lists that a {@link Link} makes. */
     default boolean needsLinks() {
-        return needsBatches()
-                || (this instanceof Compute compute
+        return needsBatches() || this instanceof AnyMove || (this instanceof Compute compute
                         && (compute.operation() instanceof SetOperation.Fires
                                 || compute.operation() instanceof SetOperation.AtRest
                                 || compute.operation() instanceof SetOperation.Frozen));
@@ -58,6 +57,9 @@ public sealed interface SetOrder {
     /** See {@link org.reachline.property.ExploredSets#computeCone}. */
     record Cone(int set, int from, @Nullable MoveFilter first, int through, MoveFilter moves) implements SetOrder {}
 
+    /** Makes a set that lies between the goal of some paths and the states that have one. It is found without clocks. */
+    record SurePaths(int set, SetOperation.SomePath paths) implements SetOrder {}
+
     /** Makes a set that has a state if {@link org.reachline.property.ExploredSets#mayStepForEver}. */
     record Stepping(int set, int within, MoveFilter moves) implements SetOrder {}
 
@@ -76,26 +78,32 @@ public sealed interface SetOrder {
     /** Asks the owner of a state for the next few on its path. It answers with none at the goal, and where it has forgotten the way. */
     record Walk(State from) implements SetOrder {}
 
+    /** An order that changes no set, and that every owner answers. */
+    sealed interface Question extends SetOrder {}
+
     /** See {@link org.reachline.property.ExploredSets#sample}. Each owner answers with its share. */
-    record Sample(int set, int most) implements SetOrder {}
+    record Sample(int set, int most) implements Question {}
 
     /** Asks for the number of a set's states. */
-    record Count(int set) implements SetOrder {}
+    record Count(int set) implements Question {}
 
     /** Asks for 1 if a set has a state. */
-    record Any(int set) implements SetOrder {}
+    record Any(int set) implements Question {}
+
+    /** Asks for 1 if any state has one of some moves, after any wait. */
+    record AnyMove(MoveFilter moves) implements Question {}
 
     /** Asks for 1 if some state of a set has no time among some stays. */
-    record Uncovered(int set, int stays) implements SetOrder {}
+    record Uncovered(int set, int stays) implements Question {}
 
     /** Asks for the longest stay from any state of a subset. */
-    record Longest(int stays, int subset) implements SetOrder {}
+    record Longest(int stays, int subset) implements Question {}
 
     /** Asks for 1 if a stay has been too long to hold, and was taken for the longest that can be held. */
-    record CutTimes() implements SetOrder {}
+    record CutTimes() implements Question {}
 
     /** Asks for a number for each state: whether it is in a set, or its stay if the set has times. Those of other owners get 0. */
-    record LookUp(int set, List<State> states) implements SetOrder {}
+    record LookUp(int set, boolean timed, List<State> states) implements Question {}
 
     /** One owner's answer to a question. */
     record Answer(long[] numbers, List<State> states) {

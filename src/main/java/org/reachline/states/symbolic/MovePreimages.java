@@ -63,6 +63,11 @@ public final class MovePreimages {
         return effects.get(effect).kind() == Effect.Kind.SWITCH;
     }
 
+    /** Returns what an effect asks of the clocks, only to be compared with what others ask. */
+    public List<?> guardOf(int effect) {
+        return Arrays.asList(effects.get(effect).guard());
+    }
+
     /** The effect is that of a switch. */
     public int switchOf(int effect) {
         return effects.get(effect).switchIndex();

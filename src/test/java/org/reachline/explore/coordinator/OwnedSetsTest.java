@@ -1,5 +1,6 @@
 package org.reachline.explore.coordinator;
 
+import org.reachline.explore.backward.BackwardTeam;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.HashMultiset;
@@ -58,7 +59,7 @@ class OwnedSetsTest {
                     ? RandomModels.task(seed)
                     : DenseModels.sampleOfWholeLanguage(seed).task();
             Outcome expected = PlainExplorer.explore(task);
-            try (Owners owners = new Owners(task, 1 + (int) (seed % 3))) {
+            try (Owners owners = Owners.drawn(task, seed)) {
                 GoalSearch search = new GoalSearch(task, owners.sets);
                 List<Witness> witnesses = new ArrayList<>(search.timeLocks(
                         IntStream.range(0, expected.shares().size()).boxed().toList(), _ -> {}));
@@ -80,7 +81,7 @@ class OwnedSetsTest {
     void aSetsNumberCanBeUsedAgainInTheWaveThatReleasesIt() {
         for (long seed = 0; seed < SEEDS / 8; seed++) {
             Task task = DenseModels.sampleOfWholeLanguage(seed).task();
-            try (Owners owners = new Owners(task, 1 + (int) (seed % 3))) {
+            try (Owners owners = Owners.drawn(task, seed)) {
                 for (Witness plain : PlainExplorer.explore(task).witnesses()) {
                     Witness found = new GoalSearch(task, owners.sets).witness(plain.goal());
 
@@ -96,7 +97,7 @@ class OwnedSetsTest {
     void randomRequirementsAreJudgedAsTheDefinitionsDo() {
         for (long seed = 0; seed < SEEDS / 8; seed++) {
             Task task = CyclingLines.task(seed);
-            try (Owners owners = new Owners(task, 1 + (int) (seed % 3))) {
+            try (Owners owners = Owners.drawn(task, seed)) {
                 PlainVerdicts.assertRight(task, ClaimJudge.judge(task, owners.sets));
             }
         }
@@ -110,7 +111,7 @@ class OwnedSetsTest {
             Task task = WatchedStations.task(seed);
             for (Claim claim : task.claims()) {
                 Task one = new Task(task.model(), task.entries(), false, List.of(claim));
-                try (Owners owners = new Owners(one, 1 + (int) (seed % 3))) {
+                try (Owners owners = Owners.drawn(one, seed)) {
                     List<Verdict> verdicts = ClaimJudge.judge(one, owners.sets);
                     PlainVerdicts.assertRight(one, verdicts);
                     if (verdicts.getFirst().holds()
@@ -206,7 +207,16 @@ class OwnedSetsTest {
         /** The most memory that is left to each owner once a search for a path has its columns. */
         long roomToSeekBytes = Long.MAX_VALUE;
 
+        /** Up to three owners, or one with a team of three threads. */
+        static Owners drawn(Task task, long seed) {
+            return seed % 5 == 4 ? new Owners(task, 1, 3) : new Owners(task, 1 + (int) (seed % 3));
+        }
+
         Owners(Task task, int count) {
+            this(task, count, 1);
+        }
+
+        Owners(Task task, int count, int threads) {
             ClockSetSpace space = new ClockSetSpace(task, new WorkLimits(16, 1 << 10));
             ShardMap map = ShardMap.even(new byte[0], count);
             List<Shards> forward = new ArrayList<>();
@@ -217,7 +227,11 @@ class OwnedSetsTest {
             }
             forward.getFirst().addEntries();
             while (deliver(forward) || forward.stream().anyMatch(Shards::expand)) {}
+            forward.getFirst().useThreads(threads);
+            while (threads > 1 && forward.getFirst().countSome().isEmpty()) {}
             forward.forEach(shards -> owners.add(shards.turnBackward(map, owners.size())));
+            owners.getFirst().useThreads(threads);
+            assertThat(owners.getFirst() instanceof BackwardTeam).isEqualTo(threads > 1);
             sets = new OwnedSets(task.model(), this::run);
         }
 

@@ -1,0 +1,44 @@
+package org.reachline.explore.backward;
+
+import org.reachline.explore.shard.BackwardShards;
+import java.util.stream.IntStream;
+import org.reachline.explore.tables.MarkingStore;
+import org.reachline.explore.tables.ShardFunction;
+import org.reachline.explore.shard.ShardMap;
+import org.reachline.explore.shard.Shards;
+/** What a worker's shards still answer once their markings have gone to {@link SetOwner}s. Those charge their memory to them. */
+abstract class CountedShards implements BackwardShards {
+    private final Shards counted;
+
+    CountedShards(Shards counted) {
+        this.counted = counted;
+    }
+
+    /** Returns the groups that have markings. */
+    static IntStream groupsOf(MarkingStore store) {
+        return IntStream.range(0, ShardFunction.GROUPS).filter(group -> store.sizeOf(group) > 0);
+    }
+
+    @Override
+    public final void assign(ShardMap map, int self) {}
+
+    @Override
+    public final long[] states() {
+        return counted.states();
+    }
+
+    @Override
+    public final long memoryBytes() {
+        return counted.memoryBytes();
+    }
+
+    @Override
+    public final long takeHelpedNanos() {
+        return counted.takeHelpedNanos();
+    }
+
+    @Override
+    public final void close() {
+        counted.close();
+    }
+}

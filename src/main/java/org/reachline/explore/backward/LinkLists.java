@@ -1,0 +1,98 @@
+package org.reachline.explore.backward;
+
+import java.util.function.Consumer;
+import org.reachline.platform.memory.MemoryAccount;
+/**
+ * A list of <i>links</i> for each marking. A link is a move, with the marking at its other end and its {@link MoveLabels label}. Or it is a
+ * subscriber, with its number for its copy, and with the owner as its label. One thread uses it at a time.
+ */
+final class LinkLists {
+    private final MemoryAccount memory;
+    private final int[] starts;
+    private final NarrowColumn labels;
+    private int[] ends;
+    private int size;
+
+    /** Takes the links of all markings. */
+    @FunctionalInterface
+    interface Sink {
+        void accept(int marking, int end, int label);
+    }
+
+    /** Makes empty lists, which are then {@link #add}ed to in their order. */
+    LinkLists(int markings, MemoryAccount memory) {
+        this.memory = memory;
+        starts = memory.newInts(markings + 1L);
+        labels = new NarrowColumn(0, memory);
+        ends = new int[0];
+    }
+
+    /** Returns the lists of some links, which are given twice, in any order. */
+    static LinkLists of(int markings, Consumer<Sink> links, MemoryAccount memory) {
+        LinkLists lists = new LinkLists(markings, memory);
+        links.accept((marking, _, _) -> lists.starts[marking]++);
+        IntColumn.accumulate(lists.starts);
+        lists.size = lists.starts[markings];
+        lists.trim();
+        links.accept((marking, end, label) -> lists.set(--lists.starts[marking], end, label));
+        return lists;
+    }
+
+    /** Returns the lists of the other ends, of which there are so many. */
+    LinkLists reversed(int markings) {
+        trim();
+        return of(markings, sink -> {
+            for (int marking = starts.length - 2; marking >= 0; marking--) {
+                for (int link = first(marking); link < limit(marking); link++) {
+                    sink.accept(end(link), marking, label(link));
+                }
+            }
+        }, memory);
+    }
+
+    int first(int marking) {
+        return starts[marking];
+    }
+
+    int limit(int marking) {
+        return starts[marking + 1];
+    }
+
+    int countOf(int marking) {
+        return limit(marking) - first(marking);
+    }
+
+    int end(int link) {
+        return ends[link];
+    }
+
+    int label(int link) {
+        return labels.get(link);
+    }
+
+    /** Adds a link to the first list that is not {@link #close}d. */
+    void add(int end, int label) {
+        if (size == ends.length) {
+            resize(size + size / 4L + 16);
+        }
+        set(size++, end, label);
+    }
+
+    void close(int marking) {
+        starts[marking + 1] = size;
+    }
+
+    private void set(int link, int end, int label) {
+        ends[link] = end;
+        labels.set(link, label);
+    }
+
+    private void trim() {
+        resize(size);
+    }
+
+    private void resize(long room) {
+        ends = memory.resize(ends, room);
+        labels.resize(ends.length);
+    }
+}

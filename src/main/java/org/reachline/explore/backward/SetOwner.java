@@ -1,0 +1,233 @@
+package org.reachline.explore.backward;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import org.reachline.states.clocks.ClockSets;
+import org.reachline.model.Formula;
+import org.reachline.model.canonical.FormulaBytes;
+import java.util.function.IntUnaryOperator;
+import java.util.List;
+import org.reachline.property.MoveFilter;
+import org.jspecify.annotations.Nullable;
+import java.util.Queue;
+import org.reachline.property.ReachableSets;
+import org.reachline.property.SetOperation;
+import org.reachline.explore.shard.SetOrder;
+import org.reachline.model.State;
+import org.reachline.model.StateFormula;
+import static java.util.Objects.requireNonNull;
+/**
+ * Carries out {@link SetOrder}s on some markings. An order is some <i>sweeps</i> over those, and if it needs
+ * batches, then a {@link GraphPass}. One thread uses it at a time.
+ */
+final class SetOwner implements ClockSets.Roots {
+    /** Work is counted in words of new nodes. A marking and a move cost about this much besides. */
+    private static final int WORK_PER_STEP = 8;
+    /** A step of a sweep costs about as much as so many markings or moves of a pass. */
+    private static final int SWEEP_STEP = 8;
+
+    private static final int MOST_STATES_OF_AN_ANSWER = 1_000;
+
+    private final GraphPass.Ground ground;
+    private final ClockSets diagrams;
+    private final Sweeps sweeps;
+    private final NumberedSets sets;
+    private final LocalOperations local;
+    private final SetQuestions questions;
+    private final BackwardMail mail;
+    private final List<SetOrder.Answer> answers = new ArrayList<>();
+    /** The earlier passes whose results are yet to be made. Another owner may end a search for a path at any time. */
+    private final Queue<GraphPass> ending = new ArrayDeque<>();
+
+    private @Nullable GraphPass pass;
+    private int passSet;
+    /** Whether the pass is to go on once the sweeps are done. */
+    private boolean passing;
+
+    private boolean inRounds;
+
+    SetOwner(GraphPass.Ground ground, BackwardMail mail) {
+        this.ground = ground;
+        this.mail = mail;
+        diagrams = ground.graph().sets().diagrams();
+        sweeps = new Sweeps(ground.markings(), diagrams);
+        sets = new NumberedSets(ground, sweeps);
+        local = new LocalOperations(ground);
+        questions = new SetQuestions(ground, sets, sweeps, answers::add);
+    }
+
+    void obey(List<SetOrder> orders) {
+        passing = false;
+        if (!(orders.getFirst() instanceof SetOrder.Walk)) {
+            endPass();
+        }
+        orders.forEach(this::plan);
+    }
+
+    private void plan(SetOrder order) {
+        switch (order) {
+            case SetOrder.Link _ -> {
+                MarkingLinker linker = new MarkingLinker(ground, mail);
+                sweeps.inSteps(linker::link);
+                sweeps.then(linker::free);
+            }
+            case SetOrder.Compute(int set, SetOperation operation) -> compute(set, operation);
+            case SetOrder.Select(int set, byte[] formulas) -> sets.select(set, FormulaBytes.read(formulas));
+            case SetOrder.Release(int set) -> sets.release(set);
+            case SetOrder.Stays(int set, int within, int ends, MoveFilter moves, boolean longest, long limit) ->
+                begin(set, new StayPass(ground, sets.get(within), sets.get(ends), moves, longest, limit));
+            case SetOrder.Cone cone ->
+                begin(cone.set(), new ConePass(ground, sets.get(cone.from()), cone.first(), sets.get(cone.through()), cone.moves()));
+            case SetOrder.SurePaths(int set, SetOperation.SomePath(int through, int goal, MoveFilter moves)) ->
+                begin(set, new SurePathPass(ground, sets.get(through), sets.get(goal), moves));
+            case SetOrder.Stepping(int set, int within, MoveFilter moves) ->
+                begin(set, new StepRowPass(ground, sets.get(within), moves));
+            case SetOrder.Progressing(int set, int within, int ends, MoveFilter moves, int row) ->
+                begin(set, new ProgressPass(ground, sets.get(within), sets.get(ends), moves, row));
+            case SetOrder.Lasting(int set, int stays, long time) -> {
+                StateColumn timed = sets.get(stays);
+                sets.fill(set, marking -> ground.preimages().lasting(timed.get(marking), time));
+            }
+            case SetOrder.Seek(State start, int through, int goal, MoveFilter moves) ->
+                begin(ReachableSets.ALL, new PathPass(ground, start, sets.get(through), sets.get(goal)::get, moves));
+            case SetOrder.Walk(State from) -> sweeps.then(() -> walk(from));
+            case SetOrder.Question question -> questions.plan(question);
+        }
+    }
+
+    private void compute(int set, SetOperation operation) {
+        switch (operation) {
+            case SetOperation.Marking(List<Formula> formulas) -> sets.select(set, formulas);
+            case SetOperation.Fires(List<List<Integer>> transitions) ->
+                sets.fill(set, local.withMove(MoveFilter.ALL.firing(new StateFormula.Fires(transitions))));
+            case SetOperation.AtRest() -> sets.fill(set, local.atRest());
+            case SetOperation.Frozen(int among) -> sets.fill(set, local.frozen(sets.get(among)));
+            case SetOperation.Predecessors(int targets, MoveFilter moves)
+            when targets == ReachableSets.ALL && moves.delay() == MoveFilter.Delay.ANY ->
+                sets.fill(set, local.withMove(moves));
+            case SetOperation.Predecessors(int targets, MoveFilter moves) ->
+                begin(set, new PredecessorPass(ground, sets.get(targets), moves));
+            case SetOperation.TimeLocked(int among) ->
+                begin(set, new TimeLockPass(ground, sets.get(among), local.timeIsFree(sets.get(among))));
+            case SetOperation.EndlessSteps(int within) ->
+                begin(set, new EndlessStepsPass(ground, sets.get(within), local.outside(sets.get(within))));
+            case SetOperation.SomePath(int through, int goal, MoveFilter moves) ->
+                begin(set, new SomePathPass(ground, sets.get(through), sets.get(goal)::get, moves));
+            case SetOperation.EveryPath(int through, int goal, MoveFilter moves) ->
+                begin(set, new EveryPathPass(ground, sets.get(through), sets.get(goal)::get, moves));
+            case SetOperation.Intersection(int left, int right) -> sets.combine(set, left, right, SetCombination.INTERSECTION);
+            case SetOperation.Union(int left, int right) -> sets.combine(set, left, right, SetCombination.UNION);
+            case SetOperation.Difference(int left, int right) -> sets.combine(set, left, right, SetCombination.DIFFERENCE);
+        }
+    }
+
+    /** Another owner may begin first, so the pass takes in news from now on. */
+    private void begin(int set, GraphPass next) {
+        mail.beginPass(next);
+        pass = next;
+        passSet = set;
+        if (inRounds) {
+            next.beginRound();
+        }
+        passing = true;
+        sweeps.repeat(next::prepare);
+        sweeps.forEach(next::begin);
+    }
+
+    private void endPass() {
+        GraphPass last = pass;
+        if (last != null) {
+            ending.add(last);
+            if (!(last instanceof PathPass)) {
+                sets.fill(passSet, last::result);
+            }
+            sweeps.then(() -> ending.remove().free());
+            pass = null;
+        }
+    }
+
+    private void walk(State from) {
+        OwnMarkings own = ground.markings().own;
+        if (own.numberOf(from) == OwnMarkings.ABSENT) {
+            return;
+        }
+        List<State> path = new ArrayList<>();
+        for (State state = from; path.size() < from.mostAtOnce(MOST_STATES_OF_AN_ANSWER); path.add(state)) {
+            int marking = own.numberOf(state);
+            state = marking == OwnMarkings.ABSENT ? null : ((PathPass) requireNonNull(pass)).next(marking, state);
+            if (state == null) {
+                break;
+            }
+            diagrams.tidy();
+        }
+        answers.add(SetOrder.Answer.of(path));
+    }
+
+    /** Does up to some work, and returns how much. It stops early once the sets should be collected. */
+    long work(long most) {
+        long start = diagrams.work();
+        long done = 0;
+        for (long steps = 0; hasWork() && done < most && (steps == 0 || !wantsCollection()); ) {
+            if (sweeps.size() == 0) {
+                steps += advancePass(requireNonNull(pass));
+            } else {
+                sweeps.advance();
+                steps += SWEEP_STEP;
+            }
+            done = steps * WORK_PER_STEP + diagrams.work() - start;
+        }
+        return done;
+    }
+
+    boolean wantsCollection() {
+        return ground.graph().sets().tidyAndAskToCollect(1, (long) ground.markings().count() * ground.graph().sets().crew().size());
+    }
+
+    /** Whether it can do more in this round. */
+    boolean hasWork() {
+        return sweeps.size() > 0 || (passing && requireNonNull(pass).canAdvance());
+    }
+
+    long pendingCount() {
+        return (long) sweeps.size() + (passing ? requireNonNull(pass).pendingCount() : 0);
+    }
+
+    private int advancePass(GraphPass running) {
+        int steps = running.advance(mail);
+        if (running instanceof PathPass path && !path.reached().isEmpty()) {
+            answers.add(SetOrder.Answer.of(path.reached()));
+            passing = false;
+        }
+        return steps;
+    }
+
+    void beginRound() {
+        inRounds = true;
+        if (pass != null) {
+            pass.beginRound();
+        }
+    }
+
+    /** See {@link Post.Receiver}. */
+    void receive(int[] record, int at, int summary, int news) {
+        mail.receive(record, at, summary, news, pass);
+ diagrams.tidy();
+    }
+
+    List<SetOrder.Answer> takeAnswers() {
+        List<SetOrder.Answer> taken = List.copyOf(answers);
+        answers.clear();
+        return taken;
+    }
+
+    @Override
+    public void update(IntUnaryOperator keep) {
+        ground.preimages().forgetSets();
+        IntColumn.update(ground.markings().own.visited, keep);
+        sets.update(keep);
+        ending.forEach(earlier -> earlier.update(keep));
+        if (pass != null) {
+            pass.update(keep);
+        }
+    }
+}

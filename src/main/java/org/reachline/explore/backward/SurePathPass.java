@@ -1,0 +1,96 @@
+package org.reachline.explore.backward;
+
+import java.util.BitSet;
+import org.reachline.property.MoveFilter;
+import org.reachline.model.Transition;
+import static org.reachline.states.clocks.Sets.EMPTY;
+import static org.reachline.states.symbolic.MovePreimages.EVERYTHING;
+/**
+ * Adds to a goal some of the markings from which every state has a path into it. In most lines those are all, and no search
+ * on clocks is needed.
+ *
+ * <p>A marking is added if it has a move without a guard into the goal. It is also added if something falls due in each of its states,
+ * and at each moment at which a step without {@code anytime} transitions is possible, one leads into the goal.
+ */
+final class SurePathPass extends MarkingPass {
+    private final StateColumn through;
+    private final StateColumn goal;
+    private final MarkingTest urgency;
+    /** The markings that an urgent switch may have to leave before anything falls due. */
+    private final MarkingBits hurried;
+
+    private final BitSet neverDue;
+    /** For each guard, the last turn in which a move that has it led into the goal. */
+    private final long[] served;
+
+    private long turn;
+
+    SurePathPass(Ground ground, StateColumn through, StateColumn goal, MoveFilter moves) {
+        super(ground, moves);
+        this.through = through;
+        this.goal = goal;
+        urgency = MarkingTest.ofUrgency(ground);
+        hurried = new MarkingBits(markings.ownCount(), memory);
+        neverDue = labels.barredBy(ground.steps().avoiding(ground.model(), Transition::anytime));
+        served = memory.newLongs(labels.guardCount());
+    }
+
+    @Override
+    void begin(int marking) {
+        if (goal.hasAllOf(marking)) {
+            find(marking);
+        } else if (through.has(marking) && urgency.holdsIn(marking)) {
+            hurried.set(marking);
+        }
+    }
+
+    @Override
+    int takeTurn(int marking, BackwardMail mail) {
+        if (!found.get(marking) && !leadsOn(marking)) {
+            return markings.leaving().countOf(marking);
+        }
+        found.set(marking);
+        if (marking < markings.ownCount()) {
+            markings.forEachSubscriber(marking, (owner, copy) -> mail.send(owner, copy, 0, EMPTY, EVERYTHING));
+        }
+        LinkLists entering = markings.entering();
+        for (int move = entering.first(marking); move < entering.limit(marking); move++) {
+            int source = entering.end(move);
+            if (!found.get(source) && through.hasAllOf(source)) {
+                turns.add(source);
+            }
+        }
+        return entering.countOf(marking);
+    }
+
+    private boolean leadsOn(int marking) {
+        LinkLists leaving = markings.leaving();
+        turn++;
+        for (int move = leaving.first(marking); move < leaving.limit(marking); move++) {
+            if (found.get(leaving.end(move)) && takes(leaving.label(move))) {
+                served[labels.guardOf(leaving.label(move))] = turn;
+            }
+        }
+        if (served[MoveLabels.NO_GUARD] == turn) {
+            return true;
+        }
+        for (int move = leaving.first(marking); move < leaving.limit(marking); move++) {
+            if (served[labels.guardOf(leaving.label(move))] != turn && !neverDue.get(leaving.label(move))) {
+                return false;
+            }
+        }
+        return !hurried.get(marking) && preimages.atRest(markings.all(marking), markings.shapeOf(marking)) == EMPTY;
+    }
+
+    @Override
+    int result(int marking) {
+        return found.get(marking) ? markings.all(marking) : goal.get(marking);
+    }
+
+    @Override
+    void free() {
+        super.free();
+        hurried.free();
+        memory.free(served);
+    }
+}

@@ -1,0 +1,76 @@
+package org.reachline.explore.backward;
+
+import java.util.function.IntUnaryOperator;
+import com.google.common.collect.Iterables;
+import java.util.List;
+import org.reachline.platform.memory.MemoryAccount;
+import java.util.stream.Stream;
+/**
+ * The post of one member of a {@link BackwardTeam}. They share their sets, so a letter only names those. What is sent in one round is
+ * read in the next, each box by its addressee.
+ */
+final class TeamPost implements Post {
+    private static final int SETS = 2;
+
+    private List<IntColumn> filling;
+    private List<IntColumn> sealed;
+    private int letterInts;
+
+    TeamPost(int members, MemoryAccount memory) {
+        filling = Stream.generate(() -> new IntColumn(memory)).limit(members).toList();
+        sealed = Stream.generate(() -> new IntColumn(memory)).limit(members).toList();
+    }
+
+    @Override
+    public void open(int recordInts) {
+        letterInts = SETS + recordInts;
+    }
+
+    void clear() {
+        Iterables.concat(filling, sealed).forEach(IntColumn::free);
+    }
+
+    @Override
+    public void send(int owner, int[] record, int summary, int news) {
+        IntColumn box = filling.get(owner);
+        box.add(summary);
+        box.add(news);
+        for (int index = SETS; index < letterInts; index++) {
+            box.add(record[index - SETS]);
+        }
+    }
+
+    /** Counts the letters of this round. */
+    long size() {
+        long ints = 0;
+        for (IntColumn box : filling) {
+            ints += box.size;
+        }
+        return ints / letterInts;
+    }
+
+    /** Ends a round, while no member works. The letters of the one before have been delivered. */
+    void seal() {
+        List<IntColumn> empty = sealed;
+        sealed = filling;
+        filling = empty;
+    }
+
+    void deliver(int owner, Receiver receiver) {
+        IntColumn box = sealed.get(owner);
+        for (int at = 0; at < box.size; at += letterInts) {
+            receiver.receive(box.cells, at + SETS, box.cells[at], box.cells[at + 1]);
+        }
+        box.size = 0;
+    }
+
+    @Override
+    public void update(IntUnaryOperator keep) {
+        for (IntColumn box : filling) {
+            for (int at = 0; at < box.size; at += letterInts) {
+                box.cells[at] = keep.applyAsInt(box.cells[at]);
+                box.cells[at + 1] = keep.applyAsInt(box.cells[at + 1]);
+            }
+        }
+    }
+}

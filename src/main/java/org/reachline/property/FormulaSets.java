@@ -77,7 +77,8 @@ final class FormulaSets {
             }
             case StateFormula.ExistsNext next -> algebra.predecessors(satisfying(next.operand()), moves);
             case StateFormula.ExistsUntil until when holdsByExits(until) -> states;
- case StateFormula.ExistsUntil until -> algebra.somePath(satisfying(until.through()), satisfying(until.goal()), moves);
+            case StateFormula.ExistsUntil until ->
+                algebra.somePath(satisfying(until.through()), satisfying(until.goal()), moves);
             case StateFormula.AllUntil until -> allUntil(until);
         };
     }
@@ -87,7 +88,9 @@ final class FormulaSets {
         return !scope.isLocal()
                 && until.through().equals(StateFormula.truth())
                 && until.goal() instanceof StateFormula.Not(StateFormula.And(List<StateFormula> unmet))
-                && unmet.stream().anyMatch(part -> StateFormula.not(part) instanceof StateFormula.Marking met && algebra.allLeaveThrough(met));
+                && unmet.stream()
+                        .anyMatch(part -> StateFormula.not(part) instanceof StateFormula.Marking met
+                                && algebra.allLeaveThrough(met));
     }
 
     /** Returns a set that has the same of some states as the formula's. A search with a guard needs only the cone of those. */

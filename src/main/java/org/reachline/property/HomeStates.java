@@ -39,8 +39,8 @@ final class HomeStates implements AutoCloseable {
         this.sets = sets;
         own = new SetAlgebra(sets, numbers);
         worthSharing = task.claims().stream().mapToLong(HomeStates::searches).sum() > 1;
- directSearches = hasExits() ? DIRECT_SEARCHES : 0;
- }
+        directSearches = hasExits() ? DIRECT_SEARCHES : 0;
+    }
 
     private boolean hasExits() {
         return task.model().switches().stream().anyMatch(change -> change.target() == Switch.OUTSIDE);
@@ -69,7 +69,8 @@ final class HomeStates implements AutoCloseable {
         if (!hasExits()) {
             return false;
         }
-        exits.states = StateFormula.opening(task.model(), index -> task.model().switches().get(index).target() == Switch.OUTSIDE);
+        exits.states = StateFormula.opening(
+                task.model(), index -> task.model().switches().get(index).target() == Switch.OUTSIDE);
         int leaving = own.where(exits.states);
         try (SetAlgebra scratch = own.scratch()) {
             return !scratch.isEmpty(leaving) && scratch.isEmpty(scratch.difference(leaving, goal));
@@ -81,10 +82,12 @@ final class HomeStates implements AutoCloseable {
         Model model = task.model();
         try (SetAlgebra scratch = own.scratch()) {
             if (containsExits(goal)) {
- return exits; }
+                return exits;
+            }
             if (directSearches-- > 0) {
- return null; }
- if (!entry.tried && task.entries().size() == 1) {
+                return null;
+            }
+            if (!entry.tried && task.entries().size() == 1) {
                 entry.tried = true;
                 StateFormula.Marking marking =
                         markingOf(State.declared(model, task.entries().getFirst()));

@@ -38,7 +38,6 @@ final class ModuleProofs {
     private static final long LEAST_WORK = 200_000;
 
     private static final int SAMPLES = 512;
-    
 
     /** The search from one sample visits at most this many states for each unit of the wait, and as many besides. */
     private static final int VISITS_PER_UNIT = 16;
@@ -132,8 +131,8 @@ final class ModuleProofs {
 
         private boolean isExact(SliceWaits known, ClaimScope scope, SetAlgebra algebra) {
             long bound = known.longest(scope::judges);
- // A bound that is too high must leave work for a wider slice.
- long spared = budget.workLeft() / 2;
+            // A bound that is too high must leave work for a wider slice.
+            long spared = budget.workLeft() / 2;
             try (SetAlgebra scratch = algebra.scratch()) {
                 return bound == 0
                         || explored.sample(scratch.where(known.worstStarts(scope::judges)), SAMPLES).stream()

@@ -1,15 +1,16 @@
 package org.reachline.explore.backward;
 
-import java.util.stream.IntStream;
-import org.reachline.states.symbolic.LabelledSets;
 import java.util.List;
-import org.reachline.explore.tables.MarkingStore;
-import org.reachline.platform.memory.MemoryAccount;
-import org.reachline.states.symbolic.SetGraph;
+import java.util.stream.IntStream;
 import org.reachline.explore.shard.SetOrder;
 import org.reachline.explore.shard.ShardMap;
 import org.reachline.explore.shard.Shards;
 import org.reachline.explore.shard.WorkLimits;
+import org.reachline.explore.tables.MarkingStore;
+import org.reachline.platform.memory.MemoryAccount;
+import org.reachline.states.symbolic.LabelledSets;
+import org.reachline.states.symbolic.SetGraph;
+
 /** The counted shards of a worker with one thread: a {@link SetOwner}, whose letters travel in batches. */
 public final class BackwardClockSets extends CountedShards {
     private final LabelledSets sets;
@@ -18,14 +19,23 @@ public final class BackwardClockSets extends CountedShards {
     private final SetOwner owner;
 
     /** It takes over the markings of the counted shards, and leaves their store empty. */
-    public BackwardClockSets(Shards counted, SetGraph graph, MarkingStore store, MemoryAccount memory, ShardMap map, int self, WorkLimits portions) {
+    public BackwardClockSets(
+            Shards counted,
+            SetGraph graph,
+            MarkingStore store,
+            MemoryAccount memory,
+            ShardMap map,
+            int self,
+            WorkLimits portions) {
         super(counted);
         this.portions = portions;
         sets = graph.sets();
         OwnMarkings own = new OwnMarkings(graph.codec(), store, groupsOf(store).toArray(), memory);
         store.freeTables();
         short[] owners = map.owners();
-        long shards = IntStream.range(0, owners.length).filter(shard -> owners[shard] == self).count();
+        long shards = IntStream.range(0, owners.length)
+                .filter(shard -> owners[shard] == self)
+                .count();
         GraphPass.Ground ground = GraphPass.Ground.of(graph, own, (double) shards / owners.length, memory);
         post = new BatchPost(sets, self, portions.batchBytes(), memory);
         owner = new SetOwner(ground, new BackwardMail(ground.markings(), owners, self, post));

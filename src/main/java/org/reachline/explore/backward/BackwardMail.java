@@ -1,9 +1,11 @@
 package org.reachline.explore.backward;
 
-import org.reachline.states.symbolic.MovePreimages;
+import static org.reachline.states.clocks.Sets.EMPTY;
+
 import org.jspecify.annotations.Nullable;
 import org.reachline.explore.tables.ShardFunction;
-import static org.reachline.states.clocks.Sets.EMPTY;
+import org.reachline.states.symbolic.MovePreimages;
+
 /**
  * What one {@link SetOwner} tells the others. The record of a subscription, or of a marking in a cone, has that marking's words, its
  * sender with its group, and the sender's copy. That of news has their copy, and their layer with whether they are {@link
@@ -61,7 +63,8 @@ final class BackwardMail {
         } else if (pass instanceof ConePass cone) {
             cone.find(named(cells, at));
         } else {
-            pass.receive(cells[at], cells[at + 1] >> 1, summary, (cells[at + 1] & 1) == 1 ? MovePreimages.EVERYTHING : news);
+            pass.receive(
+                    cells[at], cells[at + 1] >> 1, summary, (cells[at + 1] & 1) == 1 ? MovePreimages.EVERYTHING : news);
         }
     }
 

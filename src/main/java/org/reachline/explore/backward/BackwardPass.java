@@ -4,25 +4,21 @@ import static org.reachline.states.clocks.Sets.EMPTY;
 import static org.reachline.states.symbolic.MovePreimages.EVERYTHING;
 
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.List;
 import java.util.function.IntPredicate;
 import java.util.function.IntUnaryOperator;
 import org.jspecify.annotations.Nullable;
-import org.reachline.platform.memory.MemoryAccount;
 import org.reachline.property.MoveFilter;
 import org.reachline.states.clocks.BackwardSets;
 import org.reachline.states.clocks.ClockSets;
 import org.reachline.states.symbolic.LabelledSets;
 import org.reachline.states.symbolic.MovePreimages;
-import org.reachline.states.symbolic.Moves;
-import org.reachline.states.symbolic.SetGraph;
 
 /**
  * A pass that follows sets of clock values backwards.
  *
  * <p>A marking has <i>pending</i> states. When its turn comes, those that are <i>news</i> are followed back along every move that enters
- * it, and sent to its subscribers, where they are pending in their copies. 
+ * it, and sent to its subscribers, where they are pending in their copies.
  */
 abstract class BackwardPass extends GraphPass {
     final ClockSets diagrams;
@@ -42,14 +38,12 @@ abstract class BackwardPass extends GraphPass {
      */
     BackwardPass(Ground ground, MoveFilter filter, @Nullable StateColumn passable) {
         super(ground, filter);
- sets = ground.graph().sets();
+        sets = ground.graph().sets();
         diagrams = sets.diagrams();
         backward = diagrams.backward();
-        
+
         pending = newColumn();
-        own = passable == null
-                ? new IntRing(markings.ownCount(), memory)
-                : turnsOf(passable::has, ground.ownsAll());
+        own = passable == null ? new IntRing(markings.ownCount(), memory) : turnsOf(passable::has, ground.ownsAll());
         copies = new IntRing(markings.count() - markings.ownCount(), memory);
     }
 
@@ -59,11 +53,10 @@ abstract class BackwardPass extends GraphPass {
                 : new PatientTurns(markings, passable, this::takes, memory);
     }
 
-    @Override final boolean prepare() {
+    @Override
+    final boolean prepare() {
         return own.prepare();
     }
-
-    
 
     /** Takes the pending states of an own marking, and returns the news, interned. */
     int accept(int marking, int states) {
@@ -73,14 +66,13 @@ abstract class BackwardPass extends GraphPass {
     /** Follows the news of a target back along a move. */
     void follow(int source, int effect, int target, int news) {}
 
-    
-
     /** Tells a subscriber the news of an own marking that has just had its turn. */
     void tell(BackwardMail mail, int owner, int copy, int marking, int news) {
         mail.send(owner, copy, 0, EMPTY, news);
     }
 
-    @Override void receive(int copy, int layer, int summary, int news) {
+    @Override
+    void receive(int copy, int layer, int summary, int news) {
         offer(copy, news);
     }
 
@@ -108,7 +100,8 @@ abstract class BackwardPass extends GraphPass {
         return pending[marking];
     }
 
-    @Override final int pendingCount() {
+    @Override
+    final int pendingCount() {
         return own.size() + copies.size();
     }
 
@@ -116,15 +109,18 @@ abstract class BackwardPass extends GraphPass {
      * Until the next round, only the copies have turns, and then the own markings that are pending after those. So news go one
      * move back in each round, whoever owns their markings, and those that meet in a marking are followed together.
      */
-    @Override final void beginRound() {
+    @Override
+    final void beginRound() {
         turnsLeft = -1;
     }
 
-    @Override final boolean canAdvance() {
+    @Override
+    final boolean canAdvance() {
         return copies.size() > 0 || (own.size() > 0 && turnsLeft != 0);
     }
 
-    @Override final int advance(BackwardMail mail) {
+    @Override
+    final int advance(BackwardMail mail) {
         if (copies.size() == 0 && turnsLeft != Integer.MAX_VALUE) {
             turnsLeft = (turnsLeft < 0 ? own.size() : turnsLeft) - 1;
         }
@@ -160,7 +156,8 @@ abstract class BackwardPass extends GraphPass {
         columns.forEach(column -> IntColumn.update(column, keep));
     }
 
-    @Override void free() {
+    @Override
+    void free() {
         columns.forEach(memory::free);
         own.free();
         copies.free();

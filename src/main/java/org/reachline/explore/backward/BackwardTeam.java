@@ -1,20 +1,21 @@
 package org.reachline.explore.backward;
 
-import java.util.Arrays;
-import org.reachline.states.clocks.ClockSets;
-import java.util.Comparator;
-import org.reachline.states.symbolic.LabelledSets;
-import java.util.List;
 import com.google.common.primitives.Longs;
-import org.reachline.explore.tables.MarkingStore;
-import org.reachline.platform.memory.MemoryAccount;
-import org.reachline.states.symbolic.SetGraph;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.stream.Stream;
 import org.reachline.explore.shard.SetOrder;
-import org.reachline.explore.tables.ShardFunction;
 import org.reachline.explore.shard.ShardMap;
 import org.reachline.explore.shard.Shards;
-import java.util.stream.Stream;
 import org.reachline.explore.shard.WorkLimits;
+import org.reachline.explore.tables.MarkingStore;
+import org.reachline.explore.tables.ShardFunction;
+import org.reachline.platform.memory.MemoryAccount;
+import org.reachline.states.clocks.ClockSets;
+import org.reachline.states.symbolic.LabelledSets;
+import org.reachline.states.symbolic.SetGraph;
+
 /**
  * The counted shards of a worker that owns all, and has a team of threads. It divides the markings between as many {@link SetOwner}s.
  * Those keep in step by rounds, as separate workers do, but share their diagram nodes. Used by the worker's thread.
@@ -35,19 +36,26 @@ public final class BackwardTeam extends CountedShards {
     private int threads = 1;
 
     /** It takes over the markings of the counted shards, and leaves their store empty. There is a graph for each thread of their crew. */
-    public BackwardTeam(Shards counted, List<SetGraph> graphs, MarkingStore store, MemoryAccount memory, WorkLimits portions) {
+    public BackwardTeam(
+            Shards counted, List<SetGraph> graphs, MarkingStore store, MemoryAccount memory, WorkLimits portions) {
         super(counted);
         this.portions = portions;
         sets = graphs.getFirst().sets();
         members = new SetOwner[graphs.size()];
-        posts = Stream.generate(() -> new TeamPost(graphs.size(), memory)).limit(graphs.size()).toList();
+        posts = Stream.generate(() -> new TeamPost(graphs.size(), memory))
+                .limit(graphs.size())
+                .toList();
         done = new long[members.length];
         short[] owners = deal(store, members.length);
         sets.crew().run(member -> {
-            int[] groups = groupsOf(store).filter(group -> owners[group * ShardFunction.SHARDS_PER_GROUP] == member).toArray();
+            int[] groups = groupsOf(store)
+                    .filter(group -> owners[group * ShardFunction.SHARDS_PER_GROUP] == member)
+                    .toArray();
             OwnMarkings own = new OwnMarkings(graphs.get(member).codec(), store, groups, memory);
-            GraphPass.Ground ground = GraphPass.Ground.of(graphs.get(member), own, (double) own.count / store.size(), memory);
-            members[member] = new SetOwner(ground, new BackwardMail(ground.markings(), owners, member, posts.get(member)));
+            GraphPass.Ground ground =
+                    GraphPass.Ground.of(graphs.get(member), own, (double) own.count / store.size(), memory);
+            members[member] =
+                    new SetOwner(ground, new BackwardMail(ground.markings(), owners, member, posts.get(member)));
         });
         store.freeTables();
     }
@@ -61,11 +69,18 @@ public final class BackwardTeam extends CountedShards {
     private static short[] deal(MarkingStore store, int members) {
         short[] owners = new short[ShardMap.SHARDS];
         long[] loads = new long[members];
-        groupsOf(store).boxed().sorted(Comparator.comparingLong(group -> -store.sizeOf(group))).forEachOrdered(group -> {
-            int member = Longs.indexOf(loads, Longs.min(loads));
-            loads[member] += store.sizeOf(group);
-            Arrays.fill(owners, group * ShardFunction.SHARDS_PER_GROUP, (group + 1) * ShardFunction.SHARDS_PER_GROUP, (short) member);
-        });
+        groupsOf(store)
+                .boxed()
+                .sorted(Comparator.comparingLong(group -> -store.sizeOf(group)))
+                .forEachOrdered(group -> {
+                    int member = Longs.indexOf(loads, Longs.min(loads));
+                    loads[member] += store.sizeOf(group);
+                    Arrays.fill(
+                            owners,
+                            group * ShardFunction.SHARDS_PER_GROUP,
+                            (group + 1) * ShardFunction.SHARDS_PER_GROUP,
+                            (short) member);
+                });
         return owners;
     }
 
@@ -130,7 +145,9 @@ public final class BackwardTeam extends CountedShards {
 
     @Override
     public List<SetOrder.Answer> takeAnswers() {
-        return Arrays.stream(members).flatMap(member -> member.takeAnswers().stream()).toList();
+        return Arrays.stream(members)
+                .flatMap(member -> member.takeAnswers().stream())
+                .toList();
     }
 
     @Override

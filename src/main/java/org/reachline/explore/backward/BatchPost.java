@@ -1,13 +1,14 @@
 package org.reachline.explore.backward;
 
+import java.util.function.IntUnaryOperator;
 import org.reachline.explore.tables.BatchReader;
 import org.reachline.explore.tables.BatchReaders;
-import java.util.function.IntUnaryOperator;
-import org.reachline.states.symbolic.LabelledSets;
-import org.reachline.platform.memory.MemoryAccount;
-import org.reachline.states.symbolic.marking.PackedWords;
 import org.reachline.explore.tables.SetOutbox;
+import org.reachline.platform.memory.MemoryAccount;
+import org.reachline.states.symbolic.LabelledSets;
 import org.reachline.states.symbolic.StateSets;
+import org.reachline.states.symbolic.marking.PackedWords;
+
 /** The post between owners with separate tables. Its batches are those of the forward search, with a record in place of a marking. */
 final class BatchPost implements Post {
     private final LabelledSets sets;

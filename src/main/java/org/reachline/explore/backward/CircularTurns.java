@@ -1,6 +1,7 @@
 package org.reachline.explore.backward;
 
 import org.reachline.platform.memory.MemoryAccount;
+
 /** Gives turns in the order of the markings' numbers, and goes round. So lists are read from front to back, which spares waits for memory. */
 final class CircularTurns implements Turns {
     private final MarkingBits waiting;

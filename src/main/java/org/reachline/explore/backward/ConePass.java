@@ -1,10 +1,8 @@
 package org.reachline.explore.backward;
 
 import static org.reachline.states.clocks.Sets.EMPTY;
-import static org.reachline.states.symbolic.MovePreimages.EVERYTHING;
 
 import java.util.BitSet;
-import java.util.function.IntUnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.reachline.property.ExploredSets;
 import org.reachline.property.MoveFilter;
@@ -17,15 +15,9 @@ final class ConePass extends MarkingPass {
     private final StateColumn from;
     private final StateColumn through;
     private final @Nullable BitSet barredAtFirst;
-    
 
     /** {@code first} gives the moves that lead from the set into the cone, and is null if the set itself is in it. */
-    ConePass(
-            Ground ground,
-            StateColumn from,
-            @Nullable MoveFilter first,
-            StateColumn through,
-            MoveFilter moves) {
+    ConePass(Ground ground, StateColumn from, @Nullable MoveFilter first, StateColumn through, MoveFilter moves) {
         super(ground, moves);
         this.from = from;
         this.through = through;

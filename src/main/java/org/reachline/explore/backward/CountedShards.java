@@ -1,11 +1,12 @@
 package org.reachline.explore.backward;
 
-import org.reachline.explore.shard.BackwardShards;
 import java.util.stream.IntStream;
-import org.reachline.explore.tables.MarkingStore;
-import org.reachline.explore.tables.ShardFunction;
+import org.reachline.explore.shard.BackwardShards;
 import org.reachline.explore.shard.ShardMap;
 import org.reachline.explore.shard.Shards;
+import org.reachline.explore.tables.MarkingStore;
+import org.reachline.explore.tables.ShardFunction;
+
 /** What a worker's shards still answer once their markings have gone to {@link SetOwner}s. Those charge their memory to them. */
 abstract class CountedShards implements BackwardShards {
     private final Shards counted;

@@ -22,8 +22,7 @@ class EveryPathPass extends SomePathPass {
         this(ground, through, goal, moves, !moves.equals(MoveFilter.ALL));
     }
 
-    EveryPathPass(
-            Ground ground, StateColumn through, IntUnaryOperator goal, MoveFilter moves, boolean mayLackMoves) {
+    EveryPathPass(Ground ground, StateColumn through, IntUnaryOperator goal, MoveFilter moves, boolean mayLackMoves) {
         super(ground, through, goal, moves);
         this.mayLackMoves = mayLackMoves;
         Arrays.fill(doubtful, MovePreimages.EVERYTHING);
@@ -43,9 +42,7 @@ class EveryPathPass extends SomePathPass {
         int inGoal = backward.difference(states, left[marking]);
         int sure = backward.intersection(states, left[marking]);
         LinkLists leaving = markings.leaving();
-        for (int at = leaving.first(marking);
-                sure != EMPTY && at < leaving.limit(marking);
-                at++) {
+        for (int at = leaving.first(marking); sure != EMPTY && at < leaving.limit(marking); at++) {
             if (takes(leaving.label(at))) {
                 sure = backward.difference(
                         sure, sources(marking, sure, effectOf(leaving.label(at)), doubtful[leaving.end(at)]));
@@ -55,8 +52,7 @@ class EveryPathPass extends SomePathPass {
         if (news == EMPTY) {
             return EMPTY;
         }
-        int before =
-                doubtful[marking] == MovePreimages.EVERYTHING ? markings.all(marking) : doubtful[marking];
+        int before = doubtful[marking] == MovePreimages.EVERYTHING ? markings.all(marking) : doubtful[marking];
         doubtful[marking] = diagrams.intern(backward.difference(before, news));
         return super.accept(marking, news);
     }

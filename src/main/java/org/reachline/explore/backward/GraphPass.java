@@ -1,14 +1,15 @@
 package org.reachline.explore.backward;
 
 import java.util.BitSet;
-import org.reachline.states.clocks.ClockSets;
 import java.util.function.IntUnaryOperator;
-import org.reachline.platform.memory.MemoryAccount;
 import org.reachline.model.Model;
+import org.reachline.platform.memory.MemoryAccount;
 import org.reachline.property.MoveFilter;
+import org.reachline.states.clocks.ClockSets;
 import org.reachline.states.symbolic.MovePreimages;
 import org.reachline.states.symbolic.Moves;
 import org.reachline.states.symbolic.SetGraph;
+
 /**
  * One owner's part of a search through the counted states. Markings wait for <i>turns</i>, and the pass is over when none waits anywhere.
  * Their order matters for speed only. One thread uses it at a time.
@@ -21,10 +22,24 @@ abstract class GraphPass implements ClockSets.Roots {
     final MemoryAccount memory;
 
     /** What all passes of an owner work on, who has some share of the shards. */
-    record Ground(SetGraph graph, MarkingGraph markings, MovePreimages preimages, MoveLabels labels, Moves moves, double share, MemoryAccount memory) {
+    record Ground(
+            SetGraph graph,
+            MarkingGraph markings,
+            MovePreimages preimages,
+            MoveLabels labels,
+            Moves moves,
+            double share,
+            MemoryAccount memory) {
         static Ground of(SetGraph graph, OwnMarkings own, double share, MemoryAccount memory) {
             MovePreimages preimages = graph.newPreimages();
-            return new Ground(graph, new MarkingGraph(own, memory), preimages, new MoveLabels(graph, preimages, memory), graph.newMoves(), share, memory);
+            return new Ground(
+                    graph,
+                    new MarkingGraph(own, memory),
+                    preimages,
+                    new MoveLabels(graph, preimages, memory),
+                    graph.newMoves(),
+                    share,
+                    memory);
         }
 
         boolean ownsAll() {

@@ -39,7 +39,7 @@ final class IntColumn {
 
     void free() {
         memory.free(cells);
- cells = new int[0];
- size = 0;
+        cells = new int[0];
+        size = 0;
     }
 }

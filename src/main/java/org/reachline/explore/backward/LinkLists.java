@@ -2,6 +2,7 @@ package org.reachline.explore.backward;
 
 import java.util.function.Consumer;
 import org.reachline.platform.memory.MemoryAccount;
+
 /**
  * A list of <i>links</i> for each marking. A link is a move, with the marking at its other end and its {@link MoveLabels label}. Or it is a
  * subscriber, with its number for its copy, and with the owner as its label. One thread uses it at a time.
@@ -41,13 +42,16 @@ final class LinkLists {
     /** Returns the lists of the other ends, of which there are so many. */
     LinkLists reversed(int markings) {
         trim();
-        return of(markings, sink -> {
-            for (int marking = starts.length - 2; marking >= 0; marking--) {
-                for (int link = first(marking); link < limit(marking); link++) {
-                    sink.accept(end(link), marking, label(link));
-                }
-            }
-        }, memory);
+        return of(
+                markings,
+                sink -> {
+                    for (int marking = starts.length - 2; marking >= 0; marking--) {
+                        for (int link = first(marking); link < limit(marking); link++) {
+                            sink.accept(end(link), marking, label(link));
+                        }
+                    }
+                },
+                memory);
     }
 
     int first(int marking) {

@@ -3,15 +3,9 @@ package org.reachline.explore.backward;
 import static org.reachline.states.clocks.Sets.EMPTY;
 
 import java.util.BitSet;
-import java.util.List;
-import java.util.function.IntFunction;
 import java.util.function.IntUnaryOperator;
-import org.reachline.model.Formula;
-import org.reachline.model.StateFormula;
-import org.reachline.model.Switch;
 import org.reachline.property.MoveFilter;
 import org.reachline.property.SetOperation;
-import org.reachline.states.clocks.BackwardSets;
 import org.reachline.states.symbolic.MovePreimages;
 import org.reachline.states.symbolic.SetGraph;
 
@@ -39,8 +33,8 @@ final class LocalOperations {
     /** Does the same for the states of a set in which time can pass, all clocks have stopped or an urgent switch is open. */
     IntUnaryOperator timeIsFree(StateColumn among) {
         return marking -> !among.has(marking) || urgency.holdsIn(marking)
-                    ? among.get(marking)
-                    : preimages.waitingOrStopped(among.get(marking), markings.shapeOf(marking));
+                ? among.get(marking)
+                : preimages.waitingOrStopped(among.get(marking), markings.shapeOf(marking));
     }
 
     /** Does the same for the states that are not in a set. */
@@ -51,8 +45,8 @@ final class LocalOperations {
     /** Does the same for {@link SetOperation.Frozen}. */
     IntUnaryOperator frozen(StateColumn among) {
         return marking -> !among.has(marking) || urgency.holdsIn(marking)
-                    ? among.get(marking)
-                    : preimages.dueAtOnce(among.get(marking), markings.shapeOf(marking));
+                ? among.get(marking)
+                : preimages.dueAtOnce(among.get(marking), markings.shapeOf(marking));
     }
 
     /** Does the same for the states with one of some moves, after any wait. */
@@ -61,21 +55,21 @@ final class LocalOperations {
         LinkLists leaving = markings.leaving();
         return marking -> {
             int moving = EMPTY;
-            for (int at = leaving.first(marking);
-                    moving != all(marking) && at < leaving.limit(marking);
-                    at++) {
+            for (int at = leaving.first(marking); moving != all(marking) && at < leaving.limit(marking); at++) {
                 int label = leaving.label(at);
                 if (!others.get(label)) {
-                    moving = labels.guardOf(label) == MoveLabels.NO_GUARD ? all(marking) : graph.sets()
-                            .diagrams()
-                            .union(
-                                    moving,
-                                    preimages.sources(
-                                            all(marking),
-                                            markings.shapeOf(marking),
-                                            labels.effectOf(label),
-                                            MovePreimages.EVERYTHING,
-                                            MovePreimages.Delay.ANY));
+                    moving = labels.guardOf(label) == MoveLabels.NO_GUARD
+                            ? all(marking)
+                            : graph.sets()
+                                    .diagrams()
+                                    .union(
+                                            moving,
+                                            preimages.sources(
+                                                    all(marking),
+                                                    markings.shapeOf(marking),
+                                                    labels.effectOf(label),
+                                                    MovePreimages.EVERYTHING,
+                                                    MovePreimages.Delay.ANY));
                 }
             }
             return moving;

@@ -1,6 +1,7 @@
 package org.reachline.explore.backward;
 
 import org.reachline.platform.memory.MemoryAccount;
+
 /** A bit for each marking, whose room is taken from an account. One thread uses it at a time. */
 final class MarkingBits {
     final long[] words;

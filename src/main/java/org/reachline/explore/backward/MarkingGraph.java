@@ -1,8 +1,9 @@
 package org.reachline.explore.backward;
 
-import org.reachline.platform.memory.MemoryAccount;
 import org.jspecify.annotations.Nullable;
+import org.reachline.platform.memory.MemoryAccount;
 import org.reachline.states.symbolic.marking.PackedWords;
+
 /**
  * One owner's counted markings, and the moves between them. One thread uses it at a time.
  *
@@ -71,7 +72,12 @@ final class MarkingGraph {
     /** Writes the words of a marking or copy to the beginning of an array. */
     void spell(int marking, int[] target) {
         boolean isOwn = marking < own.count;
-        PackedWords.copy(isOwn ? own.cells : copies.cells, (isOwn ? marking : marking - own.count) * own.words, target, 0, own.words);
+        PackedWords.copy(
+                isOwn ? own.cells : copies.cells,
+                (isOwn ? marking : marking - own.count) * own.words,
+                target,
+                0,
+                own.words);
     }
 
     /** Follows the {@link #leaving} moves of each own marking in turn. */
@@ -117,11 +123,14 @@ final class MarkingGraph {
 
     private void listSubscribers() {
         int[] listed = subscriptions.cells;
-        subscribers = LinkLists.of(own.count, sink -> {
-            for (int at = 0; at < subscriptions.size; at += SUBSCRIPTION_INTS) {
-                sink.accept(listed[at], listed[at + 1], listed[at + 2]);
-            }
-        }, memory);
+        subscribers = LinkLists.of(
+                own.count,
+                sink -> {
+                    for (int at = 0; at < subscriptions.size; at += SUBSCRIPTION_INTS) {
+                        sink.accept(listed[at], listed[at + 1], listed[at + 2]);
+                    }
+                },
+                memory);
         subscriptions.free();
     }
 }

@@ -1,13 +1,11 @@
 package org.reachline.explore.backward;
 
-import org.reachline.states.symbolic.KeyTable;
-import org.reachline.platform.memory.MemoryAccount;
 import it.unimi.dsi.fastutil.ints.IntArrays;
-import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.Arrays;
 import org.reachline.explore.shard.WorkLimits;
 import org.reachline.explore.tables.ShardFunction;
-import org.reachline.states.clocks.Prefetch;
+import org.reachline.platform.memory.MemoryAccount;
+import org.reachline.states.symbolic.KeyTable;
 import org.reachline.states.symbolic.MovePreimages;
 import org.reachline.states.symbolic.Moves;
 import org.reachline.states.symbolic.SetGraph;
@@ -32,8 +30,8 @@ final class MarkingLinker {
     private int atOnce = 1;
 
     MarkingLinker(GraphPass.Ground ground, BackwardMail mail) {
- memory = ground.memory();
- copies = new KeyTable(ground.markings().own.words, 1, memory);
+        memory = ground.memory();
+        copies = new KeyTable(ground.markings().own.words, 1, memory);
         this.mail = mail;
         graph = ground.graph();
         markings = ground.markings();
@@ -63,9 +61,10 @@ final class MarkingLinker {
         for (int source = 0; source < sources.size; source++) {
             int configuration = sources.configuration(source);
             for (int move = firstMoves[source]; move >= 0; move = nextMoves[move]) {
-                markings.leaving().add(
-                        targets[move] == OwnMarkings.ABSENT ? copyOf(move) : targets[move],
-                        labels.labelOf(configuration, moves.step(move), MovePreimages.effectOf(moves, move)));
+                markings.leaving()
+                        .add(
+                                targets[move] == OwnMarkings.ABSENT ? copyOf(move) : targets[move],
+                                labels.labelOf(configuration, moves.step(move), MovePreimages.effectOf(moves, move)));
             }
             markings.endMoves(first + source, MovePreimages.shapeOf(sources, source));
         }

@@ -1,6 +1,7 @@
 package org.reachline.explore.backward;
 
 import org.reachline.property.MoveFilter;
+
 /** A pass that never looks at clocks. Its turns are cheap and make no sets, so it takes all that it can in each round. */
 abstract class MarkingPass extends GraphPass {
     private static final int TURNS_AT_ONCE = 64;

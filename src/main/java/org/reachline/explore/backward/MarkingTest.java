@@ -1,13 +1,14 @@
 package org.reachline.explore.backward;
 
 import java.util.Arrays;
-import org.reachline.states.symbolic.marking.Condition;
-import org.reachline.model.Formula;
 import java.util.List;
-import org.reachline.states.symbolic.marking.MarkingBlock;
-import org.reachline.states.symbolic.marking.MarkingCodec;
+import org.reachline.model.Formula;
 import org.reachline.model.Model;
 import org.reachline.model.StateFormula;
+import org.reachline.states.symbolic.marking.Condition;
+import org.reachline.states.symbolic.marking.MarkingBlock;
+import org.reachline.states.symbolic.marking.MarkingCodec;
+
 /** Tells which own markings satisfy the formula of their configuration. It tests 64 at once, as a sweep will ask for those. */
 final class MarkingTest {
     private final OwnMarkings markings;
@@ -27,7 +28,8 @@ final class MarkingTest {
     static MarkingTest ofUrgency(GraphPass.Ground ground) {
         Model model = ground.model();
         return new MarkingTest(
-                StateFormula.opening(model, index -> model.switches().get(index).urgent()).formulas(),
+                StateFormula.opening(model, index -> model.switches().get(index).urgent())
+                        .formulas(),
                 ground.graph().codec(),
                 ground.markings().own);
     }

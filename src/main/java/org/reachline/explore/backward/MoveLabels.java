@@ -1,12 +1,12 @@
 package org.reachline.explore.backward;
 
-import java.util.HashMap;
-import java.util.List;
-import java.util.Map;
 import com.google.common.primitives.Ints;
 import it.unimi.dsi.fastutil.longs.Long2IntMap;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
 import org.reachline.platform.memory.MemoryAccount;
 import org.reachline.property.MoveFilter;
 import org.reachline.states.symbolic.MovePreimages;
@@ -67,7 +67,9 @@ final class MoveLabels {
         labels.add(configuration);
         labels.add(first);
         labels.add(guards.computeIfAbsent(preimages.guardOf(effect), _ -> {
- memory.take(BYTES_OF_A_GUARD); return guards.size(); }));
+            memory.take(BYTES_OF_A_GUARD);
+            return guards.size();
+        }));
         chains.put(key, label);
         return label;
     }

@@ -1,15 +1,16 @@
 package org.reachline.explore.backward;
 
-import java.util.ArrayDeque;
-import org.reachline.states.clocks.ClockSets;
-import org.reachline.model.Formula;
+import com.google.common.collect.Iterables;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
-import java.util.function.IntUnaryOperator;
-import com.google.common.collect.Iterables;
+import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Queue;
+import java.util.function.IntUnaryOperator;
+import org.reachline.model.Formula;
 import org.reachline.property.ReachableSets;
+import org.reachline.states.clocks.ClockSets;
+
 /** One owner's parts of the numbered sets, and the sweeps that make and release them. One thread uses it at a time. */
 final class NumberedSets implements ClockSets.Roots {
     private static final int WORDS_PER_STEP = 8;
@@ -64,7 +65,8 @@ final class NumberedSets implements ClockSets.Roots {
                 marking -> marking == 0 && combination.applyToBits(one, other, result)
                         ? Integer.MAX_VALUE
                         : combination == SetCombination.UNION ? marking : one.present.nextFrom(marking),
-                marking -> result.put(marking, diagrams.intern(combination.apply(one.get(marking), other.get(marking), diagrams))));
+                marking -> result.put(
+                        marking, diagrams.intern(combination.apply(one.get(marking), other.get(marking), diagrams))));
     }
 
     private StateColumn newSet(int set) {

@@ -1,16 +1,16 @@
 package org.reachline.explore.backward;
 
 import java.util.Arrays;
-import org.reachline.states.symbolic.marking.MarkingCodec;
-import org.reachline.explore.tables.MarkingStore;
-import org.reachline.platform.memory.MemoryAccount;
-import org.reachline.states.symbolic.Moves;
-import org.reachline.states.symbolic.marking.PackedWords;
-import org.reachline.states.clocks.Prefetch;
-import org.reachline.explore.tables.ShardFunction;
-import org.reachline.model.State;
-import org.reachline.explore.tables.StoreCursor;
 import java.util.function.ObjIntConsumer;
+import org.reachline.explore.tables.MarkingStore;
+import org.reachline.explore.tables.ShardFunction;
+import org.reachline.explore.tables.StoreCursor;
+import org.reachline.model.State;
+import org.reachline.platform.memory.MemoryAccount;
+import org.reachline.states.clocks.Prefetch;
+import org.reachline.states.symbolic.Moves;
+import org.reachline.states.symbolic.marking.MarkingCodec;
+import org.reachline.states.symbolic.marking.PackedWords;
 
 /**
  * Some counted markings with their visited sets, numbered from 0. One thread uses it at a time.
@@ -82,7 +82,8 @@ final class OwnMarkings {
         for (int first = 0; first < moves.size; first += Prefetch.AT_ONCE) {
             int limit = Math.min(moves.size, first + Prefetch.AT_ONCE);
             for (int move = first; move < limit; move++) {
-                numbers[move] = bucketOf(moves.targets, move * words, ShardFunction.groupOfClocks(moves.clockHashes[move]));
+                numbers[move] =
+                        bucketOf(moves.targets, move * words, ShardFunction.groupOfClocks(moves.clockHashes[move]));
             }
             int read = 0;
             for (int move = first; move < limit; move++) {

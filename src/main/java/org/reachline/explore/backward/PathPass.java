@@ -2,12 +2,10 @@ package org.reachline.explore.backward;
 
 import static org.reachline.states.clocks.Sets.EMPTY;
 
-import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntUnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.reachline.model.State;
-import org.reachline.platform.memory.MemoryAccount;
 import org.reachline.property.MoveFilter;
 import org.reachline.states.symbolic.MovePreimages;
 import org.reachline.states.symbolic.Moves;
@@ -37,10 +35,10 @@ final class PathPass extends SomePathPass {
     private static final int LEAST_INTS_TO_FORGET = 1_024 * ENTRY_INTS;
 
     private final SetGraph graph;
-    
+
     private final IntUnaryOperator goal;
     private final MoveFilter filter;
-    
+
     private final IntColumn log;
     private final State start;
     private final int startMarking;
@@ -54,10 +52,10 @@ final class PathPass extends SomePathPass {
     PathPass(Ground ground, State start, StateColumn through, IntUnaryOperator goal, MoveFilter filter) {
         super(ground, through, goal, filter, true);
         this.filter = filter;
-        
+
         this.goal = goal;
         graph = ground.graph();
-        
+
         log = new IntColumn(memory);
         source = graph.newSources(1);
         moves = ground.moves();
@@ -128,7 +126,7 @@ final class PathPass extends SomePathPass {
             log.size -= ENTRY_INTS;
         } while (!explains(log.size, marking, state));
         int[] target = new int[source.words];
- markings.spell(log.cells[log.size + TARGET], target);
+        markings.spell(log.cells[log.size + TARGET], target);
         source.size = 0;
         source.add(markings.own.cells, marking * source.words, graph.only(markings.all(marking), state));
         graph.findMoves(source, moves);

@@ -1,6 +1,5 @@
 package org.reachline.explore.backward;
 
-
 import java.util.BitSet;
 import java.util.function.IntPredicate;
 import org.reachline.platform.memory.MemoryAccount;

@@ -1,6 +1,7 @@
 package org.reachline.explore.backward;
 
 import org.reachline.states.clocks.ClockSets;
+
 /** Carries one {@link SetOwner}'s letters to the others, in order. A letter is a record of some ints, and two interned sets. */
 interface Post extends ClockSets.Roots {
     /** Takes the letters for one owner. */

@@ -1,6 +1,5 @@
 package org.reachline.explore.backward;
 
-import java.util.function.IntUnaryOperator;
 import org.reachline.property.MoveFilter;
 import org.reachline.states.symbolic.MovePreimages;
 

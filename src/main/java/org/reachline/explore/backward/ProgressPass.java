@@ -4,7 +4,6 @@ import static org.reachline.states.clocks.Sets.EMPTY;
 
 import java.util.Arrays;
 import java.util.BitSet;
-import java.util.function.IntUnaryOperator;
 import org.reachline.property.MoveFilter;
 import org.reachline.states.symbolic.MovePreimages;
 
@@ -66,9 +65,7 @@ final class ProgressPass extends BackwardPass {
         LinkLists leaving = markings.leaving();
         int[] targets = layers[layer == 0 ? layers.length - 1 : layer - 1];
         int left = states;
-        for (int at = leaving.first(marking);
-                left != EMPTY && at < leaving.limit(marking);
-                at++) {
+        for (int at = leaving.first(marking); left != EMPTY && at < leaving.limit(marking); at++) {
             int effect = effectOf(leaving.label(at));
             boolean isSwitch = preimages.isSwitch(effect);
             if (takes(leaving.label(at)) && (layer == 0 || isSwitch)) {
@@ -76,8 +73,7 @@ final class ProgressPass extends BackwardPass {
                         layer == 0 && isSwitch ? MovePreimages.Delay.POSITIVE : MovePreimages.Delay.ANY;
                 left = backward.difference(
                         left,
-                        preimages.sources(
-                                left, markings.shapeOf(marking), effect, targets[leaving.end(at)], delay));
+                        preimages.sources(left, markings.shapeOf(marking), effect, targets[leaving.end(at)], delay));
             }
         }
         return left;

@@ -1,7 +1,9 @@
 package org.reachline.explore.backward;
 
-import org.reachline.states.clocks.ClockSets;
 import static org.reachline.states.clocks.Sets.EMPTY;
+
+import org.reachline.states.clocks.ClockSets;
+
 /** Combines two sets of states. Only the markings that both have, and one of them in part, need a diagram. */
 enum SetCombination {
     INTERSECTION,
@@ -16,7 +18,8 @@ enum SetCombination {
         for (int word = 0; word < result.present.words.length; word++) {
             long one = left.present.words[word];
             long other = right.present.words[word];
-            result.present.words[word] = this == INTERSECTION ? one & other : this == UNION ? one | other : one & ~other;
+            result.present.words[word] =
+                    this == INTERSECTION ? one & other : this == UNION ? one | other : one & ~other;
         }
         return true;
     }

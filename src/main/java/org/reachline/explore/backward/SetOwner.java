@@ -1,21 +1,23 @@
 package org.reachline.explore.backward;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import org.reachline.states.clocks.ClockSets;
-import org.reachline.model.Formula;
-import org.reachline.model.canonical.FormulaBytes;
-import java.util.function.IntUnaryOperator;
 import java.util.List;
-import org.reachline.property.MoveFilter;
-import org.jspecify.annotations.Nullable;
 import java.util.Queue;
-import org.reachline.property.ReachableSets;
-import org.reachline.property.SetOperation;
+import java.util.function.IntUnaryOperator;
+import org.jspecify.annotations.Nullable;
 import org.reachline.explore.shard.SetOrder;
+import org.reachline.model.Formula;
 import org.reachline.model.State;
 import org.reachline.model.StateFormula;
-import static java.util.Objects.requireNonNull;
+import org.reachline.model.canonical.FormulaBytes;
+import org.reachline.property.MoveFilter;
+import org.reachline.property.ReachableSets;
+import org.reachline.property.SetOperation;
+import org.reachline.states.clocks.ClockSets;
+
 /**
  * Carries out {@link SetOrder}s on some markings. An order is some <i>sweeps</i> over those, and if it needs
  * batches, then a {@link GraphPass}. One thread uses it at a time.
@@ -77,7 +79,10 @@ final class SetOwner implements ClockSets.Roots {
             case SetOrder.Stays(int set, int within, int ends, MoveFilter moves, boolean longest, long limit) ->
                 begin(set, new StayPass(ground, sets.get(within), sets.get(ends), moves, longest, limit));
             case SetOrder.Cone cone ->
-                begin(cone.set(), new ConePass(ground, sets.get(cone.from()), cone.first(), sets.get(cone.through()), cone.moves()));
+                begin(
+                        cone.set(),
+                        new ConePass(
+                                ground, sets.get(cone.from()), cone.first(), sets.get(cone.through()), cone.moves()));
             case SetOrder.SurePaths(int set, SetOperation.SomePath(int through, int goal, MoveFilter moves)) ->
                 begin(set, new SurePathPass(ground, sets.get(through), sets.get(goal), moves));
             case SetOrder.Stepping(int set, int within, MoveFilter moves) ->
@@ -115,9 +120,11 @@ final class SetOwner implements ClockSets.Roots {
                 begin(set, new SomePathPass(ground, sets.get(through), sets.get(goal)::get, moves));
             case SetOperation.EveryPath(int through, int goal, MoveFilter moves) ->
                 begin(set, new EveryPathPass(ground, sets.get(through), sets.get(goal)::get, moves));
-            case SetOperation.Intersection(int left, int right) -> sets.combine(set, left, right, SetCombination.INTERSECTION);
+            case SetOperation.Intersection(int left, int right) ->
+                sets.combine(set, left, right, SetCombination.INTERSECTION);
             case SetOperation.Union(int left, int right) -> sets.combine(set, left, right, SetCombination.UNION);
-            case SetOperation.Difference(int left, int right) -> sets.combine(set, left, right, SetCombination.DIFFERENCE);
+            case SetOperation.Difference(int left, int right) ->
+                sets.combine(set, left, right, SetCombination.DIFFERENCE);
         }
     }
 
@@ -180,7 +187,12 @@ final class SetOwner implements ClockSets.Roots {
     }
 
     boolean wantsCollection() {
-        return ground.graph().sets().tidyAndAskToCollect(1, (long) ground.markings().count() * ground.graph().sets().crew().size());
+        return ground.graph()
+                .sets()
+                .tidyAndAskToCollect(
+                        1,
+                        (long) ground.markings().count()
+                                * ground.graph().sets().crew().size());
     }
 
     /** Whether it can do more in this round. */
@@ -211,7 +223,7 @@ final class SetOwner implements ClockSets.Roots {
     /** See {@link Post.Receiver}. */
     void receive(int[] record, int at, int summary, int news) {
         mail.receive(record, at, summary, news, pass);
- diagrams.tidy();
+        diagrams.tidy();
     }
 
     List<SetOrder.Answer> takeAnswers() {

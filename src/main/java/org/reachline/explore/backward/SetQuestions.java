@@ -1,15 +1,17 @@
 package org.reachline.explore.backward;
 
+import static org.reachline.states.clocks.Sets.EMPTY;
+
+import java.util.List;
 import java.util.function.BooleanSupplier;
-import org.reachline.states.clocks.ClockSets;
 import java.util.function.Consumer;
 import java.util.function.IntToLongFunction;
-import java.util.List;
 import java.util.function.LongBinaryOperator;
-import org.reachline.property.MoveFilter;
 import org.reachline.explore.shard.SetOrder;
 import org.reachline.model.State;
-import static org.reachline.states.clocks.Sets.EMPTY;
+import org.reachline.property.MoveFilter;
+import org.reachline.states.clocks.ClockSets;
+
 /** Answers one owner's {@link SetOrder.Question}s, each once the sweeps before it are done. One thread uses it at a time. */
 final class SetQuestions {
     private final GraphPass.Ground ground;
@@ -37,7 +39,8 @@ final class SetQuestions {
                 StateColumn states = sets.get(set);
                 tell(() -> !states.isEmpty());
             }
-            case SetOrder.AnyMove(MoveFilter moves) -> tell(() -> ground.labels().anyTakenBy(moves));
+            case SetOrder.AnyMove(MoveFilter moves) ->
+                tell(() -> ground.labels().anyTakenBy(moves));
             case SetOrder.Count(int set) -> {
                 StateColumn states = sets.get(set);
                 reduce(states, marking -> diagrams.size(states.get(marking)), Math::addExact);
@@ -45,7 +48,12 @@ final class SetQuestions {
             case SetOrder.Uncovered(int set, int stays) -> {
                 StateColumn states = sets.get(set);
                 StateColumn timed = sets.get(stays);
-                reduce(states, marking -> diagrams.backward().difference(states.get(marking), timed.get(marking)) == EMPTY ? 0 : 1, Math::max);
+                reduce(
+                        states,
+                        marking -> diagrams.backward().difference(states.get(marking), timed.get(marking)) == EMPTY
+                                ? 0
+                                : 1,
+                        Math::max);
             }
             case SetOrder.Longest(int stays, int subset) -> {
                 StateColumn timed = sets.get(stays);
@@ -55,8 +63,9 @@ final class SetQuestions {
             case SetOrder.CutTimes _ -> tell(diagrams.backward()::hasCutTimes);
             case SetOrder.LookUp(int set, boolean timed, List<State> states) -> {
                 StateColumn column = sets.get(set);
-                sweeps.then(() -> answers.accept(SetOrder.Answer.of(
-                        states.stream().mapToLong(state -> lookUp(column, timed, state)).toArray())));
+                sweeps.then(() -> answers.accept(SetOrder.Answer.of(states.stream()
+                        .mapToLong(state -> lookUp(column, timed, state))
+                        .toArray())));
             }
         }
     }
@@ -81,7 +90,8 @@ final class SetQuestions {
             return 0;
         }
         if (timed) {
-            return longestTime(set.get(marking), ground.graph().only(ground.markings().all(marking), state));
+            return longestTime(
+                    set.get(marking), ground.graph().only(ground.markings().all(marking), state));
         }
         return ground.graph().contains(set.get(marking), state) ? 1 : 0;
     }

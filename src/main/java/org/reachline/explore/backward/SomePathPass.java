@@ -19,8 +19,7 @@ class SomePathPass extends BackwardPass {
     }
 
     /** Paths are short only if markings have their turns in the order of arrival. */
-    SomePathPass(
-            Ground ground, StateColumn through, IntUnaryOperator goal, MoveFilter moves, boolean needsShortPaths) {
+    SomePathPass(Ground ground, StateColumn through, IntUnaryOperator goal, MoveFilter moves, boolean needsShortPaths) {
         super(ground, moves, needsShortPaths ? null : through);
         this.through = through;
         this.goal = goal;
@@ -51,7 +50,6 @@ class SomePathPass extends BackwardPass {
 
     @Override
     int result(int marking) {
-        return diagrams.union(
-                goal.applyAsInt(marking), backward.difference(through.get(marking), left[marking]));
+        return diagrams.union(goal.applyAsInt(marking), backward.difference(through.get(marking), left[marking]));
     }
 }

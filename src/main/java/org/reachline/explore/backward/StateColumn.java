@@ -1,10 +1,12 @@
 package org.reachline.explore.backward;
 
+import static org.reachline.states.clocks.Sets.EMPTY;
+
 import java.util.Arrays;
-import org.reachline.states.clocks.ClockSets;
 import java.util.function.IntUnaryOperator;
 import org.reachline.platform.memory.MemoryAccount;
-import static org.reachline.states.clocks.Sets.EMPTY;
+import org.reachline.states.clocks.ClockSets;
+
 /**
  * One owner's part of a set of states: for each own marking, a part of its visited set. Most sets have all or none of each
  * marking's states, and then take only a bit for it. One thread uses it at a time.
@@ -33,7 +35,9 @@ final class StateColumn implements ClockSets.Roots {
     }
 
     int get(int marking) {
-        return !has(marking) ? EMPTY : hasParts() && parts[marking] != EMPTY ? parts[marking] : markings.visited[marking];
+        return !has(marking)
+                ? EMPTY
+                : hasParts() && parts[marking] != EMPTY ? parts[marking] : markings.visited[marking];
     }
 
     boolean has(int marking) {

@@ -1,13 +1,10 @@
 package org.reachline.explore.backward;
 
-import static org.reachline.states.clocks.Sets.EMPTY;
-
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
-import java.util.function.IntUnaryOperator;
 import org.reachline.model.State;
 import org.reachline.states.symbolic.StateSets;
 
@@ -27,7 +24,7 @@ final class StateSample {
     }
 
     void offer(int marking) {
-        
+
         int index = random.nextInt(++offered);
         if (drawn.size() < most) {
             drawn.add(marking);

@@ -3,7 +3,6 @@ package org.reachline.explore.backward;
 import static org.reachline.model.Claim.LeadsTo.NO_LIMIT;
 import static org.reachline.states.clocks.Sets.EMPTY;
 
-import java.util.function.IntUnaryOperator;
 import org.reachline.explore.shard.SetOrder;
 import org.reachline.property.MoveFilter;
 import org.reachline.property.ReachableSets;
@@ -38,13 +37,7 @@ final class StayPass extends BackwardPass {
     private boolean givenUp;
 
     /** See {@link SetOrder.Stays}. */
-    StayPass(
-            Ground ground,
-            StateColumn within,
-            StateColumn ends,
-            MoveFilter moves,
-            boolean longest,
-            long limit) {
+    StayPass(Ground ground, StateColumn within, StateColumn ends, MoveFilter moves, boolean longest, long limit) {
         super(ground, moves, within);
         this.limit = limit;
         this.ends = ends;
@@ -61,9 +54,7 @@ final class StayPass extends BackwardPass {
         givenUp |= limit != NO_LIMIT && inside != EMPTY && preimages.atRest(inside, markings.shapeOf(marking)) != EMPTY;
         offer(marking, ending == EMPTY ? EMPTY : preimages.withTime(ending, ended));
         LinkLists leaving = markings.leaving();
-        for (int at = leaving.first(marking);
-                inside != EMPTY && at < leaving.limit(marking);
-                at++) {
+        for (int at = leaving.first(marking); inside != EMPTY && at < leaving.limit(marking); at++) {
             int label = leaving.label(at);
             if (!takes(label) && !preimages.isSwitch(effectOf(label))) {
                 offer(

@@ -1,11 +1,13 @@
 package org.reachline.explore.backward;
 
-import java.util.BitSet;
-import org.reachline.model.Model;
-import org.reachline.property.MoveFilter;
 import static org.reachline.states.clocks.Sets.EMPTY;
 import static org.reachline.states.symbolic.MovePreimages.EVERYTHING;
+
+import java.util.BitSet;
+import org.reachline.model.Model;
 import org.reachline.property.ExploredSets;
+import org.reachline.property.MoveFilter;
+
 /**
  * Tells whether some markings {@link ExploredSets#mayStepForEver may take steps for ever}. For each it
  * counts the steps and urgent switches of the longest path, which a cycle of other switches does not lengthen. A longer path earns a turn.
@@ -30,7 +32,8 @@ final class StepRowPass extends MarkingPass {
         super(ground, moves);
         this.within = within;
         Model model = ground.model();
-        idle = labels.barredBy(MoveFilter.stepsAnd(model, index -> model.switches().get(index).urgent()));
+        idle = labels.barredBy(
+                MoveFilter.stepsAnd(model, index -> model.switches().get(index).urgent()));
         rows = memory.newInts(markings.count());
     }
 

@@ -1,10 +1,12 @@
 package org.reachline.explore.backward;
 
-import java.util.BitSet;
-import org.reachline.property.MoveFilter;
-import org.reachline.model.Transition;
 import static org.reachline.states.clocks.Sets.EMPTY;
 import static org.reachline.states.symbolic.MovePreimages.EVERYTHING;
+
+import java.util.BitSet;
+import org.reachline.model.Transition;
+import org.reachline.property.MoveFilter;
+
 /**
  * Adds to a goal some of the markings from which every state has a path into it. In most lines those are all, and no search
  * on clocks is needed.

@@ -47,7 +47,9 @@ final class Sweeps {
         inSteps(first -> {
             long work = diagrams.work();
             int marking = next.applyAsInt(first);
-            for (int step = 0; step < MARKINGS_PER_STEP && marking < markings.ownCount() && diagrams.work() == work; step++) {
+            for (int step = 0;
+                    step < MARKINGS_PER_STEP && marking < markings.ownCount() && diagrams.work() == work;
+                    step++) {
                 action.accept(marking);
                 marking = next.applyAsInt(marking + 1);
             }

@@ -1,6 +1,5 @@
 package org.reachline.explore.backward;
 
-
 import java.util.function.IntPredicate;
 import org.reachline.platform.memory.MemoryAccount;
 
@@ -32,7 +31,6 @@ final class TargetsFirst implements Turns {
 
     private int ordered;
     private int nextRoot;
-    
 
     /** Only the moves from {@code passable} markings count, and only those with labels that it {@code takes}. */
     TargetsFirst(MarkingGraph markings, IntPredicate passable, IntPredicate takes, MemoryAccount memory) {
@@ -92,8 +90,6 @@ final class TargetsFirst implements Turns {
         order[ordered++] = marking;
         ranks[marking] = ordered;
     }
-
-    
 
     @Override
     public int size() {

@@ -1,10 +1,11 @@
 package org.reachline.explore.backward;
 
-import java.util.function.IntUnaryOperator;
 import com.google.common.collect.Iterables;
 import java.util.List;
-import org.reachline.platform.memory.MemoryAccount;
+import java.util.function.IntUnaryOperator;
 import java.util.stream.Stream;
+import org.reachline.platform.memory.MemoryAccount;
+
 /**
  * The post of one member of a {@link BackwardTeam}. They share their sets, so a letter only names those. What is sent in one round is
  * read in the next, each box by its addressee.

@@ -1,17 +1,16 @@
 package org.reachline.explore.coordinator;
 
-import java.util.HashMap;
-import java.util.HashSet;
-import java.util.LinkedHashMap;
-import java.util.Map;
-import java.util.Set;
-import org.reachline.model.StateFormula;
 import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.function.LongBinaryOperator;
 import java.util.stream.IntStream;
@@ -22,6 +21,7 @@ import org.reachline.model.Formula;
 import org.reachline.model.Model;
 import org.reachline.model.Move;
 import org.reachline.model.State;
+import org.reachline.model.StateFormula;
 import org.reachline.model.canonical.FormulaBytes;
 import org.reachline.model.task.Witness;
 import org.reachline.property.ExploredSets;
@@ -63,7 +63,8 @@ final class OwnedSets implements ExploredSets {
     @Override
     public void compute(int set, SetOperation operation) {
         switch (operation) {
-            case SetOperation.Marking(List<Formula> formulas) -> tell(new SetOrder.Select(set, formulaBytes.write(formulas)));
+            case SetOperation.Marking(List<Formula> formulas) ->
+                tell(new SetOrder.Select(set, formulaBytes.write(formulas)));
             case SetOperation.Fires steps -> unmade.put(set, steps);
             case SetOperation.SomePath paths when whole.contains(paths.through()) -> beginOnMarkings(set, paths);
             default -> tell(new SetOrder.Compute(set, operation));
@@ -88,7 +89,11 @@ final class OwnedSets implements ExploredSets {
         int open = --lastOwnSet;
         tell(new SetOrder.SurePaths(sure, paths));
         compute(open, new SetOperation.Difference(paths.through(), sure));
-        tell(new SetOrder.Compute(set, isEmpty(open) ? new SetOperation.Union(sure, open) : new SetOperation.SomePath(paths.through(), sure, paths.moves())));
+        tell(new SetOrder.Compute(
+                set,
+                isEmpty(open)
+                        ? new SetOperation.Union(sure, open)
+                        : new SetOperation.SomePath(paths.through(), sure, paths.moves())));
         release(sure);
         release(open);
     }
@@ -101,7 +106,7 @@ final class OwnedSets implements ExploredSets {
     @Override
     public void computeCone(int set, int from, @Nullable MoveFilter first, int through, MoveFilter moves) {
         tell(new SetOrder.Cone(set, from, first, through, moves));
- whole.add(set);
+        whole.add(set);
     }
 
     @Override
@@ -116,8 +121,10 @@ final class OwnedSets implements ExploredSets {
     @Override
     public void release(int set) {
         whole.remove(set);
- empty.remove(set);
- if (unmade.remove(set) == null) { waiting.add(new SetOrder.Release(set)); }
+        empty.remove(set);
+        if (unmade.remove(set) == null) {
+            waiting.add(new SetOrder.Release(set));
+        }
     }
 
     @Override

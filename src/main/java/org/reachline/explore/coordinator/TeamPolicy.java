@@ -8,8 +8,6 @@ import org.reachline.explore.message.SearchParty;
 import org.reachline.explore.message.WaveReport;
 import org.reachline.model.task.CheckOptions;
 import org.reachline.model.task.Progress;
-import org.reachline.model.task.Task;
-import org.reachline.semantics.warning.TimeLockProof;
 
 /**
  * Decides when one owner on the coordinator's node searches with a <i>team</i> of that node's threads, and how large that is. A team gains
@@ -44,16 +42,12 @@ final class TeamPolicy {
             SearchSession session, CheckOptions options, Manifest from, Crowding crowding, SpillPolicy spill) {
         return session.environment().mostThreads() > 1
                 && session.space().sharesTables()
-                
                 && session.space().stretches(from.encoding()).isEmpty()
                 && !options.keepGraph()
                 && options.spread() == 0
                 && crowding == Crowding.NONE
-                && !spill.spilling()
-                ;
+                && !spill.spilling();
     }
-
-    
 
     static boolean isOneNode(SearchSession session, List<Assignment.Member> members) {
         return localThreads(session, members) == allThreads(members);
@@ -113,7 +107,9 @@ final class TeamPolicy {
 
     /** The count, and the work on the counted states, is as wide as the search has ever been. */
     private int usefulThreads(Progress.Phase phase) {
-        return phase == Progress.Phase.COUNTING || phase == Progress.Phase.JUDGING ? mostUseful : phase == Progress.Phase.SEARCHING ? useful : 1;
+        return phase == Progress.Phase.COUNTING || phase == Progress.Phase.JUDGING
+                ? mostUseful
+                : phase == Progress.Phase.SEARCHING ? useful : 1;
     }
 
     private boolean hasOneOwner() {

@@ -1,6 +1,5 @@
 package org.reachline.explore.forward;
 
-import org.reachline.explore.backward.BackwardTeam;
 import java.util.Arrays;
 import java.util.Deque;
 import java.util.Iterator;
@@ -13,6 +12,7 @@ import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.reachline.explore.backward.BackwardClockSets;
+import org.reachline.explore.backward.BackwardTeam;
 import org.reachline.explore.shard.BackwardShards;
 import org.reachline.explore.shard.BitCensus;
 import org.reachline.explore.shard.MemoryShards;
@@ -292,7 +292,7 @@ final class ClockSetShards implements MemoryShards {
             collectIfDue();
             long done = expander.countSome(uncounted, lister, loaded);
             if (done == 0) {
- countingThreads = Math.max(countingThreads, threads);
+                countingThreads = Math.max(countingThreads, threads);
                 threads = 1;
                 team.resize(1);
                 return lister != null && lister.listSome() ? Optional.empty() : Optional.of(counting.tallies());

@@ -29,7 +29,9 @@ public sealed interface SetOrder {
 
     /** Whether it reads the lists that a {@link Link} makes. */
     default boolean needsLinks() {
-        return needsBatches() || this instanceof AnyMove || (this instanceof Compute compute
+        return needsBatches()
+                || this instanceof AnyMove
+                || (this instanceof Compute compute
                         && (compute.operation() instanceof SetOperation.Fires
                                 || compute.operation() instanceof SetOperation.AtRest
                                 || compute.operation() instanceof SetOperation.Frozen));

@@ -1,11 +1,11 @@
 package org.reachline.explore.tables;
 
-import java.util.Objects;
 import static com.google.common.base.Preconditions.checkState;
 import static org.reachline.states.clocks.Sets.EMPTY;
 
 import it.unimi.dsi.fastutil.HashCommon;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.IntPredicate;
 import java.util.function.IntUnaryOperator;
 import org.reachline.platform.concurrent.Crew;

@@ -1,6 +1,5 @@
 package org.reachline.explore.coordinator;
 
-import org.reachline.explore.backward.BackwardTeam;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.HashMultiset;
@@ -12,6 +11,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.reachline.explore.backward.BackwardTeam;
 import org.reachline.explore.forward.ClockSetSpace;
 import org.reachline.explore.shard.BackwardShards;
 import org.reachline.explore.shard.SetOrder;

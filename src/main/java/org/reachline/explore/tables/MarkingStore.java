@@ -1,5 +1,6 @@
 package org.reachline.explore.tables;
 
+import java.util.stream.IntStream;
 import static com.google.common.base.Preconditions.checkState;
 import static org.reachline.states.clocks.Sets.EMPTY;
 
@@ -96,15 +97,12 @@ public final class MarkingStore implements ClockSets.DividedRoots {
         return tablesOf(group).stream().mapToLong(KeyTable::size).sum();
     }
 
-    public long sizeOf(int group) {
-        KeyTable table = tables[group];
-        return table == null ? 0 : table.size();
-    }
+    
 
     /** Gives back the room of all markings. Only their {@link #states} may be asked for afterwards. */
     public void freeTables() {
-        Arrays.stream(tables).filter(Objects::nonNull).forEach(table -> memory.free(table.cells));
-        Arrays.fill(tables, null);
+        tables.ofGroups(0, ShardFunction.GROUPS).forEach(table -> memory.free(table.cells));
+ IntStream.range(0, ShardFunction.GROUPS).forEach(tables::forget);
     }
 
     /** Adds to the pending sets of some markings. */

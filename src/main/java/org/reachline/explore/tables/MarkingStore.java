@@ -1,14 +1,13 @@
 package org.reachline.explore.tables;
 
-import java.util.stream.IntStream;
 import static com.google.common.base.Preconditions.checkState;
 import static org.reachline.states.clocks.Sets.EMPTY;
 
 import it.unimi.dsi.fastutil.HashCommon;
 import java.util.List;
-import java.util.Objects;
 import java.util.function.IntPredicate;
 import java.util.function.IntUnaryOperator;
+import java.util.stream.IntStream;
 import org.reachline.platform.concurrent.Crew;
 import org.reachline.platform.memory.MemoryAccount;
 import org.reachline.states.clocks.ClockSets;
@@ -97,12 +96,10 @@ public final class MarkingStore implements ClockSets.DividedRoots {
         return tablesOf(group).stream().mapToLong(KeyTable::size).sum();
     }
 
-    
-
     /** Gives back the room of all markings. Only their {@link #states} may be asked for afterwards. */
     public void freeTables() {
         tables.ofGroups(0, ShardFunction.GROUPS).forEach(table -> memory.free(table.cells));
- IntStream.range(0, ShardFunction.GROUPS).forEach(tables::forget);
+        IntStream.range(0, ShardFunction.GROUPS).forEach(tables::forget);
     }
 
     /** Adds to the pending sets of some markings. */

@@ -31,3 +31,10 @@ No full night has run, on any number of machines. Known obstacles, the worst fir
 3. A revision that only changes a bound is computed again if its parent is still under way.
 4. Thin switches are not cut, and one task's properties use one core.
 5. Medium and full answers have no second source. Exploration now decides the medium base too, and should be compared with composition.
+
+## First run on separate machines
+
+On 32 cores, 30 full revisions of the line of modes (seed 21, all ten growth edits among them) took 33 to 65 processor seconds each, and eight mistakes 50 to over 340.
+The largest lines of the other night need more memory than one small node has, so they are judged by groups, whose rounds cost a hundred times more between machines than between processes.
+
+**Question:** on one-core machines of 4 GiB, which tasks end last in each of the three nights, and does any lose its verdict for lack of memory? 64 workers answer that, since the last tasks do not depend on the number of machines.

@@ -38,3 +38,14 @@ On 32 cores, 30 full revisions of the line of modes (seed 21, all ten growth edi
 The largest lines of the other night need more memory than one small node has, so they are judged by groups, whose rounds cost a hundred times more between machines than between processes.
 
 **Question:** on one-core machines of 4 GiB, which tasks end last in each of the three nights, and does any lose its verdict for lack of memory? 64 workers answer that, since the last tasks do not depend on the number of machines.
+
+Seed 21 on 65 machines, with the code of 651312cc, one run each:
+
+| Night | Base, s | Revisions, s | Processor seconds | What ended last |
+|---|---|---|---|---|
+| 26 lines with properties | 86 | 163 | 6,200 | Three vehicle lines of 9e8 states, which never got a second core while 56 idled |
+| 40 modes | 34 | 698; all but one after 380 | 13,600 | A mistake after which no state is a home, so that each `AG EF` took a minute |
+| 5 lines of 8 modes, with properties | 146 | 39 were unfinished after 300 | | Edits of a vehicle line of 5e8 to 1e9 states. Half were composed, and judged one property for minutes. |
+
+No verdict was lost for lack of memory. I had expected the edits that multiply the states to end last in the night of modes, but composition hardly feels them.
+The last base was judged twice, because one of its 34 nodes was taken for slow and the group was suspended.

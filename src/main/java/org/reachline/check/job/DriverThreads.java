@@ -102,6 +102,12 @@ public final class DriverThreads implements AutoCloseable {
         return action -> pool.execute(new Step(job, action, onStuck));
     }
 
+    /** Returns the executor of a job that goes before all so far. */
+    public Executor forUrgentJob(Consumer<Throwable> onStuck) {
+        long job = -jobs.incrementAndGet();
+        return action -> pool.execute(new Step(job, action, onStuck));
+    }
+
     /** Drops the steps that have not begun, and all later ones. */
     public void abandon() {
         watch.shutdownNow();

@@ -27,36 +27,24 @@ import org.reachline.states.part.PartStore;
 
 /** The engine of a real node. It keeps the store's entries and its checkpoints in one folder. Thread-safe. */
 public final class CheckingEngine implements Engine, AutoCloseable {
-    /** Enough to hide the store's round trips, and few enough that a night's first seconds do not flood it. */
-    private static final int LOOKUP_THREADS = 4;
-
-    private final MemoryPool memory;
+    private final Peer self;
+private final MemoryPool memory;
     private final ReplicatedStore store;
     private final Planner planner;
     private final NodeExplorer explorer;
     private final DiskWatch disk;
     private final SpeedMeter speed;
 
-    // Small models have threads of their own, since reading a night's large ones can take a node a minute.
-    private final JobThreads forSmallModels;
-    private final JobThreads forLargeModels;
+    private final JobThreads jobThreads;
 
     private volatile List<Peer> storeNodes = List.of();
 
-    /** The leader limits the jobs of a node, and with them these queues. */
-    private record JobThreads(DriverThreads drivers, ExecutorService lookups) {
-        JobThreads(int threads) {
-            this(new DriverThreads(threads), ThreadPools.queueing("lookup-", LOOKUP_THREADS));
-        }
-
-        void abandon() {
-            drivers.abandon();
-            lookups.shutdownNow();
-        }
-    }
+    /** Taken to be so until the leader has named the nodes, since many that start at once on one machine starve each other. */
+    private volatile boolean sharesMachine = true;
 
     public CheckingEngine(Transport transport, Path folder, int threads, long memoryBytes) {
-        memory = MemoryPool.ofProcess(memoryBytes);
+        self = transport.self();
+memory = MemoryPool.ofProcess(memoryBytes);
         FolderStore local = new FolderStore(folder.resolve("store"), FolderStore.DEFAULT_LIMIT_BYTES);
         store = ReplicatedStore.start(transport, local, () -> storeNodes);
         planner = new Planner(store, memory);
@@ -68,9 +56,8 @@ public final class CheckingEngine implements Engine, AutoCloseable {
                 new WholeGraphs(new PartStore(store)),
                 threads);
         disk = new DiskWatch(folder, explorer::storedRuns, Ticker.systemTicker());
-        speed = SpeedMeter.start(threads, () -> !explores() && memory.usedBytes() == 0);
-        forSmallModels = new JobThreads(threads);
-        forLargeModels = new JobThreads(threads);
+        speed = SpeedMeter.start(threads, () -> !explores() && memory.usedBytes() == 0, () -> sharesMachine);
+        jobThreads = new JobThreads(threads, Ticker.systemTicker());
     }
 
     public MemoryPool memory() {
@@ -83,9 +70,9 @@ public final class CheckingEngine implements Engine, AutoCloseable {
 
     @Override
     public Driver drive(JobSpec spec, Duration age, Duration spent, TaskRequests requests) {
-        JobThreads threads = spec.sources().areSmall() ? forSmallModels : forLargeModels;
+        JobThreads.OfJob threads = jobThreads.forJob(spec.sources().areSmall(), age);
         ClusterRunner runner = new ClusterRunner(spec.id(), requests, planner, threads.lookups());
-        return new ClusterJob(spec, spent, runner, threads.drivers()).start(age);
+        return new ClusterJob(spec, spent, runner, threads.steps()).start(age);
     }
 
     @Override
@@ -111,6 +98,7 @@ public final class CheckingEngine implements Engine, AutoCloseable {
     @Override
     public void useStoreNodes(List<Peer> nodes) {
         storeNodes = List.copyOf(nodes);
+        sharesMachine = nodes.stream().anyMatch(node -> node.host().equals(self.host()) && node.port() != self.port());
         explorer.useStandIns(nodes);
     }
 
@@ -137,8 +125,7 @@ public final class CheckingEngine implements Engine, AutoCloseable {
     @Override
     public void close() {
         speed.close();
-        forSmallModels.abandon();
-        forLargeModels.abandon();
+        jobThreads.abandon();
         disk.close();
         explorer.close();
         planner.close();

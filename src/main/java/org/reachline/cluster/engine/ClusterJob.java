@@ -1,5 +1,7 @@
 package org.reachline.cluster.engine;
 
+import java.util.function.Function;
+import java.util.function.Consumer;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Suppliers;
@@ -37,11 +39,11 @@ final class ClusterJob {
     private final CompletableFuture<JobEnding> ending = new CompletableFuture<>();
     private final Supplier<CompletableFuture<Result>> oldResult = Suppliers.memoize(this::checkOld);
 
-    ClusterJob(JobSpec spec, Duration spent, ClusterRunner runner, DriverThreads threads) {
+    ClusterJob(JobSpec spec, Duration spent, ClusterRunner runner, Function<Consumer<Throwable>, Executor> threads) {
         this.spec = spec;
         this.spent = spent;
         this.runner = runner;
-        steps = threads.forNextJob(ending::completeExceptionally);
+        steps = threads.apply(ending::completeExceptionally);
         sharedRuns = new SharedRuns(runner);
         sources = Suppliers.memoize(() -> spec.unpack().sources());
     }

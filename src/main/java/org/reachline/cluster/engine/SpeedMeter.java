@@ -23,7 +23,8 @@ import java.util.function.BooleanSupplier;
  *   <li>the part of the processor time that it gets when it wants some, which falls when other processes take the cores.
  * </ul>
  *
- * <p>The node's own load and its collector's pauses count for none of them. Nor does one pause, however long.
+ * <p>The node's own load and its collector's pauses count for none of them. Nor does one pause, however long. The third is left out
+ * where nodes share a machine: the rivals may then be the cluster's own work, and only the busy nodes would notice them.
  */
 final class SpeedMeter implements AutoCloseable {
     private static final long SAMPLE_NANOS = TimeUnit.SECONDS.toNanos(1);
@@ -43,19 +44,21 @@ final class SpeedMeter implements AutoCloseable {
 
     private final int cores;
     private final BooleanSupplier idle;
+private final BooleanSupplier sharesMachine;
     private final Queue<Double> rates = EvictingQueue.create(SAMPLES);
     private final Queue<Double> parts = EvictingQueue.create(SAMPLES);
     private volatile double speed;
     private volatile boolean closed;
     private long sum = 1;
 
-    private SpeedMeter(int threads, BooleanSupplier idle) {
+    private SpeedMeter(int threads, BooleanSupplier idle, BooleanSupplier sharesMachine) {
         cores = Math.min(threads, Runtime.getRuntime().availableProcessors());
         this.idle = idle;
+this.sharesMachine = sharesMachine;
     }
 
-    static SpeedMeter start(int threads, BooleanSupplier idle) {
-        SpeedMeter meter = new SpeedMeter(threads, idle);
+    static SpeedMeter start(int threads, BooleanSupplier idle, BooleanSupplier sharesMachine) {
+        SpeedMeter meter = new SpeedMeter(threads, idle, sharesMachine);
         Thread.ofPlatform().daemon().name("speed").start(meter::run);
         return meter;
     }
@@ -82,6 +85,9 @@ final class SpeedMeter implements AutoCloseable {
     }
 
     private double closeSample(boolean ailing) {
+        if (sharesMachine.getAsBoolean()) {
+            return movingPart(NAP_NANOS, 0);
+        }
         Map<Path, ThreadTimes> before = ThreadTimes.ofAllThreads();
         double moving = movingPart(NAP_NANOS, ailing && idle.getAsBoolean() ? EXERCISE_NANOS : 0);
         return moving * ThreadTimes.share(before, ThreadTimes.ofAllThreads(), cores);

@@ -1,5 +1,7 @@
 package org.reachline.tools.bench;
 
+import java.util.stream.IntStream;
+import java.util.stream.Collectors;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -33,15 +35,20 @@ public final class ShortJobBench {
     private final Setup setup;
     private final PrintWriter out;
     private final Audit audit;
+private final String library;
 
     private record Probe(int steps, Result result, double seconds) {}
 
-    public ShortJobBench(Path night, Setup setup, PrintWriter out) throws IOException {
+    /** Each short job's model also declares so many modules that it does not use. */
+    public ShortJobBench(Path night, int unusedModules, Setup setup, PrintWriter out) throws IOException {
         checkArgument(setup.nodes() > 0 || setup.clusterFile() != null, "give --nodes or --cluster");
         this.night = NightFolder.read(night);
         this.setup = setup;
         this.out = out;
         audit = new Audit(out);
+        library = IntStream.range(0, unusedModules)
+                .mapToObj("\nmodule Unused%d { place off = 1, on  transition start : off[2, 5] -> on  transition stop : on -> off }"::formatted)
+                .collect(Collectors.joining());
     }
 
     /** Cancels what is left of the night at the end. */
@@ -87,7 +94,7 @@ public final class ShortJobBench {
                 audit.describe()));
     }
 
-    private static List<Probe> probeEachSecond(ClusterClient client, int jobs) throws InterruptedException {
+    private List<Probe> probeEachSecond(ClusterClient client, int jobs) throws InterruptedException {
         List<CompletableFuture<Probe>> probes = new ArrayList<>();
         while (probes.size() < jobs) {
             int steps = probes.size() + 1;
@@ -98,9 +105,9 @@ public final class ShortJobBench {
     }
 
     /** Each has an owner and a model of its own. */
-    private static Probe probe(ClusterClient client, int steps) {
+    private Probe probe(ClusterClient client, int steps) {
         String model = "module M { place todo = %d, made  transition make : todo -> made }".formatted(steps)
-                + " configuration C { instance m : M }";
+                + " configuration C { instance m : M }" + library;
         long startNanos = System.nanoTime();
         String job = submit(client, "guest-" + steps, new Sources("m.tnces", Map.of("m.tnces", model.getBytes(UTF_8))))
                 .join();

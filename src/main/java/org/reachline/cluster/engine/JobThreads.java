@@ -1,0 +1,82 @@
+package org.reachline.cluster.engine;
+
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import org.reachline.platform.concurrent.ThreadPools;
+import java.util.List;
+import java.util.concurrent.ExecutorService;
+import com.google.common.base.Ticker;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Function;
+import com.google.common.base.Stopwatch;
+import java.time.Duration;
+import org.reachline.check.job.DriverThreads;
+import java.util.concurrent.Executor;
+
+/**
+ * The threads on which a node drives its jobs. Reading a night's models can take a node a minute, and no short job is to wait for that. So
+ * small models have threads of their own, and so have the first seconds of every other job, where the newest goes first.
+ * The leader limits the jobs of a node, and with them the queues. Thread-safe.
+ */
+final class JobThreads {
+    /** Enough to hide the store's round trips, and few enough that a night's first seconds do not flood it. */
+    private static final int LOOKUP_THREADS = 4;
+
+    /** A job that is not done this long after its submission is no short one. */
+    private static final Duration FRESH = Duration.ofSeconds(5);
+
+    private final Ticker clock;
+    private final Pools forSmallModels;
+    private final Pools forLargeModels;
+    private final Pools forFreshJobs;
+
+    /** One job's executors. That of its steps is made for what is to be told if one is stuck. */
+    record OfJob(Function<Consumer<Throwable>, Executor> steps, Executor lookups) {}
+
+    private record Pools(DriverThreads drivers, ExecutorService lookups) {
+        Pools(int threads) {
+            this(new DriverThreads(threads), ThreadPools.queueing("lookup-", LOOKUP_THREADS));
+        }
+    }
+
+    JobThreads(int threads, Ticker clock) {
+        this.clock = clock;
+        forSmallModels = new Pools(threads);
+        forLargeModels = new Pools(threads);
+        forFreshJobs = new Pools(1);
+    }
+
+    OfJob forJob(boolean smallModel, Duration age) {
+        if (smallModel) {
+            return new OfJob(forSmallModels.drivers::forNextJob, forSmallModels.lookups);
+        }
+        Stopwatch watch = Stopwatch.createStarted(clock);
+        BooleanSupplier fresh = () -> watch.elapsed().plus(age).compareTo(FRESH) < 0;
+        return new OfJob(
+                onStuck -> onEither(
+                        forLargeModels.drivers.forNextJob(onStuck), forFreshJobs.drivers.forUrgentJob(onStuck), fresh),
+                onEither(forLargeModels.lookups, forFreshJobs.lookups, fresh));
+    }
+
+    /** Drops the steps that have not begun, and all later ones. */
+    void abandon() {
+        for (Pools pools : List.of(forSmallModels, forLargeModels, forFreshJobs)) {
+            pools.drivers.abandon();
+            pools.lookups.shutdownNow();
+        }
+    }
+
+    /** Queues each action on both executors, and runs it where its turn comes first. So newer jobs cannot keep it waiting for ever. */
+    private static Executor onEither(Executor usual, Executor quick, BooleanSupplier mayBeQuick) {
+        return action -> {
+            AtomicReference<Runnable> unclaimed = new AtomicReference<>(action);
+            Runnable once = () -> unclaimed.getAndSet(() -> {}).run();
+            usual.execute(once);
+            quick.execute(() -> {
+                if (mayBeQuick.getAsBoolean()) {
+                    once.run();
+                }
+            });
+        };
+    }
+}

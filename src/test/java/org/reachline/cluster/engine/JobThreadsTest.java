@@ -1,0 +1,75 @@
+package org.reachline.cluster.engine;
+
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.time.Duration;
+import org.junit.jupiter.api.AfterEach;
+import java.util.List;
+import com.google.common.base.Ticker;
+import static org.assertj.core.api.Assertions.assertThat;
+
+@Timeout(60)
+class JobThreadsTest {
+    private static final Duration OLD = Duration.ofMinutes(1);
+
+    private final JobThreads threads = new JobThreads(1, new Ticker() {
+        @Override
+        public long read() {
+            return 0;
+        }
+    });
+    private final List<String> order = new CopyOnWriteArrayList<>();
+
+    @AfterEach
+    void stop() {
+        threads.abandon();
+    }
+
+    @Test
+    void freshJobsPassABacklogNewestFirstAndEachStepRunsOnce() {
+        CompletableFuture<Void> backlog = occupy(OLD);
+        CompletableFuture<Void> night = occupy(Duration.ZERO);
+        CompletableFuture<Void> old = step(OLD, () -> order.add("old"));
+        CompletableFuture<Void> fresh = step(Duration.ZERO, () -> order.add("fresh"));
+        CompletableFuture<Void> fresher = step(Duration.ZERO, () -> order.add("fresher"));
+
+        night.complete(null);
+        CompletableFuture.allOf(fresh, fresher).join();
+        backlog.complete(null);
+        CompletableFuture.allOf(old, step(OLD, () -> order.add("last"))).join();
+
+        assertThat(order).containsExactly("fresher", "fresh", "old", "last");
+    }
+
+    @Test
+    void aFreshJobKeepsItsPlaceInTheUsualQueue() {
+        CompletableFuture<Void> backlog = occupy(OLD);
+        CompletableFuture<Void> night = occupy(Duration.ZERO);
+        CompletableFuture<Void> fresh = step(Duration.ZERO, () -> order.add("fresh"));
+        CompletableFuture<Void> later = step(OLD, () -> order.add("later"));
+
+        backlog.complete(null);
+        CompletableFuture.allOf(fresh, later).join();
+        night.complete(null);
+
+        assertThat(order).containsExactly("fresh", "later");
+    }
+
+    /** Holds a thread with a job of this age, until the future is completed. */
+    private CompletableFuture<Void> occupy(Duration age) {
+        CompletableFuture<Void> begun = new CompletableFuture<>();
+        CompletableFuture<Void> release = new CompletableFuture<>();
+        var _ = step(age, () -> {
+            begun.complete(null);
+            release.join();
+        });
+        begun.join();
+        return release;
+    }
+
+    private CompletableFuture<Void> step(Duration age, Runnable action) {
+        return CompletableFuture.runAsync(action, threads.forJob(false, age).steps().apply(_ -> {}));
+    }
+}

@@ -47,7 +47,7 @@ private final String library;
         this.out = out;
         audit = new Audit(out);
         library = IntStream.range(0, unusedModules)
-                .mapToObj("\nmodule Unused%d { place off = 1, on  transition start : off[2, 5] -> on  transition stop : on -> off }"::formatted)
+                .mapToObj("\nmodule Unused%d { place low = 1, high  transition rise : low[2, 5] -> high  transition fall : high -> low }"::formatted)
                 .collect(Collectors.joining());
     }
 

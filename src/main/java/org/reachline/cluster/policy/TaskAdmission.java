@@ -141,7 +141,8 @@ final class TaskAdmission {
         }
     }
 
-    private void startCritical() {
+    /** Short tasks can keep the cores overbooked for long, and must not take each one that falls idle meanwhile. */
+private void startCritical() {
         double work =
                 needed.stream().mapToDouble(grant -> grant.remainingMillis).sum();
         double longest = needed.stream()
@@ -153,11 +154,12 @@ final class TaskAdmission {
                 .filter(grant -> grant.remainingMillis >= CRITICAL_FRACTION * horizonMillis)
                 .sorted(Comparator.comparingDouble(grant -> -grant.remainingMillis))
                 .toList();
-        int allowed = capacity.coresForLongTasks() - Grant.coresOf(critical);
+        int idleCores = capacity.idleCores() - needed.stream().mapToInt(grant -> Math.max(0, grant.cores - grant.demand.heldCores())).sum();
+        int allowed = Math.min(capacity.coresForLongTasks() - Grant.coresOf(critical), Math.max(freeCores, idleCores));
         for (Grant grant : critical) {
             if (grant.cores == 0
                     && !grant.bulky
-                    && grant.leastCores <= Math.min(allowed, freeCores)
+                    && grant.leastCores <= allowed
                     && mayStart(grant)) {
                 give(grant, grant.leastCores);
                 allowed -= grant.cores;

@@ -18,6 +18,10 @@ final class Attempt {
     final ScheduledJob payer;
     final long startedMillis;
 
+/** For how long its run had waited for cores. */
+final long waitedMillis;
+
+
     /** What its coordinator last said. */
     Progress progress = Progress.NONE;
 
@@ -54,6 +58,7 @@ final class Attempt {
         this.payer = payer;
         this.coordinator = coordinator;
         this.startedMillis = startedMillis;
+waitedMillis = run.history.stateMillis(startedMillis);
     }
 
     List<AttemptSeat> seats() {

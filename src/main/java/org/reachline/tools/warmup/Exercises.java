@@ -61,7 +61,7 @@ final class Exercises {
     }
 
     private static List<Path> night(Path folder) throws IOException {
-        return Generator.night(Generator.Plant.LINES, NIGHT_STATES, false, REVISIONS, 0, folder).revisions().stream()
+        return Generator.night(Generator.Plant.LINES, NIGHT_STATES, true, REVISIONS, 0, folder).revisions().stream()
                 .map(revision -> folder.resolve(revision.folder(), NightManifest.MAIN))
                 .toList();
     }

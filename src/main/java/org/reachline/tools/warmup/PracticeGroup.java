@@ -24,7 +24,7 @@ import org.reachline.platform.transport.Peer;
 final class PracticeGroup implements AutoCloseable {
     private final Closer parts = Closer.create();
     private final List<Assignment.Member> members = new ArrayList<>();
-    private final List<Engine> engines = new ArrayList<>();
+    private final List<CheckingEngine> engines = new ArrayList<>();
     private final PracticeTasks tasks;
     private int jobs;
 
@@ -35,8 +35,7 @@ final class PracticeGroup implements AutoCloseable {
                 add("practice-" + node, credentials, folder, memoryBytes);
             }
         } catch (IOException | RuntimeException failure) {
-            parts.close();
-            throw failure;
+            closeParts(); throw failure;
         }
         List<Peer> peers = members.stream().map(Assignment.Member::peer).toList();
         engines.forEach(engine -> engine.useStoreNodes(peers));
@@ -52,7 +51,11 @@ final class PracticeGroup implements AutoCloseable {
 
     @Override
     public void close() throws IOException {
-        tasks.withdrawAll();
+        tasks.withdrawAll(); closeParts(); }
+
+    /** The first engine closes first, since it still writes its last results to the others' stores. */
+    private void closeParts() throws IOException {
+        engines.reversed().forEach(engine -> parts.register(engine::close));
         parts.close();
     }
 
@@ -60,7 +63,7 @@ final class PracticeGroup implements AutoCloseable {
         NettyTransport transport = NettyTransport.alwaysEncrypted(Loopback.peer(name), credentials);
         parts.register(transport::close);
         CheckingEngine engine = new CheckingEngine(transport, folder.resolve(name), 1, memoryBytes);
-        parts.register(engine::close);
+        
         members.add(new Assignment.Member(transport.self(), 1));
         engines.add(engine);
     }

@@ -49,6 +49,14 @@ class AllocatorTest {
     }
 
     @Test
+    void aCoreThatFallsIdleGoesToTheCriticalPathAlthoughShortTasksOverbookTheOthers() {
+        List<Demand> demands = new ArrayList<>(Collections.nCopies(17, composing("ann", 1)));
+        demands.addAll(List.of(waiting("bob", 0.5), waiting("bob", 130), waiting("bob", 140)));
+        assertThat(Allocator.allocate(demands, new Capacity(16, BYTES_PER_CORE, 400, 1))).endsWith(0, 0, 1);
+        assertThat(Allocator.allocate(demands, new Capacity(16, BYTES_PER_CORE, 400, 0))).endsWith(1, 0, 0);
+    }
+
+    @Test
     void ownersTakeTurns() {
         List<Demand> demands = new ArrayList<>(Collections.nCopies(20, waiting("ann", 5)));
         demands.add(waiting("bob", 6));

@@ -79,7 +79,9 @@ public final class Leader {
         return desk;
     }
 
-    public TokenService tokens() {
+    public int nodes() { return sessions.count(); }
+
+public TokenService tokens() {
         return tokens;
     }
 

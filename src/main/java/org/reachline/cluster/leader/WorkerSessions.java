@@ -114,7 +114,9 @@ final class WorkerSessions {
         }
     }
 
-    /** Tells whether some worker has no directory from an earlier leader to go by. */
+    int count() { return byNumber.size(); }
+
+/** Tells whether some worker has no directory from an earlier leader to go by. */
     boolean metNewProcess() {
         return metNewProcess;
     }

@@ -50,6 +50,11 @@ public final class EventLoop implements ClusterEnvironment, AutoCloseable {
 
         /** Is called after each batch of events, and after each tick. */
         void flush();
+
+        /** Returns for how long the next events are to gather. To wake for each of thousands a second costs more than to handle them. */
+        default long restMillis() {
+            return 0;
+        }
     }
 
     private record LinkSender(WayBack wayBack) implements Sender {
@@ -127,8 +132,8 @@ public final class EventLoop implements ClusterEnvironment, AutoCloseable {
     private void run(Handler roles) {
         List<Runnable> batch = new ArrayList<>();
         for (long tickAtMillis = 0; !closed; batch.clear()) {
-            try {
-                Optional.ofNullable(events.poll(tickAtMillis - nowMillis(), TimeUnit.MILLISECONDS))
+            try { TimeUnit.MILLISECONDS.sleep(roles.restMillis());
+ Optional.ofNullable(events.poll(tickAtMillis - nowMillis(), TimeUnit.MILLISECONDS))
                         .ifPresent(batch::add);
             } catch (InterruptedException e) {
                 Thread.currentThread().interrupt();

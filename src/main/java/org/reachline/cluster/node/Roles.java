@@ -25,6 +25,7 @@ import org.slf4j.LoggerFactory;
  */
 final class Roles implements EventLoop.Handler {
     private static final Logger LOG = LoggerFactory.getLogger(Roles.class);
+private static final int NODES_PER_MILLI_OF_REST = 128;
 
     /** The present term of leadership. */
     record Term(Catalog.Lead lead, Leader leader, PrometheusMeterRegistry meters) {}
@@ -113,6 +114,11 @@ final class Roles implements EventLoop.Handler {
     public void flush() {
         asLeader(() -> term.ifPresent(held -> held.leader().flush()));
         worker.flush();
+    }
+
+    @Override
+    public long restMillis() {
+        return term.map(held -> held.leader().nodes()).orElse(0) / NODES_PER_MILLI_OF_REST;
     }
 
     /** A disk that fails the leader ends its term, and not the node, which gets a new copy from the other members. */

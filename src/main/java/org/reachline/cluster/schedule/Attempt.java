@@ -21,6 +21,9 @@ final class Attempt {
 /** For how long its run had waited for cores. */
 final long waitedMillis;
 
+/** Since when it has done work that no checkpoint can hold. */
+long unsavedSinceMillis;
+
 
     /** What its coordinator last said. */
     Progress progress = Progress.NONE;
@@ -58,6 +61,7 @@ final long waitedMillis;
         this.payer = payer;
         this.coordinator = coordinator;
         this.startedMillis = startedMillis;
+unsavedSinceMillis = startedMillis;
 waitedMillis = run.history.stateMillis(startedMillis);
     }
 

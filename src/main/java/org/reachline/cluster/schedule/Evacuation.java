@@ -16,6 +16,7 @@ final class Evacuation {
     private static final double SLOW_BELOW = 0.4;
 
     private static final double WELL_FROM = 0.6;
+private static final int LOST_WORK_PER_DELAY = 4;
 
     private final Fleet fleet;
     private final Runs runs;
@@ -30,8 +31,7 @@ final class Evacuation {
     }
 
     void review(long nowMillis) {
-        compareSpeeds();
-        fleet.setAsideSlowNodes(fleet.all().stream().anyMatch(host -> host.slow) && wellNodesSuffice());
+        compareSpeeds(nowMillis); fleet.setAsideSlowNodes(fleet.all().stream().anyMatch(host -> host.slow) && wellNodesSuffice());
         for (WorkerHost host : fleet.all()) {
             if (!fleet.welcomesWork(host)) {
                 drivers.relieve(host);
@@ -41,7 +41,7 @@ final class Evacuation {
     }
 
     /** Nodes are compared with the median one, or with the faster of two, so at most half of them are ever slow. */
-    private void compareSpeeds() {
+    private void compareSpeeds(long nowMillis) {
         double[] speeds = fleet.all().stream()
                 .mapToDouble(host -> host.vitals.speed())
                 .filter(speed -> speed > 0)
@@ -51,6 +51,7 @@ final class Evacuation {
             host.relativeSpeed = host.vitals.speed() > 0 ? host.vitals.speed() / speeds[speeds.length / 2] : 1;
             boolean slow = host.relativeSpeed < (host.slow ? WELL_FROM : SLOW_BELOW);
             if (slow && !host.slow) {
+host.slowSinceMillis = nowMillis;
                 LOG.warn("Node {} is slow: {}% of the usual speed", host.peer().name(), host.speedPercent());
             } else if (host.slow && !slow) {
                 LOG.info("Node {} is well again", host.peer().name());
@@ -89,12 +90,18 @@ final class Evacuation {
             attempts.resize(attempt, Placement.grown(run, others, attempt.cores(), allowed));
         } else if (phase == Progress.Phase.SEARCHING && !attempt.guest) {
             restart(attempt, true);
-        } else if (host.leaving() || !run.leftASlowNode) {
+        } else if (host.leaving() || (!run.leftASlowNode && worthLeaving(host, attempt, nowMillis))) {
             // Other phases lose their work. Nodes that are slow in turn must not keep a run from ending, so it does so
             // once.
             run.leftASlowNode |= !host.leaving();
             restart(attempt, !attempt.guest && attempt.progress.states() > 0 && phase != Progress.Phase.TRACING);
         }
+    }
+
+    /** Most slow spells pass within seconds. So work is given up only once the spell has cost a good part of what doing it again would. */
+    private static boolean worthLeaving(WorkerHost host, Attempt attempt, long nowMillis) {
+        double delayMillis = (1 - host.relativeSpeed) * (double) (nowMillis - host.slowSinceMillis);
+        return LOST_WORK_PER_DELAY * delayMillis >= (double) (host.slowSinceMillis - attempt.unsavedSinceMillis);
     }
 
     /** Ends an attempt. Its run keeps its claim to as many cores. */

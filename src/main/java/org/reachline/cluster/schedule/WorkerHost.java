@@ -43,6 +43,8 @@ final class WorkerHost {
     /** Whether it would hold up a group. */
     boolean slow;
 
+    long slowSinceMillis;
+
     /** What its process has said of its end. */
     Optional<Packet.Farewell> farewell = Optional.empty();
 

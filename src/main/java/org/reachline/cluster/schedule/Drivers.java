@@ -42,8 +42,7 @@ final class Drivers {
     private static final long OLDEST_EXPRESS_MILLIS = 15_000;
 
     /**
-     * Jobs go to this many nodes while those have a core for each, since a new driver must compile the code and link to the store.
-     * That takes less than reading one large model, so a night goes to all nodes.
+     * Jobs go to this many nodes while those have room: each new driver must compile the code and link to the store.
      */
     private static final int USUAL_DRIVERS = 48;
 
@@ -311,8 +310,7 @@ final class Drivers {
         return ungrouped.stream()
                 .skip(Math.max(0, ungrouped.size() - USUAL_DRIVERS))
                 .min(LEAST_BUSY)
-                .filter(host -> host.driven.size() < host.cores())
-                .or(() -> ungrouped.reversed().stream().min(LEAST_BUSY).filter(host -> host.driven.size() < mostJobs(host)))
+                .filter(host -> host.driven.size() < mostJobs(host))
                 .orElseGet(() -> Collections.min(usable, LEAST_BUSY));
     }
 

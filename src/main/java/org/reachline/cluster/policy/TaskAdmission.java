@@ -1,5 +1,6 @@
 package org.reachline.cluster.policy;
 
+import java.util.Set;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -123,9 +124,8 @@ final class TaskAdmission {
                 .map(waiter -> !startInPlaceOf(waiter, yielding))
                 .orElse(false);
         int keptCores = gathering ? Math.max(0, freeCores) : 0;
-        if (!gathering) {
-            startCritical();
-        }
+        List<Grant> critical = critical();
+if (!gathering) { startCritical(critical); }
         int sharedCores = imminent ? 0 : Math.ceilDiv(capacity.cores(), SPARE_DIVISOR);
         List<Grant> leftOut = new ArrayList<>();
         for (Grant grant : FairOrder.ofWaiting(needed)) {
@@ -137,12 +137,12 @@ final class TaskAdmission {
             }
         }
         if (!imminent) {
-            leftOut.stream().findFirst().ifPresent(this::preemptFor);
+            leftOut.stream().findFirst().ifPresent(waiter -> preemptFor(waiter, critical));
         }
     }
 
-    /** Short tasks can keep the cores overbooked for long, and must not take each one that falls idle meanwhile. */
-private void startCritical() {
+    /** Returns the critical tasks, longest first. */
+    private List<Grant> critical() {
         double work =
                 needed.stream().mapToDouble(grant -> grant.remainingMillis).sum();
         double longest = needed.stream()
@@ -150,28 +150,38 @@ private void startCritical() {
                 .max()
                 .orElse(0);
         double horizonMillis = Math.max(work / capacity.cores(), longest);
-        List<Grant> critical = needed.stream()
+        return needed.stream()
                 .filter(grant -> grant.remainingMillis >= CRITICAL_FRACTION * horizonMillis)
                 .sorted(Comparator.comparingDouble(grant -> -grant.remainingMillis))
                 .toList();
+    }
+
+    /** Short tasks can keep the cores overbooked for long. A core that falls idle meanwhile goes to one that has had no turn yet. */
+    private void startCritical(List<Grant> critical) {
+        int allowed = capacity.coresForLongTasks() - Grant.coresOf(critical);
         int idleCores = capacity.idleCores() - needed.stream().mapToInt(grant -> Math.max(0, grant.cores - grant.demand.heldCores())).sum();
-        int allowed = Math.min(capacity.coresForLongTasks() - Grant.coresOf(critical), Math.max(freeCores, idleCores));
         for (Grant grant : critical) {
-            if (grant.cores == 0
-                    && !grant.bulky
-                    && grant.leastCores <= allowed
-                    && mayStart(grant)) {
+            int room = grant.demand.outlook().doneMillis() == 0 ? Math.max(freeCores, idleCores) : freeCores;
+            if (grant.cores == 0 && !grant.bulky && grant.leastCores <= Math.min(allowed, room) && mayStart(grant)) {
                 give(grant, grant.leastCores);
                 allowed -= grant.cores;
+                idleCores -= grant.cores;
             }
         }
     }
 
-    /** If none can be suspended, a short task starts all the same, until there are two tasks for each core. */
-    private void preemptFor(Grant waiter) {
+    /**
+     * Spares the tasks that are critical by their forecasts, while those hold no more than long tasks may: they would only take the next free core. If none
+     * can be suspended, a short task starts all the same, until there are two tasks for each core.
+     */
+    private void preemptFor(Grant waiter, List<Grant> critical) {
         List<Grant> inTheWay = Preemption.inTheWay(waiter, needed, capacity);
+        Set<Grant> spared = Grant.coresOf(critical) > capacity.coresForLongTasks() ? Set.of() : Set.copyOf(critical);
+        List<Grant> yielding = inTheWay.stream()
+                .filter(grant -> grant.bulky || grant.demand.outlook().expectedMillis() == 0 || !spared.contains(grant))
+                .toList();
         if (!inTheWay.isEmpty()
-                && !startInPlaceOf(waiter, inTheWay)
+                && !startInPlaceOf(waiter, yielding)
                 && isShort(waiter)
                 && freeCores >= -capacity.cores()) {
             give(waiter, 1);

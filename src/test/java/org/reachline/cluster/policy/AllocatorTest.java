@@ -57,6 +57,13 @@ class AllocatorTest {
     }
 
     @Test
+    void theCriticalPathIsNotSuspendedBecauseOtherLongTasksCannotBe() {
+        Demand waiter = demand("bob", true, 2_000, Progress.NONE, 0, 2_000, 2_000);
+        Demand other = composing("ann", 40);
+        assertThat(allocate(4, searching("ann", 1_000, 1), other, other, other, waiter)).containsExactly(1, 1, 1, 1, 0);
+    }
+
+    @Test
     void ownersTakeTurns() {
         List<Demand> demands = new ArrayList<>(Collections.nCopies(20, waiting("ann", 5)));
         demands.add(waiting("bob", 6));

@@ -166,8 +166,12 @@ final class BenchCommand {
             @Parameters(index = "0", paramLabel = "DIR", description = "The night's folder.") Path night,
             @Option(names = "--jobs", paramLabel = "N", defaultValue = "60", description = "How many. Default: 60.")
                     int jobs,
-            @Option(names = "--modules", paramLabel = "N", description = "Add N unused modules of 100 bytes to each job's model.") int modules,
- @Mixin Fault fault,
+            @Option(
+                            names = "--modules",
+                            paramLabel = "N",
+                            description = "Add N unused modules of 100 bytes to each job's model.")
+                    int modules,
+            @Mixin Fault fault,
             @Mixin Common common)
             throws IOException, InterruptedException {
         return exitCode(new ShortJobBench(night, modules, common.setup(), out()).run(jobs, fault.plan()));

@@ -5,9 +5,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
-import java.util.concurrent.ExecutorService;
 import org.reachline.check.TaskSpaces;
-import org.reachline.check.job.DriverThreads;
 import org.reachline.check.plan.Planner;
 import org.reachline.check.plan.WholeGraphs;
 import org.reachline.cluster.protocol.AttemptSpec;
@@ -16,7 +14,6 @@ import org.reachline.cluster.worker.Engine;
 import org.reachline.explore.CheckpointLog;
 import org.reachline.explore.coordinator.Coordinator;
 import org.reachline.explore.node.NodeExplorer;
-import org.reachline.platform.concurrent.ThreadPools;
 import org.reachline.platform.memory.MemoryPool;
 import org.reachline.platform.store.FolderStore;
 import org.reachline.platform.store.ReplicatedStore;
@@ -28,7 +25,7 @@ import org.reachline.states.part.PartStore;
 /** The engine of a real node. It keeps the store's entries and its checkpoints in one folder. Thread-safe. */
 public final class CheckingEngine implements Engine, AutoCloseable {
     private final Peer self;
-private final MemoryPool memory;
+    private final MemoryPool memory;
     private final ReplicatedStore store;
     private final Planner planner;
     private final NodeExplorer explorer;
@@ -44,7 +41,7 @@ private final MemoryPool memory;
 
     public CheckingEngine(Transport transport, Path folder, int threads, long memoryBytes) {
         self = transport.self();
-memory = MemoryPool.ofProcess(memoryBytes);
+        memory = MemoryPool.ofProcess(memoryBytes);
         FolderStore local = new FolderStore(folder.resolve("store"), FolderStore.DEFAULT_LIMIT_BYTES);
         store = ReplicatedStore.start(transport, local, () -> storeNodes);
         planner = new Planner(store, memory);

@@ -1,7 +1,5 @@
 package org.reachline.cluster.engine;
 
-import java.util.function.Function;
-import java.util.function.Consumer;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Suppliers;
@@ -9,12 +7,13 @@ import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.reachline.check.Result;
 import org.reachline.check.Status;
 import org.reachline.check.TaskRunner;
 import org.reachline.check.comparison.RevisionComparer;
-import org.reachline.check.job.DriverThreads;
 import org.reachline.check.job.LocalJob;
 import org.reachline.check.plan.SharedRuns;
 import org.reachline.cluster.protocol.JobEnding;

@@ -1,17 +1,17 @@
 package org.reachline.cluster.engine;
 
+import com.google.common.base.Stopwatch;
+import com.google.common.base.Ticker;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
-import org.reachline.platform.concurrent.ThreadPools;
-import java.util.List;
-import java.util.concurrent.ExecutorService;
-import com.google.common.base.Ticker;
-import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
-import com.google.common.base.Stopwatch;
-import java.time.Duration;
 import org.reachline.check.job.DriverThreads;
-import java.util.concurrent.Executor;
+import org.reachline.platform.concurrent.ThreadPools;
 
 /**
  * The threads on which a node drives its jobs. Reading a night's models can take a node a minute, and no short job is to wait for that. So

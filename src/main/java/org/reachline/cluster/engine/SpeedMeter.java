@@ -44,7 +44,7 @@ final class SpeedMeter implements AutoCloseable {
 
     private final int cores;
     private final BooleanSupplier idle;
-private final BooleanSupplier sharesMachine;
+    private final BooleanSupplier sharesMachine;
     private final Queue<Double> rates = EvictingQueue.create(SAMPLES);
     private final Queue<Double> parts = EvictingQueue.create(SAMPLES);
     private volatile double speed;
@@ -54,7 +54,7 @@ private final BooleanSupplier sharesMachine;
     private SpeedMeter(int threads, BooleanSupplier idle, BooleanSupplier sharesMachine) {
         cores = Math.min(threads, Runtime.getRuntime().availableProcessors());
         this.idle = idle;
-this.sharesMachine = sharesMachine;
+        this.sharesMachine = sharesMachine;
     }
 
     static SpeedMeter start(int threads, BooleanSupplier idle, BooleanSupplier sharesMachine) {

@@ -79,9 +79,11 @@ public final class Leader {
         return desk;
     }
 
-    public int nodes() { return sessions.count(); }
+    public int nodes() {
+        return sessions.count();
+    }
 
-public TokenService tokens() {
+    public TokenService tokens() {
         return tokens;
     }
 

@@ -114,9 +114,11 @@ final class WorkerSessions {
         }
     }
 
-    int count() { return byNumber.size(); }
+    int count() {
+        return byNumber.size();
+    }
 
-/** Tells whether some worker has no directory from an earlier leader to go by. */
+    /** Tells whether some worker has no directory from an earlier leader to go by. */
     boolean metNewProcess() {
         return metNewProcess;
     }

@@ -132,8 +132,9 @@ public final class EventLoop implements ClusterEnvironment, AutoCloseable {
     private void run(Handler roles) {
         List<Runnable> batch = new ArrayList<>();
         for (long tickAtMillis = 0; !closed; batch.clear()) {
-            try { TimeUnit.MILLISECONDS.sleep(roles.restMillis());
- Optional.ofNullable(events.poll(tickAtMillis - nowMillis(), TimeUnit.MILLISECONDS))
+            try {
+                TimeUnit.MILLISECONDS.sleep(roles.restMillis());
+                Optional.ofNullable(events.poll(tickAtMillis - nowMillis(), TimeUnit.MILLISECONDS))
                         .ifPresent(batch::add);
             } catch (InterruptedException e) {
                 Thread.currentThread().interrupt();

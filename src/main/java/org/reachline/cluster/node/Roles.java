@@ -25,7 +25,7 @@ import org.slf4j.LoggerFactory;
  */
 final class Roles implements EventLoop.Handler {
     private static final Logger LOG = LoggerFactory.getLogger(Roles.class);
-private static final int NODES_PER_MILLI_OF_REST = 128;
+    private static final int NODES_PER_MILLI_OF_REST = 128;
 
     /** The present term of leadership. */
     record Term(Catalog.Lead lead, Leader leader, PrometheusMeterRegistry meters) {}

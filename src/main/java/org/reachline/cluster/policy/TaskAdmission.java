@@ -1,12 +1,12 @@
 package org.reachline.cluster.policy;
 
-import java.util.Set;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Deque;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.Collectors;
 
 /**
@@ -125,7 +125,9 @@ final class TaskAdmission {
                 .orElse(false);
         int keptCores = gathering ? Math.max(0, freeCores) : 0;
         List<Grant> critical = critical();
-if (!gathering) { startCritical(critical); }
+        if (!gathering) {
+            startCritical(critical);
+        }
         int sharedCores = imminent ? 0 : Math.ceilDiv(capacity.cores(), SPARE_DIVISOR);
         List<Grant> leftOut = new ArrayList<>();
         for (Grant grant : FairOrder.ofWaiting(needed)) {
@@ -159,7 +161,10 @@ if (!gathering) { startCritical(critical); }
     /** Short tasks can keep the cores overbooked for long. A core that falls idle meanwhile goes to one that has had no turn yet. */
     private void startCritical(List<Grant> critical) {
         int allowed = capacity.coresForLongTasks() - Grant.coresOf(critical);
-        int idleCores = capacity.idleCores() - needed.stream().mapToInt(grant -> Math.max(0, grant.cores - grant.demand.heldCores())).sum();
+        int idleCores = capacity.idleCores()
+                - needed.stream()
+                        .mapToInt(grant -> Math.max(0, grant.cores - grant.demand.heldCores()))
+                        .sum();
         for (Grant grant : critical) {
             int room = grant.demand.outlook().doneMillis() == 0 ? Math.max(freeCores, idleCores) : freeCores;
             if (grant.cores == 0 && !grant.bulky && grant.leastCores <= Math.min(allowed, room) && mayStart(grant)) {

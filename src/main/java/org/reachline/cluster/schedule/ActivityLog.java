@@ -50,7 +50,11 @@ final class ActivityLog {
     /** Logs an attempt's start, unless that has been done. */
     void announce(Attempt attempt, long nowMillis) {
         if (announced.add(attempt)) {
-            String expected = "expected_cpu_ms=%d waited_ms=%d speed_percent=%d".formatted(attempt.run.spec.estimate().cpuMillis(), attempt.waitedMillis, attempt.coordinator().speedPercent());
+            String expected = "expected_cpu_ms=%d waited_ms=%d speed_percent=%d"
+                    .formatted(
+                            attempt.run.spec.estimate().cpuMillis(),
+                            attempt.waitedMillis,
+                            attempt.coordinator().speedPercent());
             log(attempt, "started on " + attempt.coordinator().peer().name(), expected, nowMillis);
         }
     }

@@ -18,12 +18,11 @@ final class Attempt {
     final ScheduledJob payer;
     final long startedMillis;
 
-/** For how long its run had waited for cores. */
-final long waitedMillis;
+    /** For how long its run had waited for cores. */
+    final long waitedMillis;
 
-/** Since when it has done work that no checkpoint can hold. */
-long unsavedSinceMillis;
-
+    /** Since when it has done work that no checkpoint can hold. */
+    long unsavedSinceMillis;
 
     /** What its coordinator last said. */
     Progress progress = Progress.NONE;
@@ -61,8 +60,8 @@ long unsavedSinceMillis;
         this.payer = payer;
         this.coordinator = coordinator;
         this.startedMillis = startedMillis;
-unsavedSinceMillis = startedMillis;
-waitedMillis = run.history.stateMillis(startedMillis);
+        unsavedSinceMillis = startedMillis;
+        waitedMillis = run.history.stateMillis(startedMillis);
     }
 
     List<AttemptSeat> seats() {

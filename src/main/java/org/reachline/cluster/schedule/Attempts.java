@@ -122,7 +122,9 @@ final class Attempts {
         for (Attempt attempt : all().stream().filter(one -> !one.guest).toList()) {
             Progress weighed = attempt.run.memory.weigh(attempt.progress, attempt.seats(), nowMillis);
             attempt.run.history.observe(weighed, nowMillis);
-if (weighed.phase() == Progress.Phase.SEARCHING) { attempt.unsavedSinceMillis = nowMillis; }
+            if (weighed.phase() == Progress.Phase.SEARCHING) {
+                attempt.unsavedSinceMillis = nowMillis;
+            }
             attempt.crowded |= attempt.run.retries.maySpill() && attempt.lacksMemoryToOthers();
             attempt.run.suspicion.survived(nowMillis - attempt.startedMillis);
             if (nowMillis - attempt.suspendedMillis().orElse(nowMillis) > SUSPENSION_MILLIS) {

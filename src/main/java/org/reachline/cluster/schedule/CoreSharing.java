@@ -119,7 +119,10 @@ final class CoreSharing {
                 .mapToInt(Demand::heldCores)
                 .sum();
         return new Capacity(
-                Math.clamp(Math.max(cores, heldForMemory), 1, whole.cores()), whole.bytesPerCore(), MOVE_MILLIS, usable.stream().mapToInt(WorkerHost::freeCores).sum());
+                Math.clamp(Math.max(cores, heldForMemory), 1, whole.cores()),
+                whole.bytesPerCore(),
+                MOVE_MILLIS,
+                usable.stream().mapToInt(WorkerHost::freeCores).sum());
     }
 
     private void apply(

@@ -16,7 +16,7 @@ final class Evacuation {
     private static final double SLOW_BELOW = 0.4;
 
     private static final double WELL_FROM = 0.6;
-private static final int LOST_WORK_PER_DELAY = 4;
+    private static final int LOST_WORK_PER_DELAY = 4;
 
     private final Fleet fleet;
     private final Runs runs;
@@ -31,7 +31,8 @@ private static final int LOST_WORK_PER_DELAY = 4;
     }
 
     void review(long nowMillis) {
-        compareSpeeds(nowMillis); fleet.setAsideSlowNodes(fleet.all().stream().anyMatch(host -> host.slow) && wellNodesSuffice());
+        compareSpeeds(nowMillis);
+        fleet.setAsideSlowNodes(fleet.all().stream().anyMatch(host -> host.slow) && wellNodesSuffice());
         for (WorkerHost host : fleet.all()) {
             if (!fleet.welcomesWork(host)) {
                 drivers.relieve(host);
@@ -51,7 +52,7 @@ private static final int LOST_WORK_PER_DELAY = 4;
             host.relativeSpeed = host.vitals.speed() > 0 ? host.vitals.speed() / speeds[speeds.length / 2] : 1;
             boolean slow = host.relativeSpeed < (host.slow ? WELL_FROM : SLOW_BELOW);
             if (slow && !host.slow) {
-host.slowSinceMillis = nowMillis;
+                host.slowSinceMillis = nowMillis;
                 LOG.warn("Node {} is slow: {}% of the usual speed", host.peer().name(), host.speedPercent());
             } else if (host.slow && !slow) {
                 LOG.info("Node {} is well again", host.peer().name());

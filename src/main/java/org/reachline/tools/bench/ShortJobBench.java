@@ -1,7 +1,5 @@
 package org.reachline.tools.bench;
 
-import java.util.stream.IntStream;
-import java.util.stream.Collectors;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -18,6 +16,8 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.reachline.check.Result;
 import org.reachline.cluster.Submission;
 import org.reachline.cluster.protocol.JobSpec;
@@ -35,7 +35,7 @@ public final class ShortJobBench {
     private final Setup setup;
     private final PrintWriter out;
     private final Audit audit;
-private final String library;
+    private final String library;
 
     private record Probe(int steps, Result result, double seconds) {}
 
@@ -47,7 +47,9 @@ private final String library;
         this.out = out;
         audit = new Audit(out);
         library = IntStream.range(0, unusedModules)
-                .mapToObj("\nmodule Unused%d { place low = 1, high  transition rise : low[2, 5] -> high  transition fall : high -> low }"::formatted)
+                .mapToObj(
+                        "\nmodule Unused%d { place low = 1, high  transition rise : low[2, 5] -> high  transition fall : high -> low }"
+                                ::formatted)
                 .collect(Collectors.joining());
     }
 

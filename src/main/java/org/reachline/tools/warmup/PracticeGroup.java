@@ -35,7 +35,8 @@ final class PracticeGroup implements AutoCloseable {
                 add("practice-" + node, credentials, folder, memoryBytes);
             }
         } catch (IOException | RuntimeException failure) {
-            closeParts(); throw failure;
+            closeParts();
+            throw failure;
         }
         List<Peer> peers = members.stream().map(Assignment.Member::peer).toList();
         engines.forEach(engine -> engine.useStoreNodes(peers));
@@ -51,7 +52,9 @@ final class PracticeGroup implements AutoCloseable {
 
     @Override
     public void close() throws IOException {
-        tasks.withdrawAll(); closeParts(); }
+        tasks.withdrawAll();
+        closeParts();
+    }
 
     /** The first engine closes first, since it still writes its last results to the others' stores. */
     private void closeParts() throws IOException {
@@ -63,7 +66,7 @@ final class PracticeGroup implements AutoCloseable {
         NettyTransport transport = NettyTransport.alwaysEncrypted(Loopback.peer(name), credentials);
         parts.register(transport::close);
         CheckingEngine engine = new CheckingEngine(transport, folder.resolve(name), 1, memoryBytes);
-        
+
         members.add(new Assignment.Member(transport.self(), 1));
         engines.add(engine);
     }

@@ -1,14 +1,15 @@
 package org.reachline.cluster.engine;
 
-import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.Timeout;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.base.Ticker;
+import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
-import java.time.Duration;
 import org.junit.jupiter.api.AfterEach;
-import java.util.List;
-import com.google.common.base.Ticker;
-import static org.assertj.core.api.Assertions.assertThat;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 
 @Timeout(60)
 class JobThreadsTest {
@@ -70,6 +71,7 @@ class JobThreadsTest {
     }
 
     private CompletableFuture<Void> step(Duration age, Runnable action) {
-        return CompletableFuture.runAsync(action, threads.forJob(false, age).steps().apply(_ -> {}));
+        return CompletableFuture.runAsync(
+                action, threads.forJob(false, age).steps().apply(_ -> {}));
     }
 }

@@ -71,7 +71,11 @@ class EvacuationTest {
     @ParameterizedTest
     @CsvSource({"4, 1", "30, 2"})
     void aMinuteOfCompositionIsGivenUpOnlyForALongSlowSpell(int slowSeconds, int attempts) {
-        SimulatedNode node = cluster.node(start(0, SimulatedTask.composition(0, 100)).spec.members().getFirst().peer());
+        SimulatedNode node = cluster.node(start(0, SimulatedTask.composition(0, 100))
+                .spec
+                .members()
+                .getFirst()
+                .peer());
         cluster.time.pass(45_000);
         setSpeed(node, 0.2);
         cluster.time.pass(slowSeconds * 1_000L);

@@ -52,15 +52,18 @@ class AllocatorTest {
     void aCoreThatFallsIdleGoesToTheCriticalPathAlthoughShortTasksOverbookTheOthers() {
         List<Demand> demands = new ArrayList<>(Collections.nCopies(17, composing("ann", 1)));
         demands.addAll(List.of(waiting("bob", 0.5), waiting("bob", 130), waiting("bob", 140)));
-        assertThat(Allocator.allocate(demands, new Capacity(16, BYTES_PER_CORE, 400, 1))).endsWith(0, 0, 1);
-        assertThat(Allocator.allocate(demands, new Capacity(16, BYTES_PER_CORE, 400, 0))).endsWith(1, 0, 0);
+        assertThat(Allocator.allocate(demands, new Capacity(16, BYTES_PER_CORE, 400, 1)))
+                .endsWith(0, 0, 1);
+        assertThat(Allocator.allocate(demands, new Capacity(16, BYTES_PER_CORE, 400, 0)))
+                .endsWith(1, 0, 0);
     }
 
     @Test
     void theCriticalPathIsNotSuspendedBecauseOtherLongTasksCannotBe() {
         Demand waiter = demand("bob", true, 2_000, Progress.NONE, 0, 2_000, 2_000);
         Demand other = composing("ann", 40);
-        assertThat(allocate(4, searching("ann", 1_000, 1), other, other, other, waiter)).containsExactly(1, 1, 1, 1, 0);
+        assertThat(allocate(4, searching("ann", 1_000, 1), other, other, other, waiter))
+                .containsExactly(1, 1, 1, 1, 0);
     }
 
     @Test

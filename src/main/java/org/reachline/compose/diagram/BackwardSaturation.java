@@ -32,9 +32,9 @@ public final class BackwardSaturation {
         }
         Nodes nodes = forest.nodes;
         NodeBuilder result = forest.open();
-        for (int edge = Nodes.first(targets), end = nodes.end(targets); edge < end; edge += 2) {
-            int value = nodes.value(edge);
-            result.add(value, close(nodes.childAt(within, value), nodes.child(edge), level + 1));
+        for (int edge = 0, width = nodes.width(targets); edge < width; edge++) {
+            int value = nodes.value(targets, edge);
+            result.add(value, close(nodes.childAt(within, value), nodes.child(targets, edge), level + 1));
         }
         return forest.cache.put(closing, within, targets, fixpoint(within, result, level));
     }
@@ -74,13 +74,13 @@ public final class BackwardSaturation {
         Nodes nodes = forest.nodes;
         forest.meter.spend(nodes.width(within));
         boolean grew = false;
-        for (int edge = nodes.end(within) - 2; edge >= Nodes.first(within); edge -= 2) {
-            int value = nodes.value(edge);
+        for (int edge = nodes.width(within) - 1; edge >= 0; edge--) {
+            int value = nodes.value(within, edge);
             for (Arc arc = relation.arcs(value);
-                    arc != Arc.END && result.child(value) != nodes.child(edge);
+                    arc != Arc.END && result.child(value) != nodes.child(within, edge);
                     arc = arc.next) {
                 grew |= result.add(
-                        value, closedSources(nodes.child(edge), arc.below, targets.applyAsInt(arc.target), level + 1));
+                        value, closedSources(nodes.child(within, edge), arc.below, targets.applyAsInt(arc.target), level + 1));
             }
         }
         return grew;

@@ -35,8 +35,8 @@ public final class BackwardTimeSaturation {
         }
         NodeBuilder result = forest.open();
         Nodes nodes = forest.nodes;
-        for (int edge = Nodes.first(targets), end = nodes.end(targets); edge < end; edge += 2) {
-            result.add(nodes.value(edge), nodes.child(edge));
+        for (int edge = 0, width = nodes.width(targets); edge < width; edge++) {
+            result.add(nodes.value(targets, edge), nodes.child(targets, edge));
         }
         try (Forest.Root bound = forest.hold(within);
                 Forest.Root key = forest.hold(targets)) {
@@ -55,9 +55,8 @@ public final class BackwardTimeSaturation {
         boolean grew = false;
         forest.meter.spend(forest.nodes.width(within.get()));
         for (int index = forest.nodes.width(within.get()) - 1; index >= 0; index--) {
-            int edge = Nodes.first(within.get()) + 2 * index;
-            int value = forest.nodes.value(edge);
-            int below = forest.nodes.child(edge);
+            int value = forest.nodes.value(within.get(), index);
+            int below = forest.nodes.child(within.get(), index);
             Arc wait = tick.arcs(value);
             if (wait != Arc.END && result.child(value) != below) {
                 int earlier = wait.target == value

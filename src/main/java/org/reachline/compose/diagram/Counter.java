@@ -48,8 +48,8 @@ public final class Counter {
             Nodes nodes = forest.nodes;
             forest.meter.upkeep(nodes.width(set));
             sum = 0;
-            for (int edge = Nodes.first(set), end = nodes.end(set); edge < end; edge += 2) {
-                sum = add(sum, count(nodes.child(edge)));
+            for (int edge = 0, width = nodes.width(set); edge < width; edge++) {
+                sum = add(sum, count(nodes.child(set, edge)));
             }
             forest.cache.putLong(counting, set, sum);
         }
@@ -66,9 +66,9 @@ public final class Counter {
             Nodes nodes = forest.nodes;
             forest.meter.spend(nodes.width(set));
             sum = 0;
-            for (int edge = Nodes.first(set), end = nodes.end(set); edge < end; edge += 2) {
-                for (Arc arc = relation.arcs(nodes.value(edge)); arc != Arc.END; arc = arc.next) {
-                    long pairs = count(nodes.child(edge), arc.below, labels);
+            for (int edge = 0, width = nodes.width(set); edge < width; edge++) {
+                for (Arc arc = relation.arcs(nodes.value(set, edge)); arc != Arc.END; arc = arc.next) {
+                    long pairs = count(nodes.child(set, edge), arc.below, labels);
                     if (pairs != 0 && !arc.counted) {
                         arc.counted = true;
                         arc.labels.forEach(labels::set);

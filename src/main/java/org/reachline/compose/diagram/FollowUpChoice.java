@@ -39,14 +39,14 @@ final class FollowUpChoice {
         return skipsNewPart() ? set : choose(set, forest.difference(set, done));
     }
 
-    /** Works like {@link Forest#absorb}, but what it gives as added may be the whole union. */
+    /** Works like {@link SetOperations#absorb}, but what it gives as added may be the whole union. */
     long absorb(int done, int more) {
         if (skipsNewPart()) {
             int whole = forest.union(done, more);
-            return Forest.pair(whole, whole == done ? Forest.EMPTY : whole);
+            return SetOperations.pair(whole, whole == done ? Forest.EMPTY : whole);
         }
-        long grown = forest.absorb(done, more);
-        return Forest.pair(Forest.whole(grown), choose(Forest.whole(grown), Forest.added(grown)));
+        long grown = forest.sets.absorb(done, more);
+        return SetOperations.pair(SetOperations.whole(grown), choose(SetOperations.whole(grown), SetOperations.added(grown)));
     }
 
     private boolean skipsNewPart() {
@@ -91,8 +91,8 @@ final class FollowUpChoice {
         Nodes nodes = forest.nodes;
         forest.meter.spend(nodes.width(node));
         long edges = nodes.width(node);
-        for (int edge = Nodes.first(node), end = nodes.end(node); edge < end && edges < limit; edge += 2) {
-            edges += unseenEdges(nodes.child(edge), seen, limit - edges);
+        for (int edge = 0, width = nodes.width(node); edge < width && edges < limit; edge++) {
+            edges += unseenEdges(nodes.child(node, edge), seen, limit - edges);
         }
         return edges;
     }

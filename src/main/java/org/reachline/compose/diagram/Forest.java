@@ -25,11 +25,9 @@ public final class Forest {
     public final Meter meter;
     final ResultCache cache;
     final Nodes nodes;
+    final SetOperations sets;
 
     private final long tidyBytes;
-    private final int union;
-    private final int intersection;
-    private final int difference;
     private final Set<Root> roots = new LinkedHashSet<>();
     private final List<Root> spareRoots = new ArrayList<>();
     private final List<NodeBuilder> builders = new ArrayList<>();
@@ -68,12 +66,10 @@ public final class Forest {
     public Forest(Meter meter, long tidyBytes) {
         this.tidyBytes = tidyBytes;
         this.meter = meter;
-        cache = new ResultCache(meter);
         nodes = new Nodes(meter);
+        cache = new ResultCache(meter, nodes);
         stack = new EdgeStack(meter);
-        union = cache.newOperations(1);
-        intersection = cache.newOperations(1);
-        difference = cache.newOperations(1);
+        sets = new SetOperations(meter, nodes, cache, stack);
     }
 
     public Root hold(int set) {
@@ -91,7 +87,7 @@ public final class Forest {
     public int singleton(int[] vector) {
         int node = UNIT;
         for (int level = vector.length - 1; level >= 0; level--) {
-            node = nodes.make(new int[] {vector[level], node}, 0, 2);
+            node = nodes.make(vector[level], node);
         }
         return node;
     }
@@ -100,8 +96,8 @@ public final class Forest {
     public int[] first(int set) {
         checkArgument(set != EMPTY, "the set is empty");
         IntStream.Builder vector = IntStream.builder();
-        for (int node = set; node != UNIT; node = nodes.child(Nodes.first(node))) {
-            vector.add(nodes.value(Nodes.first(node)));
+        for (int node = set; node != UNIT; node = nodes.child(node, 0)) {
+            vector.add(nodes.value(node, 0));
         }
         return vector.build().toArray();
     }
@@ -115,52 +111,15 @@ public final class Forest {
     }
 
     public int union(int left, int right) {
-        if (left == right || right == EMPTY) {
-            return left;
-        }
-        return left == EMPTY ? right : merge(Math.min(left, right), Math.max(left, right));
+        return sets.union(left, right);
     }
 
     public int intersection(int left, int right) {
-        if (left == right) {
-            return left;
-        }
-        return left == EMPTY || right == EMPTY ? EMPTY : filter(intersection, left, right);
+        return sets.intersection(left, right);
     }
 
     public int difference(int left, int right) {
-        if (left == right || left == EMPTY) {
-            return EMPTY;
-        }
-        return right == EMPTY ? left : filter(difference, left, right);
-    }
-
-    /** Returns the union of two sets and what the second adds to the first, packed for {@link #whole} and {@link #added}. */
-    long absorb(int known, int more) {
-        if (known == more || more == EMPTY) {
-            return pair(known, EMPTY);
-        }
-        if (known == EMPTY) {
-            return pair(more, more);
-        }
-        long result = cache.getPair(known, more);
-        if (result == ResultCache.MISSING) {
-            result = absorbEdges(known, more);
-            cache.putPair(known, more, result);
-        }
-        return result;
-    }
-
-    static long pair(int whole, int added) {
-        return (long) whole << Integer.SIZE | added;
-    }
-
-    static int whole(long absorbed) {
-        return (int) (absorbed >>> Integer.SIZE);
-    }
-
-    static int added(long absorbed) {
-        return (int) absorbed;
+        return sets.difference(left, right);
     }
 
     /** Drops the sets that no root holds, if that is worth the time. */
@@ -177,7 +136,7 @@ public final class Forest {
                 spareRoots.forEach(Root::close);
                 spareRoots.clear();
             }
-            collect();
+            collect(cramped ? 1 : Integer.MAX_VALUE);
             cache.clear();
             liveBytes = nodes.usedBytes();
             nextTidyBytes = liveBytes;
@@ -211,120 +170,22 @@ public final class Forest {
     }
 
     int finish(NodeBuilder builder) {
+        return finish(builder, EMPTY);
+    }
+
+    /** Comparing the edges with a likely node's is cheaper than a look-up among all nodes. */
+    int finish(NodeBuilder builder, int likely) {
         meter.spend(1 + builder.width());
         openBuilders--;
-        return stack.drain(builder, nodes);
+        return stack.drain(builder, nodes, likely);
     }
 
-    private int merge(int left, int right) {
-        int known = cache.get(union, left, right);
-        if (known != ResultCache.MISSING) {
-            return known;
-        }
-        Nodes all = nodes;
-        int leftEdge = Nodes.first(left);
-        int rightEdge = Nodes.first(right);
-        int leftEnd = all.end(left);
-        int rightEnd = all.end(right);
-        meter.spend(all.width(left) + all.width(right));
-        int base = stack.push(all.width(left) + all.width(right));
-        int top = base;
-        while (leftEdge < leftEnd || rightEdge < rightEnd) {
-            int leftValue = leftEdge < leftEnd ? all.value(leftEdge) : Integer.MAX_VALUE;
-            int rightValue = rightEdge < rightEnd ? all.value(rightEdge) : Integer.MAX_VALUE;
-            int child;
-            if (leftValue == rightValue) {
-                child = union(all.child(leftEdge), all.child(rightEdge));
-                leftEdge += 2;
-                rightEdge += 2;
-            } else if (leftValue < rightValue) {
-                child = all.child(leftEdge);
-                leftEdge += 2;
-            } else {
-                child = all.child(rightEdge);
-                rightEdge += 2;
-            }
-            top = stack.put(top, Math.min(leftValue, rightValue), child);
-        }
-        // Near a fixed point most unions add nothing.
-        int result = stack.popIfEqual(base, top, nodes, left) ? left : pop(base, top, right);
-        return cache.put(union, left, right, result);
-    }
-
-    private long absorbEdges(int known, int more) {
-        Nodes all = nodes;
-        int edge = Nodes.first(known);
-        int end = all.end(known);
-        meter.spend(all.width(known) + all.width(more));
-        int wholeBase = stack.push(all.width(known) + all.width(more));
-        int addedBase = stack.push(all.width(more));
-        int wholeTop = wholeBase;
-        int addedTop = addedBase;
-        for (int moreEdge = Nodes.first(more), moreEnd = all.end(more); moreEdge < moreEnd; moreEdge += 2) {
-            int value = all.value(moreEdge);
-            for (; edge < end && all.value(edge) < value; edge += 2) {
-                wholeTop = stack.put(wholeTop, all.value(edge), all.child(edge));
-            }
-            int child = EMPTY;
-            if (edge < end && all.value(edge) == value) {
-                child = all.child(edge);
-                edge += 2;
-            }
-            long grown = absorb(child, all.child(moreEdge));
-            wholeTop = stack.put(wholeTop, value, whole(grown));
-            if (added(grown) != EMPTY) {
-                addedTop = stack.put(addedTop, value, added(grown));
-            }
-        }
-        if (addedTop == addedBase) {
-            stack.drop(wholeBase);
-            return pair(known, EMPTY);
-        }
-        for (; edge < end; edge += 2) {
-            wholeTop = stack.put(wholeTop, all.value(edge), all.child(edge));
-        }
-        int added = pop(addedBase, addedTop, more);
-        return pair(pop(wholeBase, wholeTop, more), added);
-    }
-
-    /** Makes the node of the topmost edges. Comparing them with a likely node is cheaper than a look-up among all nodes. */
-    private int pop(int base, int top, int likely) {
-        return stack.popIfEqual(base, top, nodes, likely) ? likely : stack.pop(base, top, nodes);
-    }
-
-    private int filter(int operation, int left, int right) {
-        int known = cache.get(operation, left, right);
-        if (known != ResultCache.MISSING) {
-            return known;
-        }
-        Nodes all = nodes;
-        int rightEdge = Nodes.first(right);
-        int rightEnd = all.end(right);
-        meter.spend(all.width(left));
-        int base = stack.push(all.width(left));
-        int top = base;
-        for (int leftEdge = Nodes.first(left), leftEnd = all.end(left); leftEdge < leftEnd; leftEdge += 2) {
-            int value = all.value(leftEdge);
-            while (rightEdge < rightEnd && all.value(rightEdge) < value) {
-                rightEdge += 2;
-            }
-            int other = rightEdge < rightEnd && all.value(rightEdge) == value ? all.child(rightEdge) : EMPTY;
-            int child = operation == difference
-                    ? difference(all.child(leftEdge), other)
-                    : intersection(all.child(leftEdge), other);
-            if (child != EMPTY) {
-                top = stack.put(top, value, child);
-            }
-        }
-        return cache.put(operation, left, right, pop(base, top, left));
-    }
-
-    private void collect() {
+    private void collect(int room) {
         try (Survivors survivors = nodes.newSurvivors()) {
             roots.forEach(root -> survivors.mark(root.get()));
             unfinished().forEach(builder -> builder.children().forEach(survivors::mark));
             survivors.seal();
-            nodes.compact(survivors);
+            nodes.compact(survivors, room);
             roots.forEach(root -> root.set(survivors.offsetOf(root.get())));
             unfinished().forEach(builder -> builder.replaceAll(survivors::offsetOf));
         }

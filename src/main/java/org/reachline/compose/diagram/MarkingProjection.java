@@ -41,12 +41,11 @@ public final class MarkingProjection {
         forest.meter.upkeep(nodes.width(node));
         long[] edges = new long[nodes.width(node)];
         for (int index = 0; index < edges.length; index++) {
-            int edge = Nodes.first(node) + 2 * index;
-            int child = copy(nodes.child(edge), level + 1);
+            int child = copy(nodes.child(node, index), level + 1);
             if (child == GAVE_UP) {
                 return GAVE_UP;
             }
-            edges[index] = (long) classes.applyAsInt(level, nodes.value(edge)) << Integer.SIZE | child;
+            edges[index] = (long) classes.applyAsInt(level, nodes.value(node, index)) << Integer.SIZE | child;
         }
         Arrays.sort(edges);
         for (int first = 0, end = 1; end <= edges.length; end++) {

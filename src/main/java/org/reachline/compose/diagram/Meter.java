@@ -112,6 +112,13 @@ public final class Meter implements AutoCloseable {
         return resized;
     }
 
+    long[] resize(long[] array, int length) {
+        allocate((long) Long.BYTES * length);
+        long[] resized = Arrays.copyOf(array, length);
+        free((long) Long.BYTES * array.length);
+        return resized;
+    }
+
     @Override
     public void close() {
         usedBytes = 0;

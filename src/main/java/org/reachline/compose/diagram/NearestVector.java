@@ -57,13 +57,13 @@ public final class NearestVector {
             return known;
         }
         List<Integer> pairs = new ArrayList<>();
-        for (int edge = Nodes.first(node); edge < all.end(node) && (pairs.isEmpty() || edges < MAX_EDGES); edge += 2) {
+        for (int edge = 0; edge < all.width(node) && (pairs.isEmpty() || edges < MAX_EDGES); edge++) {
             edges++;
-            pairs.add(choiceNumbers.computeIfAbsent(new Choice(level, all.value(edge)), choice -> {
+            pairs.add(choiceNumbers.computeIfAbsent(new Choice(level, all.value(node, edge)), choice -> {
                 choices.add(choice);
                 return choices.size() - 1;
             }));
-            pairs.add(copy(all, all.child(edge), level + 1, copies));
+            pairs.add(copy(all, all.child(node, edge), level + 1, copies));
         }
         nodes.add(pairs.stream().mapToInt(Integer::intValue).toArray());
         copies.put(node, nodes.size() - 1);

@@ -96,13 +96,12 @@ final class NodeBuilder {
     }
 
     /** Writes the edges by ascending value, forgets them, and returns where they end. */
-    int drainTo(int[] edges, int start) {
+    int drainTo(long[] edges, int start) {
         int end = start;
         for (int word = lowWord; word <= highWord; word++) {
             for (long bits = present[word]; bits != 0; bits &= bits - 1) {
                 int value = (word << 6) + Long.numberOfTrailingZeros(bits);
-                edges[end++] = value;
-                edges[end++] = children[value];
+                edges[end++] = Edges.of(value, children[value]);
                 children[value] = Forest.EMPTY;
             }
             present[word] = 0;
@@ -115,7 +114,7 @@ final class NodeBuilder {
 
     /** Forgets all edges and queued values. */
     void clear() {
-        drainTo(new int[2 * width], 0);
+        drainTo(new long[width], 0);
         Arrays.fill(grown, 0);
         grownCount = 0;
         cursor = 0;

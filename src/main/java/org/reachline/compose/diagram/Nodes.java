@@ -1,62 +1,68 @@
 package org.reachline.compose.diagram;
 
-import java.util.Arrays;
 import org.reachline.platform.failure.NoVerdictException;
 
 /**
- * The nodes of all diagrams, each stored once. A node is an offset into the {@link Cells}, which hold its number of edges and
- * then a value and a child for each, by ascending value. No level is skipped, so equal sets are the same node.
- * A node lies after its children.
+ * The nodes of all diagrams, each stored once. A node is an offset into the {@link NodePages}, which hold its header and then its
+ * {@link Edges}, by ascending value. No level is skipped, so equal sets are the same node. A node lies after its children.
+ *
+ * <p>Most look-ups in the large tables would find nothing, after a trip to memory. So whatever enters such a table leaves a
+ * <em>stamp</em> on the newest node that it mentions: two bits of the header, chosen by its hash. Without the stamp, it is not there.
  */
 final class Nodes {
-    private static final int INITIAL_SLOTS = 1 << 10;
-    private static final int MAX_CELLS = 1 << 30;
+    private static final int MAX_WORDS = 1 << 30;
     private static final long MIXER = 0x9E3779B97F4A7C15L;
 
-    private final Meter meter;
-    private final Cells cells;
-    private int used = Forest.UNIT + 1;
-    /** Open addressing; an entry is a hash above a node. */
-    private long[] table = new long[INITIAL_SLOTS];
+    /** The low bits of a header hold the number of edges, and the others the stamps. */
+    private static final int WIDTH_BITS = 19;
 
-    private int count;
+    private static final int STAMP_BITS = Long.SIZE - WIDTH_BITS;
+
+    private final Meter meter;
+    private final NodePages pages;
+    private final NodesByEdges index;
+    private int used = Forest.UNIT + 1;
 
     Nodes(Meter meter) {
         this.meter = meter;
-        cells = new Cells(meter);
-        meter.allocate((long) Long.BYTES * table.length);
+        pages = new NodePages(meter);
+        index = new NodesByEdges(this, meter);
     }
 
-    /** Returns the position of a node's first edge; the next lies two further. */
+    /** Returns an array that has a node's edges from {@link #first} to {@link #end}, until the forest is tidied. */
+    long[] page(int node) {
+        return pages.pageOf(node);
+    }
+
     static int first(int node) {
-        return node + 1;
+        return NodePages.startOf(node) + 1;
     }
 
-    int end(int node) {
-        return node + 1 + 2 * cells.get(node);
+    static int end(long[] page, int node) {
+        return first(node) + ((int) page[NodePages.startOf(node)] & ((1 << WIDTH_BITS) - 1));
     }
 
     int width(int node) {
-        return cells.get(node);
+        return end(page(node), node) - first(node);
     }
 
-    int value(int edge) {
-        return cells.get(edge);
+    int value(int node, int edgeNumber) {
+        return Edges.value(page(node)[first(node) + edgeNumber]);
     }
 
-    int child(int edge) {
-        return cells.get(edge + 1);
+    int child(int node, int edgeNumber) {
+        return Edges.child(page(node)[first(node) + edgeNumber]);
     }
 
     int childAt(int node, int value) {
-        int low = 0;
-        int high = cells.get(node) - 1;
+        long[] page = page(node);
+        int low = first(node);
+        int high = end(page, node) - 1;
         while (low <= high) {
             int middle = (low + high) >>> 1;
-            int edge = first(node) + 2 * middle;
-            if (cells.get(edge) == value) {
-                return cells.get(edge + 1);
-            } else if (cells.get(edge) < value) {
+            if (Edges.value(page[middle]) == value) {
+                return Edges.child(page[middle]);
+            } else if (Edges.value(page[middle]) < value) {
                 low = middle + 1;
             } else {
                 high = middle - 1;
@@ -65,31 +71,36 @@ final class Nodes {
         return Forest.EMPTY;
     }
 
-    /** Returns the node with these pairs of a value and a child that is not empty. */
-    int make(int[] edges, int from, int to) {
-        if (from == to) {
-            return Forest.EMPTY;
-        }
-        int hash = hash(edges, from, to);
-        int mask = table.length - 1;
-        int slot = hash & mask;
-        for (long entry = table[slot]; entry != 0; entry = table[slot]) {
-            int node = (int) entry;
-            if ((int) (entry >>> 32) == hash && hasEdges(node, edges, from, to)) {
-                return node;
-            }
-            slot = (slot + 1) & mask;
-        }
-        int node = append(edges, from, to);
-        table[slot] = (long) hash << 32 | node;
-        if (++count > table.length / 8 * 5) {
-            growTable();
-        }
-        return node;
+    boolean hasStamp(int node, int hash) {
+        return (~page(node)[NodePages.startOf(node)] & stampOf(hash)) == 0;
     }
 
-    boolean hasEdges(int node, int[] edges, int from, int to) {
-        return 2 * width(node) == to - from && cells.matches(first(node), edges, from, to);
+    void stamp(int node, int hash) {
+        page(node)[NodePages.startOf(node)] |= stampOf(hash);
+    }
+
+    int make(int value, int child) {
+        return make(new long[] {Edges.of(value, child)}, 0, 1);
+    }
+
+    /** Returns the node with these edges, none of whose children is empty. */
+    int make(long[] edges, int from, int to) {
+        return from == to ? Forest.EMPTY : make(edges, from, to, true);
+    }
+
+    boolean hasEdges(int node, long[] edges, int from, int to) {
+        long[] page = page(node);
+        int shift = first(node) - from;
+        if (end(page, node) != to + shift) {
+            return false;
+        }
+        // Most nodes have so few edges that Arrays.equals would spend its time on getting ready.
+        for (int at = from; at < to; at++) {
+            if (page[at + shift] != edges[at]) {
+                return false;
+            }
+        }
+        return true;
     }
 
     /** Returns an empty list of the nodes that are to survive a collection. */
@@ -97,70 +108,60 @@ final class Nodes {
         return new Survivors(this, used, meter);
     }
 
-    /** Drops all other nodes, and moves these to their new offsets. */
-    void compact(Survivors survivors) {
-        Arrays.fill(table, 0);
+    /** Drops all other nodes, and moves these to their new offsets. Pages are kept for so many times their size. */
+    void compact(Survivors survivors, int room) {
+        index.clear();
         used = Forest.UNIT + 1;
-        count = 0;
-        int[] edges = {};
+        long[] edges = {};
         for (int node = survivors.next(used); node >= 0; ) {
-            int length = 2 * width(node);
-            meter.upkeep(length / 2);
-            edges = edges.length < length ? new int[2 * length] : edges;
-            for (int index = 0; index < length; index += 2) {
-                edges[index] = value(first(node) + index);
-                edges[index + 1] = survivors.offsetOf(child(first(node) + index));
+            int width = width(node);
+            meter.upkeep(width);
+            edges = edges.length < width ? new long[2 * width] : edges;
+            for (int number = 0; number < width; number++) {
+                edges[number] = Edges.of(value(node, number), survivors.offsetOf(child(node, number)));
             }
-            insert((long) hash(edges, 0, length) << 32 | append(edges, 0, length));
-            count++;
-            node = survivors.next(first(node) + length);
+            var _ = make(edges, 0, width, false);
+            node = survivors.next(node + 1 + width);
         }
-        cells.shrinkTo(used);
+        pages.shrinkTo((long) used * room);
     }
 
     long usedBytes() {
-        return (long) Integer.BYTES * used + 2L * Long.BYTES * count;
+        return (long) Long.BYTES * used + 2L * Long.BYTES * index.count();
     }
 
-    private static int hash(int[] edges, int from, int to) {
+    private int make(long[] edges, int from, int to, boolean mayExist) {
         long mixed = 0;
-        for (int edge = from; edge < to; edge += 2) {
-            mixed = Long.rotateLeft(mixed, 23) + (((long) edges[edge] << 32) + edges[edge + 1]) * MIXER;
+        int newest = 0;
+        for (int at = from; at < to; at++) {
+            mixed = Long.rotateLeft(mixed, 23) + edges[at] * MIXER;
+            newest = Math.max(newest, Edges.child(edges[at]));
         }
-        return (int) (((mixed ^ (mixed >>> 29)) * MIXER) >>> 32);
-    }
-
-    private int append(int[] edges, int from, int to) {
-        int node = used;
-        used += 1 + to - from;
-        if (used > MAX_CELLS) {
-            throw new NoVerdictException(NoVerdictException.Reason.OVER_BUDGET, "the composed sets grow too large");
+        int hash = (int) (((mixed ^ (mixed >>> 29)) * MIXER) >>> Integer.SIZE);
+        int node = mayExist && hasStamp(newest, hash) ? index.find(hash, edges, from, to) : Forest.EMPTY;
+        if (node == Forest.EMPTY) {
+            node = append(edges, from, to);
+            stamp(newest, hash);
+            index.add(hash, node);
         }
-        cells.growTo(used);
-        cells.set(node, (to - from) / 2);
-        cells.write(first(node), edges, from, to);
         return node;
     }
 
-    private void growTable() {
-        long[] old = table;
-        meter.allocate(2L * Long.BYTES * old.length);
-        table = new long[2 * old.length];
-        for (long entry : old) {
-            if (entry != 0) {
-                meter.upkeep(1);
-                insert(entry);
-            }
+    private int append(long[] edges, int from, int to) {
+        int node = used;
+        int width = to - from;
+        if (node + width >= MAX_WORDS || width >= 1 << WIDTH_BITS) {
+            throw new NoVerdictException(NoVerdictException.Reason.OVER_BUDGET, "the composed sets grow too large");
         }
-        meter.free((long) Long.BYTES * old.length);
+        long[] page = pages.makeRoom(node, 1 + width);
+        page[NodePages.startOf(node)] = width;
+        System.arraycopy(edges, from, page, first(node), width);
+        used += 1 + width;
+        return node;
     }
 
-    private void insert(long entry) {
-        int mask = table.length - 1;
-        int slot = (int) (entry >>> 32) & mask;
-        while (table[slot] != 0) {
-            slot = (slot + 1) & mask;
-        }
-        table[slot] = entry;
+    private static long stampOf(int hash) {
+        return Long.MIN_VALUE >>> ((hash >>> 16) * STAMP_BITS >>> 16)
+                | Long.MIN_VALUE >>> ((hash & 0xFFFF) * STAMP_BITS >>> 16);
     }
 }

@@ -11,16 +11,31 @@ import java.util.Set;
 /** Applies relations to sets, forward and backward. */
 public final class RelationImages {
     private final Forest forest;
-    private final ClosedImages forward;
 
     public RelationImages(Forest forest) {
         this.forest = forest;
-        forward = new ClosedImages(forest);
     }
 
     /** Returns all that the relation pairs the set's vectors with. */
     public int image(int set, Relation relation) {
-        return forward.image(set, relation, SaturationScope.NONE, SaturationScope.NONE);
+        if (relation == Relation.IDENTITY || set <= Forest.UNIT) {
+            return set;
+        }
+        int known = forest.cache.get(relation.operations + Relation.IMAGE, set);
+        return known != ResultCache.MISSING ? known : computeImage(set, relation);
+    }
+
+    private int computeImage(int set, Relation relation) {
+        long[] page = forest.nodes.page(set);
+        int end = Nodes.end(page, set);
+        forest.meter.spend(end - Nodes.first(set));
+        NodeBuilder result = forest.open();
+        for (int at = Nodes.first(set); at < end; at++) {
+            for (Arc arc = relation.arcs(Edges.value(page[at])); arc != Arc.END; arc = arc.next) {
+                result.add(arc.target, image(Edges.child(page[at]), arc.below));
+            }
+        }
+        return forest.cache.put(relation.operations + Relation.IMAGE, set, forest.finish(result, set));
     }
 
     /** Returns the vectors of a set that the relation pairs with any of the targets. */
@@ -36,10 +51,10 @@ public final class RelationImages {
         Nodes nodes = forest.nodes;
         forest.meter.spend(nodes.width(set));
         NodeBuilder result = forest.open();
-        for (int edge = Nodes.first(set), end = nodes.end(set); edge < end; edge += 2) {
-            int value = nodes.value(edge);
+        for (int edge = 0, width = nodes.width(set); edge < width; edge++) {
+            int value = nodes.value(set, edge);
             for (Arc arc = relation.arcs(value); arc != Arc.END; arc = arc.next) {
-                result.add(value, sources(nodes.child(edge), arc.below, nodes.childAt(targets, arc.target)));
+                result.add(value, sources(nodes.child(set, edge), arc.below, nodes.childAt(targets, arc.target)));
             }
         }
         return forest.cache.put(operation, set, targets, forest.finish(result));

@@ -192,9 +192,14 @@ public final class Relations implements AutoCloseable {
             count++;
         }
         forest.meter.spend(WORK_PER_VALUE + count);
+        return keeps(count, BYTES_PER_ARC);
+    }
+
+    /** Whether a list of so many arcs is to be kept. If so, it is accounted for. */
+    boolean keeps(int count, int bytesEach) {
         boolean kept = count <= MAX_ARCS_ALWAYS_KEPT || bytes < SMALL_BYTES;
         if (kept) {
-            charge((long) BYTES_PER_ARC * count);
+            charge((long) bytesEach * count);
         }
         return kept;
     }

@@ -50,7 +50,7 @@ public final class Reshaping {
         if (index == carried.size()) {
             return Forest.UNIT;
         }
-        int result = forest.cache.get(forward, set, 0);
+        int result = forest.cache.get(forward, set);
         if (result != ResultCache.MISSING) {
             return result;
         }
@@ -59,19 +59,19 @@ public final class Reshaping {
         Carried next = carried.get(index);
         if (level < next.source()) {
             int rest = Forest.EMPTY;
-            for (int edge = Nodes.first(set), end = nodes.end(set); edge < end; edge += 2) {
-                rest = forest.union(rest, nodes.child(edge));
+            for (int edge = 0, width = nodes.width(set); edge < width; edge++) {
+                rest = forest.union(rest, nodes.child(set, edge));
             }
             result = image(rest, level + 1, index);
         } else {
             NodeBuilder builder = forest.open();
-            for (int edge = Nodes.first(set), end = nodes.end(set); edge < end; edge += 2) {
-                int rest = pad(image(nodes.child(edge), level + 1, index + 1), index + 1);
-                builder.add(next.translation().applyAsInt(nodes.value(edge)), rest);
+            for (int edge = 0, width = nodes.width(set); edge < width; edge++) {
+                int rest = pad(image(nodes.child(set, edge), level + 1, index + 1), index + 1);
+                builder.add(next.translation().applyAsInt(nodes.value(set, edge)), rest);
             }
             result = forest.finish(builder);
         }
-        return forest.cache.put(forward, set, 0, result);
+        return forest.cache.put(forward, set, result);
     }
 
     private int sources(int set, int level, int index, int targets) {
@@ -89,13 +89,13 @@ public final class Reshaping {
         forest.meter.spend(nodes.width(set));
         Carried next = carried.get(index);
         NodeBuilder result = forest.open();
-        for (int edge = Nodes.first(set), end = nodes.end(set); edge < end; edge += 2) {
-            int value = nodes.value(edge);
+        for (int edge = 0, width = nodes.width(set); edge < width; edge++) {
+            int value = nodes.value(set, edge);
             if (level < next.source()) {
-                result.add(value, sources(nodes.child(edge), level + 1, index, targets));
+                result.add(value, sources(nodes.child(set, edge), level + 1, index, targets));
             } else {
                 int rest = unpad(nodes.childAt(targets, next.translation().applyAsInt(value)), index + 1);
-                result.add(value, sources(nodes.child(edge), level + 1, index + 1, rest));
+                result.add(value, sources(nodes.child(set, edge), level + 1, index + 1, rest));
             }
         }
         return forest.cache.put(backward, set, targets, forest.finish(result));
@@ -104,7 +104,7 @@ public final class Reshaping {
     private int pad(int set, int index) {
         int padded = set;
         for (int left = newLevelsBefore(index); left > 0; left--) {
-            padded = forest.nodes.make(new int[] {0, padded}, 0, 2);
+            padded = forest.nodes.make(0, padded);
         }
         return padded;
     }

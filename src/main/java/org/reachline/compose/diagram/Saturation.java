@@ -11,9 +11,8 @@ import java.util.Optional;
  */
 public final class Saturation {
     private final Forest forest;
-    private final ClosedImages closed;
     private final List<Optional<Relation>> byLevel;
-    private final SaturationScope scope;
+    private final SaturationScopes scopes;
     private final int blocking;
     private final Relations relations;
     private final RelationImages images;
@@ -24,20 +23,20 @@ public final class Saturation {
         this.forest = forest;
         this.relations = relations;
         this.byLevel = byLevel;
-        closed = new ClosedImages(forest);
-        scope = new SaturationScopes(forest, relations, byLevel).top();
+        scopes = new SaturationScopes(forest, relations, byLevel);
         images = new RelationImages(forest);
         blocking = forest.cache.newOperations(1);
     }
 
     /** Returns all that can be reached from a set. */
     public int close(int set) {
-        return closed.image(set, Relation.IDENTITY, SaturationScope.NONE, scope);
+        return closeImage(set, Relation.IDENTITY);
     }
 
     /** Returns all that can be reached from the image of a set. */
     public int closeImage(int set, Relation relation) {
-        return closed.image(set, relation, SaturationScope.NONE, scope);
+        ClosedImage image = scopes.image(relation, SaturationScope.NONE, scopes.top());
+        return image == null || set == Forest.EMPTY ? set : image.of(set);
     }
 
     /** Returns the vectors of a set that none of the relations pairs with anything. */
@@ -45,19 +44,15 @@ public final class Saturation {
         return blocked(set, 0);
     }
 
-    ClosedImages closedImages() {
-        return closed;
-    }
-
-    SaturationScope scope() {
-        return scope;
+    SaturationScopes scopes() {
+        return scopes;
     }
 
     private int blocked(int set, int level) {
         if (set <= Forest.UNIT) {
             return set;
         }
-        int known = forest.cache.get(blocking, set, 0);
+        int known = forest.cache.get(blocking, set);
         if (known != ResultCache.MISSING) {
             return known;
         }
@@ -65,15 +60,15 @@ public final class Saturation {
         forest.meter.spend(nodes.width(set));
         Relation relation = byLevel.get(level).orElse(null);
         NodeBuilder result = forest.open();
-        for (int edge = Nodes.first(set), end = nodes.end(set); edge < end; edge += 2) {
-            int rest = blocked(nodes.child(edge), level + 1);
-            Arc arcs = relation == null ? Arc.END : relation.arcs(nodes.value(edge));
+        for (int edge = 0, width = nodes.width(set); edge < width; edge++) {
+            int rest = blocked(nodes.child(set, edge), level + 1);
+            Arc arcs = relation == null ? Arc.END : relation.arcs(nodes.value(set, edge));
             for (Arc arc = arcs; arc != Arc.END && rest != Forest.EMPTY; arc = arc.next) {
                 Relation test = tests.computeIfAbsent(arc.below, below -> relations.test(below, (_, value) -> value));
                 rest = forest.difference(rest, images.image(rest, test));
             }
-            result.add(nodes.value(edge), rest);
+            result.add(nodes.value(set, edge), rest);
         }
-        return forest.cache.put(blocking, set, 0, forest.finish(result));
+        return forest.cache.put(blocking, set, forest.finish(result));
     }
 }

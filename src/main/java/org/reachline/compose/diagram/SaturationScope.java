@@ -1,9 +1,10 @@
 package org.reachline.compose.diagram;
 
-import it.unimi.dsi.fastutil.ints.Int2IntMap;
-import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
+import static java.util.Objects.requireNonNull;
+
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -14,52 +15,46 @@ import org.jspecify.annotations.Nullable;
  */
 final class SaturationScope {
     /** Holds no steps, on any level. It is shared between threads, and never changes. */
-    static final SaturationScope NONE = new SaturationScope(0, List.of(), null, _ -> SaturationScope.NONE);
-
-    /** Names the scope in the result cache. */
-    final int number;
-
-    /** The steps that change this level's value; null if there can be none. The others belong to the scopes below. */
-    final @Nullable Relation moves;
+    static final SaturationScope NONE = new SaturationScope(List.of(), null, _ -> SaturationScope.NONE);
 
     private final List<Relation> members;
+    private final @Nullable Relation changing;
     private final Function<List<Relation>, SaturationScope> nextLevel;
-    private final Int2IntMap pairNumbers = new Int2IntOpenHashMap(1);
     private @Nullable SaturationScope[] below = {};
+    private @Nullable ClosedImage moves;
 
-    /** {@code nextLevel} gives the scope of the next level down that inherits some relations. */
+    /**
+     * @param changing the steps that change this level's value; null if there can be none. The others belong to the scopes below.
+     * @param nextLevel gives the scope of the next level down that inherits some relations
+     */
     SaturationScope(
-            int number,
-            List<Relation> members,
-            @Nullable Relation moves,
-            Function<List<Relation>, SaturationScope> nextLevel) {
-        this.number = number;
+            List<Relation> members, @Nullable Relation changing, Function<List<Relation>, SaturationScope> nextLevel) {
         this.members = members;
-        this.moves = moves;
+        this.changing = changing;
         this.nextLevel = nextLevel;
+    }
+
+    void setMoves(ClosedImage moves) {
+        this.moves = moves;
+    }
+
+    /** Returns the steps that change this level's value. Call it only if some value {@link #canMove}. */
+    ClosedImage moves() {
+        return requireNonNull(moves);
     }
 
     /** Whether {@link #below} can answer without asking any relation about this value. */
     boolean knows(int value) {
-        return moves == null || (value < below.length && below[value] != null);
+        return changing == null || (value < below.length && below[value] != null);
     }
 
     boolean canMove(int value) {
-        return moves != null && moves.arcs(value) != Arc.END;
+        return changing != null && changing.arcs(value) != Arc.END;
     }
 
-    /** Names the passage from a scope of the same level to this one in the result cache. */
-    int numberAfter(SaturationScope source, ResultCache cache) {
-        // Nothing is ever added on the way to NONE, so the source does not matter.
-        if (source == this || this == NONE) {
-            return number;
-        }
-        int pair = pairNumbers.get(source.number);
-        if (pair == 0) {
-            pair = cache.newOperations(1);
-            pairNumbers.put(source.number, pair);
-        }
-        return pair;
+    /** Whether a set that is closed under this scope is closed under another of its level. */
+    boolean covers(SaturationScope other) {
+        return members.size() >= other.members.size() && new HashSet<>(members).containsAll(other.members);
     }
 
     /** Returns the scope of this value's child. */

@@ -7,16 +7,23 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
 
 /** The scopes of one configuration's steps. Each is made when it is first needed, and equal ones are the same object. */
 final class SaturationScopes {
     private static final int BYTES_PER_SCOPE = 256;
+    private static final int BYTES_PER_PASSAGE = 128;
+
+    final Relations relations;
+    final RelationImages images;
 
     private final Forest forest;
-    private final Relations relations;
     private final MergedRelations merged;
     private final List<Optional<Relation>> byLevel;
     private final Map<Key, SaturationScope> scopes = new HashMap<>();
+    private final Map<Passage, Optional<ClosedImage>> passages = new HashMap<>();
+
+    private record Passage(Relation relation, SaturationScope from, SaturationScope to) {}
 
     private record Key(int level, List<Relation> members) {}
 
@@ -26,10 +33,26 @@ final class SaturationScopes {
         this.relations = relations;
         merged = new MergedRelations(forest.meter, relations);
         this.byLevel = byLevel;
+        images = new RelationImages(forest);
     }
 
     SaturationScope top() {
         return at(0, List.of());
+    }
+
+    /** Returns null if the image of every set that is closed under the first scope is that set itself. */
+    @Nullable
+    ClosedImage image(Relation relation, SaturationScope from, SaturationScope to) {
+        if (to == SaturationScope.NONE || (relation == Relation.IDENTITY && from == to)) {
+            return null;
+        }
+        return passages.computeIfAbsent(new Passage(relation, from, to), _ -> {
+                    relations.charge(BYTES_PER_PASSAGE);
+                    return relation == Relation.IDENTITY && from != SaturationScope.NONE && from.covers(to)
+                            ? Optional.empty()
+                            : Optional.of(new ClosedImage(forest, this, relation, from, to));
+                })
+                .orElse(null);
     }
 
     private SaturationScope at(int level, List<Relation> inherited) {
@@ -46,10 +69,11 @@ final class SaturationScopes {
     private SaturationScope make(Key key) {
         List<Relation> members = key.members();
         relations.charge(BYTES_PER_SCOPE + (long) Integer.BYTES * members.size());
-        return new SaturationScope(
-                forest.cache.newOperations(1),
-                members,
-                members.isEmpty() ? null : merged.changing(members),
-                inherited -> at(key.level() + 1, inherited));
+        Relation changing = members.isEmpty() ? null : merged.changing(members);
+        SaturationScope scope = new SaturationScope(members, changing, inherited -> at(key.level() + 1, inherited));
+        if (changing != null) {
+            scope.setMoves(new ClosedImage(forest, this, changing, scope, scope));
+        }
+        return scope;
     }
 }

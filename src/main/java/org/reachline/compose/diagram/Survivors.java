@@ -24,11 +24,11 @@ final class Survivors implements AutoCloseable {
 
     void mark(int node) {
         if ((bits[node >>> 6] & 1L << node) == 0) {
-            meter.upkeep(nodes.width(node));
-            int end = nodes.end(node);
-            setBits(node, end);
-            for (int edge = Nodes.first(node); edge < end; edge += 2) {
-                mark(nodes.child(edge));
+            int width = nodes.width(node);
+            meter.upkeep(width);
+            setBits(node, node + 1 + width);
+            for (int edge = 0; edge < width; edge++) {
+                mark(nodes.child(node, edge));
             }
         }
     }

@@ -1,5 +1,7 @@
 package org.reachline.compose.diagram;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.ArrayList;
 import java.util.List;
 
@@ -15,14 +17,12 @@ import java.util.List;
  */
 public final class TimeSaturation {
     private final Forest forest;
-    private final ClosedImages steps;
-    private final SaturationScope top;
+    private final SaturationScopes scopes;
     private final List<FollowUpChoice> frontiers = new ArrayList<>();
 
     public TimeSaturation(Forest forest, Saturation steps) {
         this.forest = forest;
-        this.steps = steps.closedImages();
-        top = steps.scope();
+        scopes = steps.scopes();
     }
 
     /**
@@ -33,15 +33,16 @@ public final class TimeSaturation {
      * @param tick has at most one arc for each value, and reaches the identity only below the last level
      */
     public int close(int set, int closedPart, Relation tick) {
-        return close(set, closedPart, tick, top, 0);
+        return close(set, closedPart, tick, scopes.top(), 0);
     }
 
     private int close(int set, int closedPart, Relation tick, SaturationScope scope, int level) {
         if (set == closedPart || tick == Relation.IDENTITY) {
             return set;
         }
-        int operation = tick.operations + Relation.CLOSURE;
-        int known = forest.cache.get(operation, set, scope.number);
+        ClosedImage ticking = requireNonNull(scopes.image(tick, scope, scope));
+        int operation = ticking.operation + 1;
+        int known = forest.cache.get(operation, set);
         if (known != ResultCache.MISSING) {
             return known;
         }
@@ -52,9 +53,9 @@ public final class TimeSaturation {
         NodeBuilder result = forest.open();
         NodeBuilder done = forest.open();
         Nodes nodes = forest.nodes;
-        for (int edge = Nodes.first(set), end = nodes.end(set); edge < end; edge += 2) {
-            int value = nodes.value(edge);
-            result.add(value, nodes.child(edge));
+        for (int edge = 0, width = nodes.width(set); edge < width; edge++) {
+            int value = nodes.value(set, edge);
+            result.add(value, nodes.child(set, edge));
             done.add(value, nodes.childAt(closedPart, value));
             if (done.child(value) != result.child(value)) {
                 result.enqueue(value);
@@ -74,10 +75,10 @@ public final class TimeSaturation {
                     fresh.set(frontier.of(result.child(value), done.child(value)));
                 }
                 done.replace(value, result.child(value));
-                propagate(value, fresh, result, done, tick, scope, frontier);
+                propagate(value, fresh, result, done, tick, ticking, scope, frontier);
             }
             forest.finish(done);
-            return forest.cache.put(operation, key.get(), scope.number, forest.finish(result));
+            return forest.cache.put(operation, key.get(), forest.finish(result));
         }
     }
 
@@ -93,15 +94,19 @@ public final class TimeSaturation {
             NodeBuilder result,
             NodeBuilder done,
             Relation tick,
+            ClosedImage ticking,
             SaturationScope scope,
             FollowUpChoice frontier) {
         for (int value = first; fresh.get() != Forest.EMPTY; value = tick.arcs(value).target) {
-            steps.fire(result, value, fresh.get(), scope);
+            forest.meter.spend(1);
+ if (scope.canMove(value)) {
+scope.moves().addTo(result, value, fresh.get(), true);
+}
             Arc wait = tick.arcs(value);
             int next = wait.target;
             int later = wait == Arc.END || next == value
                     ? Forest.EMPTY
-                    : steps.follow(wait, fresh.get(), scope.below(value), scope);
+                    : ticking.follow(value, fresh.get());
             if (later == Forest.EMPTY || rests(tick, next) || result.child(next) != done.child(next)) {
                 fresh.set(Forest.EMPTY);
                 if (result.add(next, later)) {
@@ -109,9 +114,9 @@ public final class TimeSaturation {
                 }
             } else {
                 long grown = frontier.absorb(result.child(next), later);
-                fresh.set(Forest.added(grown));
-                result.replace(next, Forest.whole(grown));
-                done.replace(next, Forest.whole(grown));
+                fresh.set(SetOperations.added(grown));
+                result.replace(next, SetOperations.whole(grown));
+                done.replace(next, SetOperations.whole(grown));
             }
             forest.tidy();
         }

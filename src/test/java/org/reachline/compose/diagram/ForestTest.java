@@ -26,9 +26,9 @@ class ForestTest {
         for (int round = 0; round < ROUNDS; round++) {
             int known = randomSet(random.nextInt(200));
             int more = randomSet(random.nextInt(20));
-            long grown = forest.absorb(known, more);
-            assertThat(Forest.whole(grown)).isEqualTo(forest.union(known, more));
-            assertThat(Forest.added(grown)).isEqualTo(forest.difference(more, known));
+            long grown = forest.sets.absorb(known, more);
+            assertThat(SetOperations.whole(grown)).isEqualTo(forest.union(known, more));
+            assertThat(SetOperations.added(grown)).isEqualTo(forest.difference(more, known));
         }
     }
 

@@ -33,7 +33,7 @@ final class TracingMemoryTest {
 
     @Test
     void aTraceThatLacksMemoryCostsNeitherTheCountsNorAnyVerdict() {
-        Outcome outcome = new Composer(Store.NONE, new MemoryPool(4 << 20))
+        Outcome outcome = new Composer(Store.NONE, new MemoryPool(3 << 20))
                 .compose(counters(4, "", "not"), _ -> {})
                 .outcome();
 

@@ -80,7 +80,8 @@ public final class BackwardSaturation {
                     arc != Arc.END && result.child(value) != nodes.child(within, edge);
                     arc = arc.next) {
                 grew |= result.add(
-                        value, closedSources(nodes.child(within, edge), arc.below, targets.applyAsInt(arc.target), level + 1));
+                        value,
+                        closedSources(nodes.child(within, edge), arc.below, targets.applyAsInt(arc.target), level + 1));
             }
         }
         return grew;

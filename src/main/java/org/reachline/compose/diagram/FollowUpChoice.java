@@ -46,7 +46,8 @@ final class FollowUpChoice {
             return SetOperations.pair(whole, whole == done ? Forest.EMPTY : whole);
         }
         long grown = forest.sets.absorb(done, more);
-        return SetOperations.pair(SetOperations.whole(grown), choose(SetOperations.whole(grown), SetOperations.added(grown)));
+        return SetOperations.pair(
+                SetOperations.whole(grown), choose(SetOperations.whole(grown), SetOperations.added(grown)));
     }
 
     private boolean skipsNewPart() {

@@ -45,7 +45,8 @@ final class NodePages {
 
     private long[] grow(int index, int length) {
         long[] old = index < pages.length ? pages[index] : new long[0];
-        long[] page = meter.resize(old, Math.max(length, index == 0 ? Math.min(2 * length, USUAL_LENGTH) : USUAL_LENGTH));
+        long[] page =
+                meter.resize(old, Math.max(length, index == 0 ? Math.min(2 * length, USUAL_LENGTH) : USUAL_LENGTH));
         pages = Arrays.copyOf(pages, Math.max(pages.length, index + 1));
         pages[index] = page;
         return page;

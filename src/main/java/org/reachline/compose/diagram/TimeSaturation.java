@@ -99,14 +99,12 @@ public final class TimeSaturation {
             FollowUpChoice frontier) {
         for (int value = first; fresh.get() != Forest.EMPTY; value = tick.arcs(value).target) {
             forest.meter.spend(1);
- if (scope.canMove(value)) {
-scope.moves().addTo(result, value, fresh.get(), true);
-}
+            if (scope.canMove(value)) {
+                scope.moves().addTo(result, value, fresh.get(), true);
+            }
             Arc wait = tick.arcs(value);
             int next = wait.target;
-            int later = wait == Arc.END || next == value
-                    ? Forest.EMPTY
-                    : ticking.follow(value, fresh.get());
+            int later = wait == Arc.END || next == value ? Forest.EMPTY : ticking.follow(value, fresh.get());
             if (later == Forest.EMPTY || rests(tick, next) || result.child(next) != done.child(next)) {
                 fresh.set(Forest.EMPTY);
                 if (result.add(next, later)) {

@@ -161,7 +161,7 @@ final class Nodes {
     }
 
     private static long stampOf(int hash) {
-        return Long.MIN_VALUE >>> ((hash >>> 16) * STAMP_BITS >>> 16)
-                | Long.MIN_VALUE >>> ((hash & 0xFFFF) * STAMP_BITS >>> 16);
+        return Long.MIN_VALUE >>> (((hash >>> 16) * STAMP_BITS) >>> 16)
+                | Long.MIN_VALUE >>> (((hash & 0xFFFF) * STAMP_BITS) >>> 16);
     }
 }

@@ -1,5 +1,6 @@
 package org.reachline.explore.backward;
 
+import org.reachline.explore.tables.Grouping;
 import java.util.Arrays;
 import java.util.function.ObjIntConsumer;
 import org.reachline.explore.tables.MarkingStore;
@@ -30,7 +31,7 @@ final class OwnMarkings {
     final int[] cells;
 
     final int[] visited;
-    private final MarkingCodec codec;
+    private final MarkingCodec codec; private final Grouping grouping;
     /** The first bucket of each section. */
     private final int[] sections;
     /** The first marking of each bucket. */
@@ -39,7 +40,7 @@ final class OwnMarkings {
     private final Prefetch prefetch = new Prefetch();
 
     OwnMarkings(MarkingCodec codec, MarkingStore store, int[] groups, MemoryAccount memory) {
-        this.codec = codec;
+        this.codec = codec; grouping = store.grouping;
         words = codec.words();
         sections = memory.newInts((long) codec.nets().size() * ShardFunction.GROUPS + 1);
         forEach(store, groups, (cursor, group) -> sections[sectionOf(cursor.markings, cursor.at, group) + 1]++);
@@ -74,11 +75,11 @@ final class OwnMarkings {
 
     int numberOf(State state) {
         int[] marking = codec.pack(state.configuration(), state.marking());
-        return numberOf(marking, 0, ShardFunction.groupOfClocks(codec.clockHash(marking, 0)));
+        return numberOf(marking, 0, ShardFunction.groupOfClocks(grouping.hashOf(marking)));
     }
 
     /** Does the same for the targets of all moves, so that their waits for memory overlap. */
-    void findTargets(Moves moves, int[] numbers) {
+    void findTargets(Moves moves, int[] numbers) { grouping.findHashes(moves);
         for (int first = 0; first < moves.size; first += Prefetch.AT_ONCE) {
             int limit = Math.min(moves.size, first + Prefetch.AT_ONCE);
             for (int move = first; move < limit; move++) {

@@ -78,7 +78,15 @@ final class Balancer {
         wideNanos = peakNanos;
     }
 
-    WaveOrder.Assign current() {
+    /** Returns the function that decides whether some owners work in rounds. If they have no choice, that is the present one. */
+ static byte[] functionFor(SearchSession session, List<SearchParty> owners, Crowding crowding, byte[] present) {
+   if (!session.space().canLeaveRounds()) { return present; }
+   long machines = owners.stream().map(owner -> owner.node().machine()).distinct().count();
+   boolean free = owners.size() > 1 && machines > session.environment().limits().mostMachinesInRounds() && crowding != Crowding.NEEDS_EQUAL_PARTS;
+   return free ? ShardMap.functionForFreeOwners() : new byte[0];
+ }
+
+ WaveOrder.Assign current() {
         return current;
     }
 
@@ -171,9 +179,9 @@ final class Balancer {
     Optional<WaveOrder.Assign> propose(List<SearchParty> owners, List<Note.Surveyed> surveys, long busyNanos) {
         surveyedNanos = session.nanoTime();
         busyNanosAtSurvey = busyNanos;
-        ShardMap map = current.map();
+        ShardMap map = current.map(); byte[] function = functionFor(session, owners, crowding, map.function());
         if (owners.size() == 1) {
-            return Optional.of(new WaveOrder.Assign(current.epoch() + 1, owners, ShardMap.even(map.function(), 1)));
+            return Optional.of(new WaveOrder.Assign(current.epoch() + 1, owners, ShardMap.even(function, 1)));
         }
         List<Sample> samples = surveys.stream().map(Note.Surveyed::sample).toList();
         int[] newIndexes = current.owners().stream().mapToInt(owners::indexOf).toArray();
@@ -185,13 +193,13 @@ final class Balancer {
             return Optional.of(new WaveOrder.Assign(
                     current.epoch() + 1, owners, stretches.orElseThrow().deal(owners.size(), present, samples)));
         }
-        Division division = session.space().divide(samples, owners.size(), map.function());
+        Division division = session.space().divide(Arrays.equals(function, map.function()) ? samples : List.of(), owners.size(), function);
         if (dealsEqually()) {
             int groupSize = division.groupSize() > 1 ? division.groupSize() : ShardMap.SHARDS;
             return Optional.of(new WaveOrder.Assign(
                     current.epoch() + 1,
                     owners,
-                    new ShardMap(map.function(), ShardDealer.dealEqually(owners, groupSize, present))));
+                    new ShardMap(function, ShardDealer.dealEqually(owners, groupSize, present))));
         }
         boolean sameShards = Arrays.equals(division.function(), map.function());
         if (!sameShards) {

@@ -1,5 +1,6 @@
 package org.reachline.explore.coordinator;
 
+import org.reachline.explore.shard.Sample;
 import static com.google.common.base.Preconditions.checkState;
 
 import java.util.Arrays;
@@ -120,10 +121,10 @@ final class SearchController {
             return ShardDealer.dealEqually(parts.roster().ready());
         }
         boolean weighed = from.ranges().isEmpty() || !from.weights().isEmpty();
-        Optional<Division> division =
-                weighed && owners > 1 ? session.space().divideByWeight(from.weights()) : Optional.empty();
-        return division.map(known -> ShardDealer.dealAnew(known, owners))
-                .orElseGet(() -> ShardMap.even(from.shardFunction(), owners));
+        byte[] function = Balancer.functionFor(session, parts.roster().ready(), crowding, from.shardFunction());
+ List<Sample> weights = Arrays.equals(function, from.shardFunction()) ? from.weights() : List.of();
+ Optional<Division> division = weighed && owners > 1 ? session.space().divideByWeight(weights) : Optional.empty();
+ return division.map(known -> new ShardMap(function, ShardDealer.dealAnew(known, owners).owners())).orElseGet(() -> ShardMap.even(function, owners));
     }
 
     void start(Manifest from, ReaderPatience patience) {

@@ -58,7 +58,10 @@ final class ClockSetShards implements MemoryShards {
     /** Listing the markings of regions takes a microsecond or more each, which is so many times the usual. */
     private static final int LISTING_COST_IN_REGIONS = 5;
 
-    final SetGraph graph;
+    /** An owner that runs freely looks at its mail more often, since others wait for what it passes on. */
+ private static final int LOOKS_PER_PORTION = 4;
+
+ final SetGraph graph;
     final MarkingStore store;
     private final List<State> seeds;
     private final WorkLimits portions;
@@ -128,7 +131,7 @@ final class ClockSetShards implements MemoryShards {
         threads = 1;
         team.resize(1);
         inRounds = false;
-        store.frontier.goOnAlone();
+        if (map.hasFreeOwners()) { store.frontier.gather(); store.frontier.runFreely(); } else { store.frontier.goOnAlone(); }
         router.assign(map, self);
         int[] owners =
                 seeds.stream().mapToInt(seed -> map.owners()[shardOf(seed)]).toArray();
@@ -163,10 +166,7 @@ final class ClockSetShards implements MemoryShards {
         graph.codec().nets().task().entries().forEach(entry -> graph.entry(entry, router::route));
     }
 
-    /** The state is reachable, and fits the codec. */
-    void add(State state) {
-        graph.give(state, router::route);
-    }
+    @Override public void sow(State state) { if (graph.codec().fits(state)) { collectIfDue(); graph.give(state, router::route); } }
 
     @Override
     public void absorb(byte[] batch) {
@@ -186,7 +186,7 @@ final class ClockSetShards implements MemoryShards {
     @Override
     public boolean expand() {
         // By now all the markings that were moved or restored have arrived.
-        unsown.forEach(this::add);
+        unsown.forEach(this::sow);
         unsown = List.of();
         team.resize(threads);
         if (team.hasHelpers() && !thin.isDue() && store.frontier.size() > 0) {
@@ -196,7 +196,7 @@ final class ClockSetShards implements MemoryShards {
         }
         store.frontier.gather();
         boolean any = store.frontier.hasNext();
-        for (long work = 0; work < portions.work() && store.frontier.hasNext(); ) {
+        int portion = store.grouping.isByHomes() ? Math.ceilDiv(portions.work(), LOOKS_PER_PORTION) : portions.work(); for (long work = 0; work < portion && store.frontier.hasNext(); ) {
             collectIfDue();
             work += thin.isDue() ? thin.search(this::visitSome) : visitSome();
         }

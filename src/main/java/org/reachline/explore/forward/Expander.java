@@ -1,5 +1,6 @@
 package org.reachline.explore.forward;
 
+import org.reachline.explore.tables.Grouping;
 import java.util.Deque;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
@@ -30,7 +31,7 @@ final class Expander {
     int atOnce = 1;
 
     private final ClockSets diagrams;
-    private final GrowthWatch growth;
+    private final Grouping grouping; private final GrowthWatch growth;
     private final long workAtOnce;
     private @Nullable TableStretch uncounted;
 
@@ -40,7 +41,7 @@ final class Expander {
         this.growth = growth;
         this.workAtOnce = workAtOnce;
         diagrams = graph.sets().diagrams();
-        sources = visits.fresh;
+        grouping = store.grouping; sources = visits.fresh;
         moves = graph.newMoves();
         goals = new GoalWatch(graph, sources);
         counting = new CountingPlan(graph, goals, store, visits.counts);
@@ -53,7 +54,7 @@ final class Expander {
             // Only finitely many markings lie below any bound, so a sample of them shows growth.
             growth.see(graph, sources, visits.firstVisits.getInt(0));
         }
-        graph.findMoves(sources, moves);
+        graph.findMoves(sources, moves); grouping.setHashes(sources, visits.freshGroups);
     }
 
     void expand(BiConsumer<StateSets, Moves> takeImages) {
@@ -88,7 +89,7 @@ final class Expander {
         sources.size = 0;
         while (sources.size < atOnce && (uncounted != null || (uncounted = stretches.poll()) != null)) {
             if (uncounted.advance()) {
-                sources.add(uncounted.table.cells, uncounted.slot, uncounted.visited());
+                visits.freshGroups[sources.size] = uncounted.group; sources.add(uncounted.table.cells, uncounted.slot, uncounted.visited());
             } else {
                 uncounted = null;
             }
@@ -106,7 +107,7 @@ final class Expander {
 
     private long countSources(@Nullable MarkingLister lister, boolean unseen) {
         long before = diagrams.work();
-        graph.findMoves(sources, moves);
+        graph.findMoves(sources, moves); grouping.setHashes(sources, visits.freshGroups);
         diagrams.prefetch(sources.sets, sources.size);
         if (unseen) {
             goals.seeAll();

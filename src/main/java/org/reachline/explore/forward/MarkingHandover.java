@@ -44,6 +44,9 @@ final class MarkingHandover implements ClockSets.Roots {
 
     private OwnedShards owners = OwnedShards.NONE;
 
+ /** The kind of grouping that the leaving tables had. */
+ private int leavingKind;
+
     MarkingHandover(
             SetGraph graph,
             MarkingStore store,
@@ -59,15 +62,14 @@ final class MarkingHandover implements ClockSets.Roots {
         this.memory = memory;
     }
 
-    /** Takes on new owners. Nothing is outgoing. */
-    void assign(OwnedShards next) {
+    /** Takes on new owners. Nothing is outgoing. If the grouping was of another kind before, all markings leave, and whoever gets them sorts them. That may be this owner. */ void assign(OwnedShards next, int kindBefore) { leavingKind = kindBefore;
         OwnedShards before = owners;
         owners = next;
         for (int group = 0; group < ShardFunction.GROUPS; group++) {
 
             int held = before.ownShards(group);
-            if (!store.tablesOf(group).isEmpty() && (held & ~owners.ownShards(group)) != 0) {
-                if (owners.soleOwner(group, held) == OwnedShards.SEVERAL) {
+            if (!store.tablesOf(group).isEmpty() && (regroups() || (held & ~owners.ownShards(group)) != 0)) {
+                if (!regroups() && owners.soleOwner(group, held) == OwnedShards.SEVERAL) {
                     divided.set(group);
                 } else {
                     TableStretch.ofGroup(store, group, 1).forEach(stretch -> leaving.add(cutterOf(stretch, held)));
@@ -76,7 +78,7 @@ final class MarkingHandover implements ClockSets.Roots {
             }
         }
         if (!isEmpty()) {
-            store.releasePending(owners::isForeign, this::passOn);
+            store.releasePending(shard -> regroups() || owners.isForeign(shard), this::passOn);
         }
         leaving.forEach(cutter -> store.detach(cutter.group));
     }
@@ -94,8 +96,8 @@ final class MarkingHandover implements ClockSets.Roots {
                     pieceBytes(),
                     (markings, at, visited) -> store.subtract(markings, at, cutter.group, visited));
             outlet.send(
-                    owners.soleOwner(piece.group(), piece.shards()),
-                    TablePiece.toBatch(List.of(piece), graph.codec().hasRegions()));
+                    owners.firstOwner(piece.group(), piece.shards()),
+                    TablePiece.toBatch(List.of(piece), leavingKind));
             bytes -= piece.markings().length;
             if (cutter.isDone()) {
                 memory.free(leaving.remove().table.cells);
@@ -113,7 +115,7 @@ final class MarkingHandover implements ClockSets.Roots {
                 .map(stretch -> cutterOf(stretch, owners.ownShards(stretch.group)))
                 .toList();
         return new Snapshot<>(
-                tables, StoreCursor.overPending(store, graphs.size()), graphs, pack, batchBytes, pieceBytes());
+                tables, StoreCursor.overPending(store, graphs.size()), graphs, store.grouping.kind(), pack, batchBytes, pieceBytes());
     }
 
     @Override
@@ -126,11 +128,13 @@ final class MarkingHandover implements ClockSets.Roots {
                 stretch, shards, Ints.saturatedCast(store.sizeOf(stretch.group)), counting.sumsOf(stretch.group));
     }
 
-    private int pieceBytes() {
+    private boolean regroups() { return leavingKind != store.grouping.kind(); }
+
+ private int pieceBytes() {
         return Math.clamp(memory.roomBytes() / ROOM_PER_PIECE, batchBytes, BATCHES_PER_PIECE * batchBytes);
     }
 
     private void passOn(int[] markings, int at, int shard, int visited, int pending) {
-        outbox.add(owners.of(shard), markings, at, visited, pending);
+        outbox.add(owners.of(shard), markings, at, visited, pending, regroups() ? MailLabels.NONE : MailLabels.of(store, shard));
     }
 }

@@ -37,10 +37,13 @@ final class OwnedShards {
         return shards;
     }
 
-    /** Returns the owner of all of some shards, of which there is at least one, or {@link #SEVERAL}. */
+    /** Returns the owner of the first of some shards, of which there is at least one. */
+ int firstOwner(int group, int shards) { return owners[group * ShardFunction.SHARDS_PER_GROUP + Integer.numberOfTrailingZeros(shards)]; }
+
+ /** Returns the owner of all of some shards, of which there is at least one, or {@link #SEVERAL}. */
     int soleOwner(int group, int shards) {
         int first = group * ShardFunction.SHARDS_PER_GROUP;
-        int owner = owners[first + Integer.numberOfTrailingZeros(shards)];
+        int owner = firstOwner(group, shards);
         for (int rest = shards; rest != 0; rest &= rest - 1) {
             if (owners[first + Integer.numberOfTrailingZeros(rest)] != owner) {
                 return SEVERAL;

@@ -50,7 +50,7 @@ final class Router implements ClockSets.Roots {
 
     private final StateSets arrived;
     private final int[] arrivedVisited = new int[StateSets.CAPACITY];
-    private final BatchReaders readers;
+    private final int[] arrivedLabels = new int[StateSets.CAPACITY]; private final int[] arrivedHashes = new int[StateSets.CAPACITY]; private final BatchReaders readers;
 
     /** The pieces of other owners' tables that were read from a checkpoint here. */
     private final Deque<TablePiece> foreignPieces = new ArrayDeque<>();
@@ -75,7 +75,7 @@ final class Router implements ClockSets.Roots {
         owners = new OwnedShards(map, self);
         readers.clear();
         outbox.assign(self);
-        handover.assign(owners);
+        int kindBefore = store.grouping.kind(); store.grouping.follow(map); handover.assign(owners, kindBefore);
     }
 
     /** See {@link Shards#snapshot}. */
@@ -90,7 +90,7 @@ final class Router implements ClockSets.Roots {
 
     /** Takes the images of some moves. */
     void route(StateSets from, Moves moves) {
-        offers.markings = moves.targets;
+        offers.markings = moves.targets; store.grouping.findHashes(moves);
         for (int move = 0; move < moves.size; move++) {
             boolean otherGroup = moves.clockHashes[move] != from.clockHash(moves.sources[move]);
             route(move * words, moves.clockHashes[move], EMPTY, moves.images[move], otherGroup);
@@ -101,7 +101,7 @@ final class Router implements ClockSets.Roots {
 
     void route(int[] marking, int set) {
         offers.markings = marking;
-        route(0, codec.clockHash(marking, 0), EMPTY, set, false);
+        route(0, store.grouping.hashOf(marking), EMPTY, set, false);
         passOnDepartures();
         store.offer(offers);
     }
@@ -109,13 +109,13 @@ final class Router implements ClockSets.Roots {
     /** Takes a marking that no owner has yet, with its visited set, which is interned. */
     void restore(int[] marking, int visited) {
         offers.markings = marking;
-        route(0, codec.clockHash(marking, 0), visited, EMPTY, false);
+        route(0, store.grouping.hashOf(marking), visited, EMPTY, false);
     }
 
     void absorb(byte[] batch) {
         if (!TablePiece.areIn(batch)) {
             routeAll(batch);
-        } else if (TablePiece.areOfRegions(batch) == codec.hasRegions()) {
+        } else if (TablePiece.groupingOf(batch) == store.grouping.kind()) {
             TablePiece.readAll(batch).forEach(this::absorb);
         } else {
             TablePiece.readAll(batch).forEach(piece -> routeAll(piece.markings()));
@@ -144,15 +144,18 @@ final class Router implements ClockSets.Roots {
         BatchReader reader = readers.open(batch);
         offers.markings = arrived.markings;
         while (reader.hasMore()) {
-            reader.readSome(arrived, arrivedVisited);
-            for (int index = 0; index < arrived.size; index++) {
-                int at = index * words;
-                route(at, codec.clockHash(arrived.markings, at), arrivedVisited[index], arrived.sets[index], false);
-            }
-            store.offer(offers);
-            sets.diagrams().tidy();
-        }
-    }
+            reader.readSome(arrived, arrivedVisited, arrivedLabels);
+ findArrivedHashes();
+ for (int index = 0, depth = -1; index < arrived.size; index++) {
+   if (MailLabels.depthOf(arrivedLabels[index]) != depth) { store.offer(offers); depth = MailLabels.depthOf(arrivedLabels[index]); store.frontier.expectAt(depth); }
+   route(index * words, arrivedHashes[index], arrivedVisited[index], arrived.sets[index], depth > 0);
+ } store.offer(offers); sets.diagrams().tidy(); } }
+
+ private void findArrivedHashes() {
+   for (int index = 0; index < arrived.size; index++) {
+     if (arrivedLabels[index] == MailLabels.NONE) { store.grouping.findHashes(arrived.markings, arrived.size, arrivedHashes); return; }
+     arrivedHashes[index] = ShardFunction.clocksOfGroup(MailLabels.groupOf(arrivedLabels[index]));
+   } }
 
     /** Weighs each shard by its markings. Those of a group are spread evenly over this owner's shards of it. */
     Sample weigh() {
@@ -186,7 +189,7 @@ final class Router implements ClockSets.Roots {
         for (TablePiece piece; (piece = foreignPieces.poll()) != null; ) {
             outlet.send(
                     owners.soleOwner(piece.group(), piece.shards()),
-                    TablePiece.toBatch(List.of(piece), codec.hasRegions()));
+                    TablePiece.toBatch(List.of(piece), store.grouping.kind()));
         }
         handover.drain(outlet);
         outbox.drain(outlet);
@@ -206,8 +209,7 @@ final class Router implements ClockSets.Roots {
         int owner = ownerOf(at, shard);
         if (owner != owners.self) {
             if (ClockSets.isInterned(pending)) {
-                outbox.add(owner, offers.markings, at, visited, pending);
-            } else {
+                outbox.add(owner, offers.markings, at, visited, pending, MailLabels.of(store, shard)); } else {
                 departures.add(at, hash, shard, pending, fromOtherGroup);
             }
             if (departures.isFull()) {
@@ -234,7 +236,7 @@ final class Router implements ClockSets.Roots {
         sets.diagrams().internAll(departures.sets, departures.size);
         for (int index = 0; index < departures.size; index++) {
             int at = departures.starts[index];
-            outbox.add(ownerOf(at, departures.shards[index]), offers.markings, at, EMPTY, departures.sets[index]);
+            int shard = departures.shards[index]; outbox.add(ownerOf(at, shard), offers.markings, at, EMPTY, departures.sets[index], MailLabels.of(store, shard));
         }
         departures.size = 0;
     }

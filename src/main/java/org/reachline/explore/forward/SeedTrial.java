@@ -71,7 +71,7 @@ final class SeedTrial {
             return seededWork <= mostWork && seeded.expand();
         }
         if (path.size() == SEED_STEP) {
-            seeded.add(walk.state());
+            seeded.sow(walk.state());
         }
         memory.take((long) Integer.BYTES * front.length);
         path.add(front);

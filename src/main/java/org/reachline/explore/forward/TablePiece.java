@@ -26,13 +26,11 @@ record TablePiece(int group, int shards, int tableSize, Map<Integer, Tally> coun
         return batch[0] == 0 && batch[1] == 0;
     }
 
-    /** Whether the groups of a batch of pieces are regions. A checkpoint may be from before its search got those. */
-    static boolean areOfRegions(byte[] batch) {
-        return batch[2] != 0;
+    /** Returns the {@link org.reachline.explore.tables.Grouping#kind} of a batch of pieces. Its reader may have another. */ static int groupingOf(byte[] batch) { return batch[2];
     }
 
-    static byte[] toBatch(List<TablePiece> pieces, boolean ofRegions) {
-        NumberWriter out = new NumberWriter().write(0).write(0).write(ofRegions);
+    static byte[] toBatch(List<TablePiece> pieces, int grouping) {
+        NumberWriter out = new NumberWriter().write(0).write(0).write(grouping);
         pieces.forEach(piece -> piece.write(out));
         return out.toBytes();
     }
@@ -41,7 +39,7 @@ record TablePiece(int group, int shards, int tableSize, Map<Integer, Tally> coun
         NumberReader in = new NumberReader(batch);
         in.readInt();
         in.readInt();
-        in.readFlag();
+        in.readInt();
         List<TablePiece> pieces = new ArrayList<>();
         while (!in.atEnd()) {
             pieces.add(new TablePiece(in.readInt(), in.readWord(), in.readInt(), readCounted(in), in.readBytes()));

@@ -13,7 +13,7 @@ import org.reachline.states.symbolic.SetGraph;
  * all of them, and later named by a number. It is of no use after a collection.
  *
  * <p>A batch begins with its sender plus 1, or 0 if it stands alone, and whether it is its writer's first. Then come, for
- * each marking, its words, its visited set and its pending set.
+ * each marking, its words, its label, its visited set and its pending set. A label is a number below 2^30 that means something to the caller. It takes a byte if it is close to the one before.
  */
 public final class BatchWriter {
     public static final int ALONE = -1;
@@ -24,7 +24,7 @@ public final class BatchWriter {
     private final int sender;
     private final Int2IntOpenHashMap layoutNumbers = new Int2IntOpenHashMap();
     private final IntConsumer writeLayout = this::writeLayout;
-    private NumberWriter out;
+    private NumberWriter out; private int lastLabel;
 
     public BatchWriter(LabelledSets store, int words, int sender) {
         this.words = words;
@@ -40,11 +40,13 @@ public final class BatchWriter {
     }
 
     /** The marking's words begin at {@code at}. */
-    public void add(int[] markings, int at, int visited, int pending) {
+    public void add(int[] markings, int at, int visited, int pending) { add(markings, at, visited, pending, 0); }
+
+ void add(int[] markings, int at, int visited, int pending, int label) {
         for (int word = 0; word < words; word++) {
             out.writeWord(markings[at + word]);
         }
-        sets.writeLabelled(visited, out, writeLayout);
+        out.write(label >= lastLabel ? 2 * (label - lastLabel) : 2 * (lastLabel - label) - 1); lastLabel = label; sets.writeLabelled(visited, out, writeLayout);
         sets.writeLabelled(pending, out, writeLayout);
     }
 

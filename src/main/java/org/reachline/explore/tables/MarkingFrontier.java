@@ -19,7 +19,7 @@ import org.reachline.platform.memory.MemoryAccount;
  * its parts. A marking that was never expanded is held back for a round with an {@link RoundAdmission}.
  *
  * <p>Several owners are told when a round begins. One that is alone begins its own, and admits only at rest.
- * While it has a team of threads, its markings are in a {@link SharedFrontier}.
+ * While it has a team of threads, its markings are in a {@link SharedFrontier}. Owners that run freely have a {@link DepthOrder} in place of rounds.
  */
 public final class MarkingFrontier {
     private static final int READY_PER_TAKEN = 4;
@@ -33,7 +33,7 @@ public final class MarkingFrontier {
     private final RecordQueue held;
     private final MemoryAccount memory;
     private @Nullable SharedFrontier shared;
-    private boolean alone = true;
+    private @Nullable DepthOrder byDepth; private boolean alone = true;
 
     /** Whether several owners are in a round that also admits the markings which are found during it. */
     private boolean admitting;
@@ -51,7 +51,7 @@ public final class MarkingFrontier {
         held = new RecordQueue(words, true, memory);
     }
 
-    List<RecordQueue> queues() {
+    List<RecordQueue> queues() { if (byDepth != null) { return byDepth.queues(); }
         return shared == null
                 ? ownQueues()
                 : Stream.concat(ownQueues().stream(), shared.queues().stream()).toList();
@@ -101,18 +101,15 @@ public final class MarkingFrontier {
     }
 
     void add(int[] markings, int at, int visited, int shard, boolean fromOtherGroup) {
-        (visited == EMPTY && !admitting ? held : fromOtherGroup ? nextRound : ready).add(markings, at, visited, shard);
+        RecordQueue queue = byDepth != null ? byDepth.queueFor(fromOtherGroup) : visited == EMPTY && !admitting ? held : fromOtherGroup ? nextRound : ready; queue.add(markings, at, visited, shard);
     }
 
     public int size() {
-        int theirs = shared == null
-                ? 0
-                : shared.queues().stream().mapToInt(RecordQueue::size).sum();
-        return ready.size() + nextRound.size() + held.size() + theirs;
+        return queues().stream().mapToInt(RecordQueue::size).sum();
     }
 
     public boolean hasNext() {
-        return !ready.isEmpty() || (alone && !(nextRound.isEmpty() && held.isEmpty()));
+        return !ready.isEmpty() || (byDepth != null && byDepth.hasWaiting()) || (alone && !(nextRound.isEmpty() && held.isEmpty()));
     }
 
     /**
@@ -120,8 +117,7 @@ public final class MarkingFrontier {
      * so they are only a small part of those that are ready.
      */
     public int prepare(int most) {
-        if (ready.isEmpty()) {
-            turnRound(nextRound.isEmpty());
+        if (byDepth != null) { byDepth.turnToLowest(); } else if (ready.isEmpty()) { turnRound(nextRound.isEmpty());
         }
         return Math.clamp(ready.size() / READY_PER_TAKEN, 1, most);
     }
@@ -132,19 +128,28 @@ public final class MarkingFrontier {
         turnRound(admit);
     }
 
-    public void goOnAlone() {
+    /** Takes the lowest depth first from now on. */
+ public void runFreely() { ready.takeAll(nextRound); ready.takeAll(held); if (byDepth == null) { byDepth = new DepthOrder(ready, memory); } }
+
+ /** Returns the depth of the markings that are ready, which is 0 in rounds. */
+ public int depth() { return byDepth == null ? 0 : byDepth.depth(); }
+
+ /** Says at which depth the next sets from other groups arrive. */
+ public void expectAt(int depth) { if (byDepth != null) { byDepth.expectAt(depth); } }
+
+ public void goOnAlone() { if (byDepth != null) { byDepth.end(); byDepth = null; }
         alone = true;
         admitting = false;
     }
 
     /** Some visits, of which some were a marking's first, have taken this much. */
     public void recordWork(long work, int visits, int firstVisits) {
-        firstWork += work * firstVisits / visits;
+        if (byDepth != null) { byDepth.recordWork(work, visits); return; } firstWork += work * firstVisits / visits;
         repeatedWork += work * (visits - firstVisits) / visits;
     }
 
     /** Returns the work of a recent round. Those that several owners would not have waited for count as none. */
-    public long usualRoundWork() {
+    public long usualRoundWork() { if (byDepth != null) { return byDepth.workOf(size()); }
         return (long) (usualRoundWork * (RoundAdmission.repeatsLittle(total) ? SMALL_SETS_WEIGHT : 1));
     }
 

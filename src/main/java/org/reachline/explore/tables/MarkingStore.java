@@ -35,7 +35,7 @@ public final class MarkingStore implements ClockSets.DividedRoots {
 
     private static final int FEWEST_SHARED_CELLS = 1 << 10;
 
-    public final MarkingFrontier frontier;
+    public final MarkingFrontier frontier; public final Grouping grouping;
 
     /** Those of its own thread. */
     public final Visits visits;
@@ -73,8 +73,7 @@ public final class MarkingStore implements ClockSets.DividedRoots {
         sets = graph.sets();
         unions = new UnionBatch(sets);
         frontier = new MarkingFrontier(words, memory);
-        counts = new StateCounts(codec.nets().size());
-        visits = new Visits(this, graph, counts);
+        grouping = new Grouping(graph); counts = new StateCounts(codec.nets().size()); visits = new Visits(this, graph, counts);
     }
 
     public long size() {
@@ -211,7 +210,7 @@ public final class MarkingStore implements ClockSets.DividedRoots {
     }
 
     public int shardOf(int[] marking) {
-        return ShardFunction.shardOf(codec.clockHash(marking, 0), codec.hash(marking, 0));
+        return ShardFunction.shardOf(grouping.hashOf(marking), codec.hash(marking, 0));
     }
 
     /** Returns the visits of a thread of a team. Their states count once they are {@link #count(StateCounts) given here}. */

@@ -1,5 +1,6 @@
 package org.reachline.explore.tables;
 
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntUnaryOperator;
@@ -32,7 +33,7 @@ public final class SetOutbox implements ClockSets.Roots {
 
     /** The way to one owner. A record's two ints are its visited and its pending set. */
     private static final class Link {
-        final RecordQueue waiting;
+        final RecordQueue waiting; final IntArrayList labels = new IntArrayList();
 
         @Nullable
         BatchWriter writer;
@@ -64,12 +65,15 @@ public final class SetOutbox implements ClockSets.Roots {
         return size >= batchBytes / BYTES_PER_MARKING;
     }
 
-    public void add(int owner, int[] markings, int at, int visited, int pending) {
+    public void add(int owner, int[] markings, int at, int visited, int pending) { add(owner, markings, at, visited, pending, 0); }
+
+ /** See {@link BatchWriter} for the label. */
+ public void add(int owner, int[] markings, int at, int visited, int pending, int label) {
         while (links.size() <= owner) {
             links.add(new Link(new RecordQueue(words, memory)));
         }
         links.get(owner).waiting.add(markings, at, visited, pending);
-        size++;
+        links.get(owner).labels.add(label); size++;
     }
 
     /** Writes at most one batch for each owner. They take turns if not all fit. */
@@ -82,7 +86,7 @@ public final class SetOutbox implements ClockSets.Roots {
             if (!link.waiting.isEmpty()) {
                 int sender = outlet.keepsOrder() ? self : BatchWriter.ALONE;
                 BatchWriter writer = link.writer != null ? link.writer : new BatchWriter(sets, words, sender);
-                byte[] batch = write(link.waiting, writer);
+                byte[] batch = write(link, writer);
                 link.writer = sender != BatchWriter.ALONE && writer.remembered() <= mostRemembered ? writer : null;
                 bytes += batch.length;
                 outlet.send(nextOwner, batch);
@@ -99,13 +103,12 @@ public final class SetOutbox implements ClockSets.Roots {
         }
     }
 
-    private byte[] write(RecordQueue waiting, BatchWriter writer) {
+    private byte[] write(Link link, BatchWriter writer) { RecordQueue waiting = link.waiting; int written = 0;
         do {
             int record = waiting.remove();
-            writer.add(waiting.cells, record, waiting.first(record), waiting.second(record));
-            size--;
+            writer.add(waiting.cells, record, waiting.first(record), waiting.second(record), link.labels.getInt(written++));
         } while (!waiting.isEmpty() && writer.length() < batchBytes);
-        waiting.trim();
+        size -= written; link.labels.removeElements(0, written); waiting.trim();
         return writer.finish();
     }
 }

@@ -42,7 +42,7 @@ final class BatchExchange implements Shards.Outlet {
     private final int epoch;
     private final List<SearchParty> owners;
     private final int self;
-    private final boolean inRounds;
+    private final boolean keepsOrder;
     private final BiConsumer<SearchParty, SearchMessage> network;
     private final Inbox inbox;
     private final int[] nextSequence;
@@ -58,12 +58,11 @@ final class BatchExchange implements Shards.Outlet {
             Shards shards,
             WaveOrder.Assign assignment,
             int self,
-            boolean inRounds,
-            BiConsumer<SearchParty, SearchMessage> network) {
+            boolean inRounds, boolean keepsOrder, BiConsumer<SearchParty, SearchMessage> network) {
         this.session = session;
         this.shards = shards;
         this.self = self;
-        this.inRounds = inRounds;
+        this.keepsOrder = keepsOrder;
         this.network = network;
         epoch = assignment.epoch();
         owners = assignment.owners();
@@ -173,10 +172,10 @@ final class BatchExchange implements Shards.Outlet {
         }
     }
 
-    /** Owners that work in rounds keep their tables. Those of spilled ones come and go. */
+    /** The tables of spilled owners come and go, so those cannot. */
     @Override
     public boolean keepsOrder() {
-        return inRounds;
+        return keepsOrder;
     }
 
     private boolean canPack() {

@@ -312,9 +312,9 @@ final class ShardOwner implements AutoCloseable {
         if (self >= 0 || exchange != null) {
             owning = self >= 0;
             phase = WaveOrder.Phase.HOLD;
-            exchange = new BatchExchange(session, shards, order, self, needsRounds, network);
+            boolean inRounds = needsRounds && (!order.map().hasFreeOwners() || shards instanceof BackwardShards); exchange = new BatchExchange(session, shards, order, self, inRounds, needsRounds, network);
             rounds =
-                    owning && order.owners().size() > 1 && needsRounds ? new RoundKeeper(shards, exchange, self) : null;
+                    owning && order.owners().size() > 1 && inRounds ? new RoundKeeper(shards, exchange, self) : null;
             shards.assign(order.map(), self);
             shards.lendThrough(exchange.lending);
             List<SearchMessage.Bundle> waiting = List.copyOf(early);

@@ -54,24 +54,23 @@ final class MoveFinder {
         tables.forgetTrees();
     }
 
-    /** Adds the moves of the sources whose indexes are the first {@code count} of {@code members}. */
-    void find(StateSets from, int[] members, int count, Moves moves) {
+    /** Adds the moves of the sources whose indexes are the first {@code count} of {@code members}. Unless {@code all} are wanted, see {@link SetGraph#findSingleSteps}. */ void find(StateSets from, int[] members, int count, Moves moves, boolean all) {
         tables.forgetSources();
         walk.begin(from, members, count, shapes.keyWords());
         for (int part = 0; part < shapes.parts.size(); part++) {
             walk.enterAll(tables.treeOf(part), part, keyWords[part]);
         }
         finishWalk(from, members);
-        if (switches.length > 0) {
+        if (all && switches.length > 0) {
             addSwitches(from, members, moves);
         }
         shapes.find(walk.keys, from, members, count);
-        if (concurrent != null) {
+        if (all && concurrent != null) {
             concurrent.enterStarts(from, members, count);
             finishWalk(from, members);
         }
         while (walk.foundCount > 0) {
-            addSteps(from, members, moves);
+            addSteps(from, members, moves, all);
         }
     }
 
@@ -92,7 +91,7 @@ final class MoveFinder {
     }
 
     /** Adds the first step of each list that was found, and leaves their rests in their place. */
-    private void addSteps(StateSets from, int[] members, Moves moves) {
+    private void addSteps(StateSets from, int[] members, Moves moves, boolean readsSets) {
         int count = walk.foundCount;
         int first = moves.size;
         moves.makeRoom(count);
@@ -112,7 +111,7 @@ final class MoveFinder {
         }
         walk.foundCount = rests;
         moves.size += count;
-        if (leastEffect == StepLearner.DEPENDS_ON_SET) {
+        if (readsSets && leastEffect == StepLearner.DEPENDS_ON_SET) {
             replaceByStepsOfSets(first, from, moves);
         }
     }

@@ -33,7 +33,7 @@ public final class SetGraph {
 
     private final MarkingCodec codec;
     private final MemoryAccount memory;
-    private final Effects effects;
+    final Effects effects;
     private final LabelledSets sets;
     private final MoveImages images;
     private final MoveFinder.Shared shared;
@@ -122,8 +122,12 @@ public final class SetGraph {
 
     /** Replaces the moves by all that some state of the sources may have inside the task, and perhaps others. */
     public void findMoves(StateSets from, Moves moves) {
-        clearTablesIfLarge();
-        moves.size = 0;
+        clearTablesIfLarge(); find(from, moves, true); }
+
+ /** Finds only steps that single transitions start, and looks at no set. Moves that were found before stay valid. */
+ void findSingleSteps(StateSets from, Moves moves) { find(from, moves, false); }
+
+ private void find(StateSets from, Moves moves, boolean allMoves) { moves.size = 0;
         from.forgetMoves();
         int left = from.size;
         for (int index = 0; index < left; index++) {
@@ -142,7 +146,7 @@ public final class SetGraph {
                 count += same;
                 left += 1 - same;
             }
-            finderOf(configuration).find(from, members, count, moves);
+            finderOf(configuration).find(from, members, count, moves, allMoves);
         }
         moves.stepCells = shared.steps().cells;
         if (codec.hasRegions()) {

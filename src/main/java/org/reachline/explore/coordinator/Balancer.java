@@ -90,7 +90,9 @@ final class Balancer {
         return current;
     }
 
-    void observe(long pendingWork, long heldBytes) {
+    boolean ownersRunFreely() { return current.owners().size() > 1 && (current.map().hasFreeOwners() || stretches.isPresent() || !session.space().needsRounds()); }
+
+ void observe(long pendingWork, long heldBytes) {
         long now = session.nanoTime();
         peakPending =
                 Math.max((double) pendingWork, peakPending * Math.pow(0.5, (now - peakNanos) / PEAK_HALF_LIFE_NANOS));

@@ -62,7 +62,7 @@ final class Poller {
     }
 
     void poll(WaveOrder.Phase wanted, Consumer<WaveReport> then) {
-        boolean wasExpanding = phase == WaveOrder.Phase.EXPAND;
+        boolean wasExpanding = phase == WaveOrder.Phase.EXPAND && !ledger.anyWriting();
         if (phase != wanted) {
             phase = wanted;
             phaseNanos = session.nanoTime();
@@ -120,7 +120,7 @@ final class Poller {
 
     private void requireDelivery(WaveReport status) {
         boolean stuck = ledger.sentBytes() != ledger.receivedBytes()
-                && status.receivedBytes() == 0
+                && status.receivedBytes() == 0 && !ledger.anyWriting()
                 && !roster.ready().stream().allMatch(session::isLocal);
         long nowNanos = session.nanoTime();
         stalledNanos = stuck ? stalledNanos + Math.min(LONGEST_GAP_NANOS, nowNanos - answeredNanos) : 0;

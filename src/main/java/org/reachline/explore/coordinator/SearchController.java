@@ -37,15 +37,6 @@ import org.slf4j.LoggerFactory;
 final class SearchController {
     private static final long HANDOVER_NANOS = TimeUnit.SECONDS.toNanos(30);
 
-    /** A checkpoint holds everything, so large ones are further apart than the user asked. */
-    private static final int LEAST_SEARCHING_PER_SAVING = 20;
-
-    /**
-     * For a group, as long as a fault then costs at most a third of its work. A machine that searches alone loses its work
-     * only if the user ends it.
-     */
-    private static final int MOST_SEARCHING_PER_SAVING = 60;
-
     /** Keeps the order to load them far below the largest message. */
     private static final int FILES_PER_ORDER = 4096;
 
@@ -59,12 +50,9 @@ final class SearchController {
     private final Poller poller;
     private final Balancer balancer;
     private final TeamPolicy team;
-    private final long startNanos;
+    private final CheckpointSpacing spacing; private final long startNanos;
     private final Set<SearchParty> formerOwners = new HashSet<>();
     private Progress.Phase phase = Progress.Phase.PREPARING;
-    private long savedNanos;
-    private long savingNanos;
-    private long earlierSavingNanos;
     private boolean savedAtEnd;
     private boolean saveWanted;
     private boolean savedAsWanted;
@@ -105,7 +93,7 @@ final class SearchController {
         poller = new Poller(
                 session, parts.waves(), parts.roster(), parts.ledger(), () -> team.threads(phase), this::observe);
         startNanos = session.nanoTime();
-        savedNanos = startNanos;
+        spacing = new CheckpointSpacing(TimeUnit.MILLISECONDS.toNanos(options.checkpointMillis()), startNanos);
     }
 
     /** States of unknown weight are spread evenly, since whole groups of them might not fit their owners. */
@@ -170,7 +158,7 @@ final class SearchController {
                                 return;
                             }
                             checkState(status.totalStates() == from.states(), "a checkpoint's counts do not add up");
-                            savedNanos = session.nanoTime();
+                            spacing.recordRestored(session.nanoTime());
                             balancer.adopt(balancer.current(), 0, parts.ledger().busyNanos());
                             search();
                         }));
@@ -366,19 +354,10 @@ final class SearchController {
     private boolean checkpointDue() {
         boolean alone = session.plan().spares().isEmpty()
                 && balancer.current().owners().stream().allMatch(session::isLocal);
-        // One slow member must not leave a group without a checkpoint for long, so the quicker of the last two counts.
-        long costNanos = alone ? savingNanos : Math.min(savingNanos, earlierSavingNanos);
-        long longestNanos = MOST_SEARCHING_PER_SAVING * costNanos;
-        long interval = Math.max(
-                TimeUnit.MILLISECONDS.toNanos(options.checkpointMillis()),
-                alone
-                        ? longestNanos
-                        : Math.clamp(
-                                (savedNanos - startNanos) / 2, LEAST_SEARCHING_PER_SAVING * costNanos, longestNanos));
         return !parts.checkpoints().busy()
                 && (parts.handle().suspending()
                         || (saveWanted && !savedAsWanted)
-                        || session.nanoTime() - savedNanos >= interval);
+                        || spacing.isDue(alone, session.nanoTime()));
     }
 
     private void save() {
@@ -394,43 +373,34 @@ final class SearchController {
                             parts.spill().spilling()
                                     ? new byte[0]
                                     : balancer.current().map().function(),
-                            handingOver);
-            parts.waves()
+                            handingOver); parts.ledger().expectWriters(owners.size()); parts.waves()
                     .send(
                             owners,
-                            parts.checkpoints().begin(manifest, owners),
-                            _ -> poller.settle(_ -> {
-                                savedNanos = session.nanoTime();
-                                earlierSavingNanos = savingNanos;
-                                savingNanos = savedNanos - heldNanos;
-                                LoggerFactory.getLogger(SearchController.class)
-                                        .debug("held {} ms for a checkpoint", savingNanos / 1_000_000);
-                                if (handingOver) {
-                                    handOver();
-                                } else {
-                                    poller.poll(WaveOrder.Phase.EXPAND, _ -> poller.afterPause(this::search));
-                                }
-                            }));
-        });
-    }
+                            parts.checkpoints().begin(manifest, owners), _ -> {
+ if (!handingOver && !parts.spill().spilling() && balancer.ownersRunFreely()) {
+   searchWhileWriting(session.nanoTime() - heldNanos);
+ } else {
+   poller.settle(_ -> { recordSaved(session.nanoTime() - heldNanos);
+     if (handingOver) { handOver(); } else { poller.poll(WaveOrder.Phase.EXPAND, _ -> poller.afterPause(this::search)); } });
+ } }); }); }
+
+ /** Every owner has begun its part, and takes in nothing until that is written. So each may go on as soon as its own is. */
+ private void searchWhileWriting(long orderingNanos) {
+   poller.poll(WaveOrder.Phase.EXPAND, _ -> {
+     if (parts.ledger().anyWriting()) { poller.afterPause(() -> searchWhileWriting(orderingNanos)); }
+     else { recordSaved(orderingNanos + parts.ledger().writingNanos() / balancer.current().owners().size()); poller.afterPause(this::search); } }); }
+
+ private void recordSaved(long heldNanos) { spacing.recordSaved(heldNanos, session.nanoTime());
+   LoggerFactory.getLogger(SearchController.class).debug("held {} ms for a checkpoint", heldNanos / 1_000_000); }
 
     private void handOver() {
-        if (!parts.checkpoints().busy() || session.nanoTime() - savedNanos > HANDOVER_NANOS) {
+        if (!parts.checkpoints().busy() || spacing.sinceSavedNanos(session.nanoTime()) > HANDOVER_NANOS) {
             throw new InterruptedAttemptException("suspended");
         }
         poller.poll(WaveOrder.Phase.HOLD, _ -> poller.afterPause(this::handOver));
     }
 
-    /** Claims may take as long again as the search, and a fault meanwhile should cost no more than they do. */
-    private boolean savesBeforeClaims() {
-        return !session.space().task().claims().isEmpty()
-                && !savedAtEnd
-                && !parts.checkpoints().busy()
-                && session.nanoTime() - savedNanos
-                        >= Math.max(
-                                TimeUnit.MILLISECONDS.toNanos(options.checkpointMillis()),
-                                LEAST_SEARCHING_PER_SAVING * savingNanos);
-    }
+private boolean savesBeforeClaims() { return !session.space().task().claims().isEmpty() && !savedAtEnd && !parts.checkpoints().busy() && spacing.isDueBeforeClaims(session.nanoTime()); }
 
     private void beginCounting() {
         if (savesBeforeClaims()) {

@@ -1,5 +1,6 @@
 package org.reachline.explore.worker;
 
+import java.util.function.LongSupplier;
 import java.util.Iterator;
 import java.util.List;
 import java.util.function.Consumer;
@@ -19,7 +20,7 @@ final class CheckpointWriter {
     private final Iterator<Batch> batches;
     private final List<Peer> copyTargets;
     private final Consumer<Note> notes;
-    private boolean holding = true;
+    private final LongSupplier clock; private final long startNanos; private boolean holding = true;
 
     CheckpointWriter(
             int checkpoint,
@@ -27,7 +28,7 @@ final class CheckpointWriter {
             FileSeries snapshot,
             Iterator<Batch> batches,
             List<Peer> copyTargets,
-            Consumer<Note> notes) {
+            Consumer<Note> notes, LongSupplier clock) { this.clock = clock; startNanos = clock.getAsLong();
         this.checkpoint = checkpoint;
         this.log = log;
         this.snapshot = snapshot;
@@ -51,7 +52,7 @@ final class CheckpointWriter {
             return true;
         }
         if (!snapshot.writing() && !log.writing()) {
-            holding = false;
+            holding = false; notes.accept(new Note.Written(clock.getAsLong() - startNanos));
             log.secure(log.size(), copyTargets, this::secureSnapshot, this::giveUp);
         }
         return false;

@@ -240,15 +240,16 @@ final class ShardOwner implements AutoCloseable {
         }
     }
 
-    private boolean scout(BatchExchange batches) {
+    private boolean isWriting() { return writer != null && writer.holding(); }
+
+ private boolean scout(BatchExchange batches) {
         spend(Activity.WAITING);
         return starved
                 && phase == WaveOrder.Phase.EXPAND
                 && owning
                 && rounds == null
                 && batches.owners().size() > 1
-                && !shards.outgoingIsLarge()
-                && scout.advance(shards);
+                && !isWriting() && !shards.outgoingIsLarge() && scout.advance(shards);
     }
 
     private boolean count() {
@@ -286,7 +287,7 @@ final class ShardOwner implements AutoCloseable {
                 || !shards.settled()
                 || (rounds != null && rounds.isActive() && phase != WaveOrder.Phase.EXPAND)
                 || (reader != null && !reader.finished())
-                || (writer != null && writer.holding());
+                || isWriting();
         WaveReport status = new WaveReport(
                 exchange == null ? 0 : exchange.takeSentBytes(),
                 exchange == null ? 0 : exchange.takeReceivedBytes(),
@@ -359,8 +360,7 @@ final class ShardOwner implements AutoCloseable {
                     log,
                     new FileSeries(session, worker, prefix),
                     shards.snapshot(Compression::compressed),
-                    CopyTargets.of(seat.node(), owners, session.plan()),
-                    notes::add);
+                    CopyTargets.of(seat.node(), owners, session.plan()), notes::add, session::nanoTime);
         }
     }
 

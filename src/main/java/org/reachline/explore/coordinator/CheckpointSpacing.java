@@ -1,0 +1,52 @@
+package org.reachline.explore.coordinator;
+
+/**
+ * Says when a search's next checkpoint is due. A timed one holds every state, so large ones are further apart than the user asked.
+ * Used by the coordinator's thread.
+ */
+final class CheckpointSpacing {
+    /** The loss of a node costs a group half of this time, on average. */
+    private static final int SEARCHING_PER_SAVING = 20;
+
+    /** A machine that searches alone loses its work only if the user ends it. */
+    private static final int SEARCHING_PER_SAVING_ALONE = 60;
+
+    private final long leastNanos;
+    private long savedNanos;
+    private long costNanos;
+    private long earlierCostNanos;
+
+    CheckpointSpacing(long leastNanos, long nowNanos) {
+        this.leastNanos = leastNanos;
+        savedNanos = nowNanos;
+    }
+
+    void recordRestored(long nowNanos) {
+        savedNanos = nowNanos;
+    }
+
+    /** A checkpoint is written, and has held the search up for so long. */
+    void recordSaved(long heldNanos, long nowNanos) {
+        savedNanos = nowNanos;
+        earlierCostNanos = costNanos;
+        costNanos = heldNanos;
+    }
+
+    long sinceSavedNanos(long nowNanos) {
+        return nowNanos - savedNanos;
+    }
+
+    /** One slow member must not leave a group without a checkpoint for long, so the quicker of the last two counts. */
+    boolean isDue(boolean alone, long nowNanos) {
+        return hasPassed(alone ? SEARCHING_PER_SAVING_ALONE * costNanos : SEARCHING_PER_SAVING * Math.min(costNanos, earlierCostNanos), nowNanos);
+    }
+
+    /** Claims may take as long again as the search, and a fault meanwhile should cost no more than they do. */
+    boolean isDueBeforeClaims(long nowNanos) {
+        return hasPassed(SEARCHING_PER_SAVING * costNanos, nowNanos);
+    }
+
+    private boolean hasPassed(long nanos, long nowNanos) {
+        return sinceSavedNanos(nowNanos) >= Math.max(leastNanos, nanos);
+    }
+}

@@ -7,7 +7,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Finds the nodes that are slow, and moves the work off them and off those that are being stopped. Such nodes still answer, so a
- * search loses nothing: it hands its states over in place, or goes on elsewhere from a checkpoint that it takes now.
+ * search loses nothing: it hands its states over in place, or goes on elsewhere from a checkpoint that it takes now. Only a node that barely runs is not waited for.
  */
 final class Evacuation {
     private static final Logger LOG = LoggerFactory.getLogger(Evacuation.class);
@@ -17,6 +17,9 @@ final class Evacuation {
 
     private static final double WELL_FROM = 0.6;
     private static final int LOST_WORK_PER_DELAY = 4;
+
+ /** A slower node takes longer to hand its states over than its group takes to repeat the work since the last checkpoint. */
+ private static final double LEAST_TO_HAND_OVER = 0.12;
 
     private final Fleet fleet;
     private final Runs runs;
@@ -35,7 +38,7 @@ final class Evacuation {
         fleet.setAsideSlowNodes(fleet.all().stream().anyMatch(host -> host.slow) && wellNodesSuffice());
         for (WorkerHost host : fleet.all()) {
             if (!fleet.welcomesWork(host)) {
-                drivers.relieve(host);
+                drivers.relieve(host); if (barelyRuns(host)) { attempts.all().stream().filter(attempt -> !host.attempts.containsKey(attempt)).forEach(attempt -> attempt.loseLeaver(host)); }
                 List.copyOf(host.attempts.keySet()).forEach(attempt -> moveOff(host, attempt, nowMillis));
             }
         }
@@ -76,11 +79,13 @@ final class Evacuation {
                                 && run.history.progress().memoryBytes() <= bytes);
     }
 
-    private void moveOff(WorkerHost host, Attempt attempt, long nowMillis) {
-        if (attempt.suspended()) {
-            return;
-        }
+    private static boolean barelyRuns(WorkerHost host) { return host.relativeSpeed < LEAST_TO_HAND_OVER; }
+
+ private void moveOff(WorkerHost host, Attempt attempt, long nowMillis) {
         Run run = attempt.run;
+ if (barelyRuns(host) && attempt.progress.states() > run.statesLeftBehind) {
+   run.statesLeftBehind = attempt.progress.states(); restart(attempt, false); return; }
+ if (attempt.suspended()) { return; }
         Progress.Phase phase = attempt.progress.phase();
         boolean statesCanMove = phase != Progress.Phase.COUNTING && phase != Progress.Phase.JUDGING;
         if (!host.equals(attempt.coordinator()) && statesCanMove && run.spread() == 0) {

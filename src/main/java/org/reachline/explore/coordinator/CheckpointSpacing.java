@@ -11,7 +11,10 @@ final class CheckpointSpacing {
     /** A machine that searches alone loses its work only if the user ends it. */
     private static final int SEARCHING_PER_SAVING_ALONE = 60;
 
-    private final long leastNanos;
+    /** A search whose frontier has shrunk by this factor is probably about to end, so its checkpoint may wait twice as long. */
+ private static final int EBB = 8;
+
+ private final long leastNanos; private long widestFrontier; private boolean ebbing;
     private long savedNanos;
     private long costNanos;
     private long earlierCostNanos;
@@ -28,25 +31,23 @@ final class CheckpointSpacing {
     /** A checkpoint is written, and has held the search up for so long. */
     void recordSaved(long heldNanos, long nowNanos) {
         savedNanos = nowNanos;
-        earlierCostNanos = costNanos;
+        widestFrontier = 0; earlierCostNanos = costNanos;
         costNanos = heldNanos;
     }
 
-    long sinceSavedNanos(long nowNanos) {
+    void observe(long frontier) { widestFrontier = Math.max(widestFrontier, frontier); ebbing = EBB * frontier < widestFrontier; }
+
+ long sinceSavedNanos(long nowNanos) {
         return nowNanos - savedNanos;
     }
 
     /** One slow member must not leave a group without a checkpoint for long, so the quicker of the last two counts. */
     boolean isDue(boolean alone, long nowNanos) {
-        return hasPassed(alone ? SEARCHING_PER_SAVING_ALONE * costNanos : SEARCHING_PER_SAVING * Math.min(costNanos, earlierCostNanos), nowNanos);
+        long nanos = alone ? SEARCHING_PER_SAVING_ALONE * costNanos : SEARCHING_PER_SAVING * Math.min(costNanos, earlierCostNanos); return sinceSavedNanos(nowNanos) / (ebbing ? 2 : 1) >= Math.max(leastNanos, nanos);
     }
 
     /** Claims may take as long again as the search, and a fault meanwhile should cost no more than they do. */
     boolean isDueBeforeClaims(long nowNanos) {
-        return hasPassed(SEARCHING_PER_SAVING * costNanos, nowNanos);
-    }
-
-    private boolean hasPassed(long nanos, long nowNanos) {
-        return sinceSavedNanos(nowNanos) >= Math.max(leastNanos, nanos);
+        return sinceSavedNanos(nowNanos) >= Math.max(leastNanos, SEARCHING_PER_SAVING * costNanos);
     }
 }

@@ -236,7 +236,7 @@ final class SearchController {
 
     private void observe(WaveReport status) {
         balancer.observe(status.pendingWork(), status.memoryBytes());
-        team.observe(status);
+        team.observe(status); spacing.observe(status.pendingMarkings());
         if (!moving) {
             parts.ledger().keepCount();
         }

@@ -15,8 +15,9 @@ import org.reachline.property.MoveFilter;
  */
 final class StepRowPass extends MarkingPass {
     private static final int MOST_TURNS_PER_MARKING = 16;
-    /** An owner with few markings may have more than its share of the turns. */
-    private static final int SPARE_TURNS = 1_024;
+    /** An owner with few markings may have more than its share of the turns. On a cycle each takes a round, so the owners divide these. */ private static final int SPARE_TURNS = 1_024;
+
+ private static final int FEWEST_SPARE_TURNS = 32;
     /** A small cycle takes few turns, but a round of messages for each. */
     private static final int LONGEST_ROW = 256;
 
@@ -26,11 +27,11 @@ final class StepRowPass extends MarkingPass {
     /** One more than the steps from each marking and copy, as far as is known, or 0 outside the set. */
     private final int[] rows;
 
-    private long turnsAllowed = SPARE_TURNS;
+    private long turnsAllowed;
 
     StepRowPass(Ground ground, StateColumn within, MoveFilter moves) {
         super(ground, moves);
-        this.within = within;
+        this.within = within; turnsAllowed = Math.max(FEWEST_SPARE_TURNS, (long) (SPARE_TURNS * ground.share()));
         Model model = ground.model();
         idle = labels.barredBy(
                 MoveFilter.stepsAnd(model, index -> model.switches().get(index).urgent()));

@@ -20,5 +20,5 @@ public record SearchLimits(
         int freeSwaps,
         long forwardPathNanos) {
     public static final SearchLimits DEFAULT =
-            new SearchLimits(8 << 20, 20, 4, 150_000_000, 1_000_000_000, 6, 3_000_000_000L);
+            new SearchLimits(8 << 20, 20, 32, 150_000_000, 1_000_000_000, 6, 3_000_000_000L);
 }

@@ -9,15 +9,14 @@ import org.reachline.explore.message.SearchParty;
  */
 final class Pacing {
     // The processor time of a small message.
-    private static final long NANOS_PER_THREAD = 5_000;
-    private static final long NANOS_PER_PROCESS = 100_000;
+    private static final long NANOS_PER_THREAD = 2_500;
+    private static final long NANOS_PER_PROCESS = 50_000;
     private static final long NANOS_PER_MACHINE = 250_000;
 
-    /** Others may be waiting for what an idle worker has. */
-    private static final int IDLE_FACTOR = 2;
+    /** Others may be waiting for what an idle worker has. But with less, idle workers would flood one that has fallen behind. */ private static final int IDLE_FACTOR = 4;
 
     /** A worker that has other work loses more by sending. */
-    private static final int BUSY_FACTOR = 16;
+    private static final int BUSY_FACTOR = 32;
 
     private final SearchSession session;
     private long lastBurstNanos;

@@ -16,7 +16,7 @@ final class Attempt {
     final Run run;
     final long number;
     final ScheduledJob payer;
-    final long startedMillis;
+    final long startedMillis; long savedMillis;
 
     /** For how long its run had waited for cores. */
     final long waitedMillis;

@@ -151,7 +151,7 @@ final class Attempts {
         return true;
     }
 
-    void commit(Attempt attempt, Report.Commit commit) {
+    void commit(Attempt attempt, Report.Commit commit) { attempt.savedMillis = environment.nowMillis();
         if (attempt.run.retries.checkpointed(attempt.progress.states())) {
             attempt.run.suspicion.progressed();
         }

@@ -21,6 +21,8 @@ final class Evacuation {
  /** A slower node takes longer to hand its states over than its group takes to repeat the work since the last checkpoint. */
  private static final double LEAST_TO_HAND_OVER = 0.12;
 
+ private static final long MOST_MILLIS_TO_REPEAT = 60_000;
+
     private final Fleet fleet;
     private final Runs runs;
     private final Attempts attempts;
@@ -83,7 +85,7 @@ final class Evacuation {
 
  private void moveOff(WorkerHost host, Attempt attempt, long nowMillis) {
         Run run = attempt.run;
- if (barelyRuns(host) && attempt.progress.states() > run.statesLeftBehind) {
+ if (barelyRuns(host) && attempt.progress.phase() == Progress.Phase.SEARCHING && nowMillis - Math.max(attempt.startedMillis, attempt.savedMillis) < MOST_MILLIS_TO_REPEAT && attempt.progress.states() > run.statesLeftBehind) {
    run.statesLeftBehind = attempt.progress.states(); restart(attempt, false); return; }
  if (attempt.suspended()) { return; }
         Progress.Phase phase = attempt.progress.phase();

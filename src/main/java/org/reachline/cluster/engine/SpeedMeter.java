@@ -77,9 +77,9 @@ final class SpeedMeter implements AutoCloseable {
         while (!closed) {
             boolean ailing = parts.stream().anyMatch(part -> part < HEALTHY_PART);
             long startNanos = System.nanoTime();
- double moving = ailing || !idle.getAsBoolean() ? closeSample(ailing) : movingPart(SAMPLE_NANOS / 10, 0);
- // A sample that a pause has drawn out counts twice. So two such pauses decide the median, and one does not.
- parts.addAll(Collections.nCopies(System.nanoTime() - startNanos > 3 * SAMPLE_NANOS / 2 ? 2 : 1, moving));
+            double moving = ailing || !idle.getAsBoolean() ? closeSample(ailing) : movingPart(SAMPLE_NANOS / 10, 0);
+            // A sample that a pause has drawn out counts twice. So two such pauses decide the median, and one does not.
+            parts.addAll(Collections.nCopies(System.nanoTime() - startNanos > 3 * SAMPLE_NANOS / 2 ? 2 : 1, moving));
             rates.add(rate());
             if (rates.size() > SAMPLES / 2) {
                 speed = Collections.max(rates) * Quantiles.median().compute(parts);

@@ -16,7 +16,8 @@ final class Attempt {
     final Run run;
     final long number;
     final ScheduledJob payer;
-    final long startedMillis; long savedMillis;
+    final long startedMillis;
+    long savedMillis;
 
     /** For how long its run had waited for cores. */
     final long waitedMillis;

@@ -151,7 +151,8 @@ final class Attempts {
         return true;
     }
 
-    void commit(Attempt attempt, Report.Commit commit) { attempt.savedMillis = environment.nowMillis();
+    void commit(Attempt attempt, Report.Commit commit) {
+        attempt.savedMillis = environment.nowMillis();
         if (attempt.run.retries.checkpointed(attempt.progress.states())) {
             attempt.run.suspicion.progressed();
         }

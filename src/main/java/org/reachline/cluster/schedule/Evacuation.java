@@ -18,10 +18,10 @@ final class Evacuation {
     private static final double WELL_FROM = 0.6;
     private static final int LOST_WORK_PER_DELAY = 4;
 
- /** A slower node takes longer to hand its states over than its group takes to repeat the work since the last checkpoint. */
- private static final double LEAST_TO_HAND_OVER = 0.12;
+    /** A slower node takes longer to hand its states over than its group takes to repeat the work since the last checkpoint. */
+    private static final double LEAST_TO_HAND_OVER = 0.12;
 
- private static final long MOST_MILLIS_TO_REPEAT = 60_000;
+    private static final long MOST_MILLIS_TO_REPEAT = 60_000;
 
     private final Fleet fleet;
     private final Runs runs;
@@ -40,7 +40,12 @@ final class Evacuation {
         fleet.setAsideSlowNodes(fleet.all().stream().anyMatch(host -> host.slow) && wellNodesSuffice());
         for (WorkerHost host : fleet.all()) {
             if (!fleet.welcomesWork(host)) {
-                drivers.relieve(host); if (barelyRuns(host)) { attempts.all().stream().filter(attempt -> !host.attempts.containsKey(attempt)).forEach(attempt -> attempt.loseLeaver(host)); }
+                drivers.relieve(host);
+                if (barelyRuns(host)) {
+                    attempts.all().stream()
+                            .filter(attempt -> !host.attempts.containsKey(attempt))
+                            .forEach(attempt -> attempt.loseLeaver(host));
+                }
                 List.copyOf(host.attempts.keySet()).forEach(attempt -> moveOff(host, attempt, nowMillis));
             }
         }
@@ -81,13 +86,23 @@ final class Evacuation {
                                 && run.history.progress().memoryBytes() <= bytes);
     }
 
-    private static boolean barelyRuns(WorkerHost host) { return host.relativeSpeed < LEAST_TO_HAND_OVER; }
+    private static boolean barelyRuns(WorkerHost host) {
+        return host.relativeSpeed < LEAST_TO_HAND_OVER;
+    }
 
- private void moveOff(WorkerHost host, Attempt attempt, long nowMillis) {
+    private void moveOff(WorkerHost host, Attempt attempt, long nowMillis) {
         Run run = attempt.run;
- if (barelyRuns(host) && attempt.progress.phase() == Progress.Phase.SEARCHING && nowMillis - Math.max(attempt.startedMillis, attempt.savedMillis) < MOST_MILLIS_TO_REPEAT && attempt.progress.states() > run.statesLeftBehind) {
-   run.statesLeftBehind = attempt.progress.states(); restart(attempt, false); return; }
- if (attempt.suspended()) { return; }
+        if (barelyRuns(host)
+                && attempt.progress.phase() == Progress.Phase.SEARCHING
+                && nowMillis - Math.max(attempt.startedMillis, attempt.savedMillis) < MOST_MILLIS_TO_REPEAT
+                && attempt.progress.states() > run.statesLeftBehind) {
+            run.statesLeftBehind = attempt.progress.states();
+            restart(attempt, false);
+            return;
+        }
+        if (attempt.suspended()) {
+            return;
+        }
         Progress.Phase phase = attempt.progress.phase();
         boolean statesCanMove = phase != Progress.Phase.COUNTING && phase != Progress.Phase.JUDGING;
         if (!host.equals(attempt.coordinator()) && statesCanMove && run.spread() == 0) {

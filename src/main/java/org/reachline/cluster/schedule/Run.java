@@ -61,8 +61,8 @@ final class Run {
     /** Whether it has given up work to get off a slow node. */
     boolean leftASlowNode;
 
- /** How far it had come when it last gave up a node that barely ran. It does so again only beyond that, so that it ends. */
- long statesLeftBehind;
+    /** How far it had come when it last gave up a node that barely ran. It does so again only beyond that, so that it ends. */
+    long statesLeftBehind;
 
     private @Nullable Sightings sightings;
 

@@ -1,8 +1,8 @@
 package org.reachline.explore.backward;
 
-import org.reachline.explore.tables.Grouping;
 import java.util.Arrays;
 import java.util.function.ObjIntConsumer;
+import org.reachline.explore.tables.Grouping;
 import org.reachline.explore.tables.MarkingStore;
 import org.reachline.explore.tables.ShardFunction;
 import org.reachline.explore.tables.StoreCursor;
@@ -31,7 +31,8 @@ final class OwnMarkings {
     final int[] cells;
 
     final int[] visited;
-    private final MarkingCodec codec; private final Grouping grouping;
+    private final MarkingCodec codec;
+    private final Grouping grouping;
     /** The first bucket of each section. */
     private final int[] sections;
     /** The first marking of each bucket. */
@@ -40,7 +41,8 @@ final class OwnMarkings {
     private final Prefetch prefetch = new Prefetch();
 
     OwnMarkings(MarkingCodec codec, MarkingStore store, int[] groups, MemoryAccount memory) {
-        this.codec = codec; grouping = store.grouping;
+        this.codec = codec;
+        grouping = store.grouping;
         words = codec.words();
         sections = memory.newInts((long) codec.nets().size() * ShardFunction.GROUPS + 1);
         forEach(store, groups, (cursor, group) -> sections[sectionOf(cursor.markings, cursor.at, group) + 1]++);
@@ -79,7 +81,8 @@ final class OwnMarkings {
     }
 
     /** Does the same for the targets of all moves, so that their waits for memory overlap. */
-    void findTargets(Moves moves, int[] numbers) { grouping.findHashes(moves);
+    void findTargets(Moves moves, int[] numbers) {
+        grouping.findHashes(moves);
         for (int first = 0; first < moves.size; first += Prefetch.AT_ONCE) {
             int limit = Math.min(moves.size, first + Prefetch.AT_ONCE);
             for (int move = first; move < limit; move++) {

@@ -15,9 +15,10 @@ import org.reachline.property.MoveFilter;
  */
 final class StepRowPass extends MarkingPass {
     private static final int MOST_TURNS_PER_MARKING = 16;
-    /** An owner with few markings may have more than its share of the turns. On a cycle each takes a round, so the owners divide these. */ private static final int SPARE_TURNS = 1_024;
+    /** An owner with few markings may have more than its share of the turns. On a cycle each takes a round, so the owners divide these. */
+    private static final int SPARE_TURNS = 1_024;
 
- private static final int FEWEST_SPARE_TURNS = 32;
+    private static final int FEWEST_SPARE_TURNS = 32;
     /** A small cycle takes few turns, but a round of messages for each. */
     private static final int LONGEST_ROW = 256;
 
@@ -31,7 +32,8 @@ final class StepRowPass extends MarkingPass {
 
     StepRowPass(Ground ground, StateColumn within, MoveFilter moves) {
         super(ground, moves);
-        this.within = within; turnsAllowed = Math.max(FEWEST_SPARE_TURNS, (long) (SPARE_TURNS * ground.share()));
+        this.within = within;
+        turnsAllowed = Math.max(FEWEST_SPARE_TURNS, (long) (SPARE_TURNS * ground.share()));
         Model model = ground.model();
         idle = labels.barredBy(
                 MoveFilter.stepsAnd(model, index -> model.switches().get(index).urgent()));

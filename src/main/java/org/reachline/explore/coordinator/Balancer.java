@@ -79,20 +79,30 @@ final class Balancer {
     }
 
     /** Returns the function that decides whether some owners work in rounds. If they have no choice, that is the present one. */
- static byte[] functionFor(SearchSession session, List<SearchParty> owners, Crowding crowding, byte[] present) {
-   if (!session.space().canLeaveRounds()) { return present; }
-   long machines = owners.stream().map(owner -> owner.node().machine()).distinct().count();
-   boolean free = owners.size() > 1 && machines > session.environment().limits().mostMachinesInRounds() && crowding != Crowding.NEEDS_EQUAL_PARTS;
-   return free ? ShardMap.functionForFreeOwners() : new byte[0];
- }
+    static byte[] functionFor(SearchSession session, List<SearchParty> owners, Crowding crowding, byte[] present) {
+        if (!session.space().canLeaveRounds()) {
+            return present;
+        }
+        long machines =
+                owners.stream().map(owner -> owner.node().machine()).distinct().count();
+        boolean free = owners.size() > 1
+                && machines > session.environment().limits().mostMachinesInRounds()
+                && crowding != Crowding.NEEDS_EQUAL_PARTS;
+        return free ? ShardMap.functionForFreeOwners() : new byte[0];
+    }
 
- WaveOrder.Assign current() {
+    WaveOrder.Assign current() {
         return current;
     }
 
-    boolean ownersRunFreely() { return current.owners().size() > 1 && (current.map().hasFreeOwners() || stretches.isPresent() || !session.space().needsRounds()); }
+    boolean ownersRunFreely() {
+        return current.owners().size() > 1
+                && (current.map().hasFreeOwners()
+                        || stretches.isPresent()
+                        || !session.space().needsRounds());
+    }
 
- void observe(long pendingWork, long heldBytes) {
+    void observe(long pendingWork, long heldBytes) {
         long now = session.nanoTime();
         peakPending =
                 Math.max((double) pendingWork, peakPending * Math.pow(0.5, (now - peakNanos) / PEAK_HALF_LIFE_NANOS));
@@ -181,7 +191,8 @@ final class Balancer {
     Optional<WaveOrder.Assign> propose(List<SearchParty> owners, List<Note.Surveyed> surveys, long busyNanos) {
         surveyedNanos = session.nanoTime();
         busyNanosAtSurvey = busyNanos;
-        ShardMap map = current.map(); byte[] function = functionFor(session, owners, crowding, map.function());
+        ShardMap map = current.map();
+        byte[] function = functionFor(session, owners, crowding, map.function());
         if (owners.size() == 1) {
             return Optional.of(new WaveOrder.Assign(current.epoch() + 1, owners, ShardMap.even(function, 1)));
         }
@@ -195,7 +206,8 @@ final class Balancer {
             return Optional.of(new WaveOrder.Assign(
                     current.epoch() + 1, owners, stretches.orElseThrow().deal(owners.size(), present, samples)));
         }
-        Division division = session.space().divide(Arrays.equals(function, map.function()) ? samples : List.of(), owners.size(), function);
+        Division division = session.space()
+                .divide(Arrays.equals(function, map.function()) ? samples : List.of(), owners.size(), function);
         if (dealsEqually()) {
             int groupSize = division.groupSize() > 1 ? division.groupSize() : ShardMap.SHARDS;
             return Optional.of(new WaveOrder.Assign(

@@ -12,9 +12,11 @@ final class CheckpointSpacing {
     private static final int SEARCHING_PER_SAVING_ALONE = 60;
 
     /** A search whose frontier has shrunk by this factor is probably about to end, so its checkpoint may wait twice as long. */
- private static final int EBB = 8;
+    private static final int EBB = 8;
 
- private final long leastNanos; private long widestFrontier; private boolean ebbing;
+    private final long leastNanos;
+    private long widestFrontier;
+    private boolean ebbing;
     private long savedNanos;
     private long costNanos;
     private long earlierCostNanos;
@@ -31,19 +33,26 @@ final class CheckpointSpacing {
     /** A checkpoint is written, and has held the search up for so long. */
     void recordSaved(long heldNanos, long nowNanos) {
         savedNanos = nowNanos;
-        widestFrontier = 0; earlierCostNanos = costNanos;
+        widestFrontier = 0;
+        earlierCostNanos = costNanos;
         costNanos = heldNanos;
     }
 
-    void observe(long frontier) { widestFrontier = Math.max(widestFrontier, frontier); ebbing = EBB * frontier < widestFrontier; }
+    void observe(long frontier) {
+        widestFrontier = Math.max(widestFrontier, frontier);
+        ebbing = EBB * frontier < widestFrontier;
+    }
 
- long sinceSavedNanos(long nowNanos) {
+    long sinceSavedNanos(long nowNanos) {
         return nowNanos - savedNanos;
     }
 
     /** One slow member must not leave a group without a checkpoint for long, so the quicker of the last two counts. */
     boolean isDue(boolean alone, long nowNanos) {
-        long nanos = alone ? SEARCHING_PER_SAVING_ALONE * costNanos : SEARCHING_PER_SAVING * Math.min(costNanos, earlierCostNanos); return sinceSavedNanos(nowNanos) / (ebbing ? 2 : 1) >= Math.max(leastNanos, nanos);
+        long nanos = alone
+                ? SEARCHING_PER_SAVING_ALONE * costNanos
+                : SEARCHING_PER_SAVING * Math.min(costNanos, earlierCostNanos);
+        return sinceSavedNanos(nowNanos) / (ebbing ? 2 : 1) >= Math.max(leastNanos, nanos);
     }
 
     /** Claims may take as long again as the search, and a fault meanwhile should cost no more than they do. */

@@ -120,7 +120,8 @@ final class Poller {
 
     private void requireDelivery(WaveReport status) {
         boolean stuck = ledger.sentBytes() != ledger.receivedBytes()
-                && status.receivedBytes() == 0 && !ledger.anyWriting()
+                && status.receivedBytes() == 0
+                && !ledger.anyWriting()
                 && !roster.ready().stream().allMatch(session::isLocal);
         long nowNanos = session.nanoTime();
         stalledNanos = stuck ? stalledNanos + Math.min(LONGEST_GAP_NANOS, nowNanos - answeredNanos) : 0;

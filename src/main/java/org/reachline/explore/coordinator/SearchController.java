@@ -1,6 +1,5 @@
 package org.reachline.explore.coordinator;
 
-import org.reachline.explore.shard.Sample;
 import static com.google.common.base.Preconditions.checkState;
 
 import java.util.Arrays;
@@ -20,6 +19,7 @@ import org.reachline.explore.message.StoredFile;
 import org.reachline.explore.message.WaveOrder;
 import org.reachline.explore.message.WaveReport;
 import org.reachline.explore.shard.Division;
+import org.reachline.explore.shard.Sample;
 import org.reachline.explore.shard.ShardMap;
 import org.reachline.explore.shard.Stretches;
 import org.reachline.model.task.CheckOptions;
@@ -50,7 +50,8 @@ final class SearchController {
     private final Poller poller;
     private final Balancer balancer;
     private final TeamPolicy team;
-    private final CheckpointSpacing spacing; private final long startNanos;
+    private final CheckpointSpacing spacing;
+    private final long startNanos;
     private final Set<SearchParty> formerOwners = new HashSet<>();
     private Progress.Phase phase = Progress.Phase.PREPARING;
     private boolean savedAtEnd;
@@ -110,9 +111,12 @@ final class SearchController {
         }
         boolean weighed = from.ranges().isEmpty() || !from.weights().isEmpty();
         byte[] function = Balancer.functionFor(session, parts.roster().ready(), crowding, from.shardFunction());
- List<Sample> weights = Arrays.equals(function, from.shardFunction()) ? from.weights() : List.of();
- Optional<Division> division = weighed && owners > 1 ? session.space().divideByWeight(weights) : Optional.empty();
- return division.map(known -> new ShardMap(function, ShardDealer.dealAnew(known, owners).owners())).orElseGet(() -> ShardMap.even(function, owners));
+        List<Sample> weights = Arrays.equals(function, from.shardFunction()) ? from.weights() : List.of();
+        Optional<Division> division =
+                weighed && owners > 1 ? session.space().divideByWeight(weights) : Optional.empty();
+        return division.map(known -> new ShardMap(
+                        function, ShardDealer.dealAnew(known, owners).owners()))
+                .orElseGet(() -> ShardMap.even(function, owners));
     }
 
     void start(Manifest from, ReaderPatience patience) {
@@ -236,7 +240,8 @@ final class SearchController {
 
     private void observe(WaveReport status) {
         balancer.observe(status.pendingWork(), status.memoryBytes());
-        team.observe(status); spacing.observe(status.pendingMarkings());
+        team.observe(status);
+        spacing.observe(status.pendingMarkings());
         if (!moving) {
             parts.ledger().keepCount();
         }
@@ -373,25 +378,43 @@ final class SearchController {
                             parts.spill().spilling()
                                     ? new byte[0]
                                     : balancer.current().map().function(),
-                            handingOver); parts.ledger().expectWriters(owners.size()); parts.waves()
-                    .send(
-                            owners,
-                            parts.checkpoints().begin(manifest, owners), _ -> {
- if (!handingOver && !parts.spill().spilling() && balancer.ownersRunFreely()) {
-   searchWhileWriting(session.nanoTime() - heldNanos);
- } else {
-   poller.settle(_ -> { recordSaved(session.nanoTime() - heldNanos);
-     if (handingOver) { handOver(); } else { poller.poll(WaveOrder.Phase.EXPAND, _ -> poller.afterPause(this::search)); } });
- } }); }); }
+                            handingOver);
+            parts.ledger().expectWriters(owners.size());
+            parts.waves().send(owners, parts.checkpoints().begin(manifest, owners), _ -> {
+                if (!handingOver && !parts.spill().spilling() && balancer.ownersRunFreely()) {
+                    searchWhileWriting(session.nanoTime() - heldNanos);
+                } else {
+                    poller.settle(_ -> {
+                        recordSaved(session.nanoTime() - heldNanos);
+                        if (handingOver) {
+                            handOver();
+                        } else {
+                            poller.poll(WaveOrder.Phase.EXPAND, _ -> poller.afterPause(this::search));
+                        }
+                    });
+                }
+            });
+        });
+    }
 
- /** Every owner has begun its part, and takes in nothing until that is written. So each may go on as soon as its own is. */
- private void searchWhileWriting(long orderingNanos) {
-   poller.poll(WaveOrder.Phase.EXPAND, _ -> {
-     if (parts.ledger().anyWriting()) { poller.afterPause(() -> searchWhileWriting(orderingNanos)); }
-     else { recordSaved(orderingNanos + parts.ledger().writingNanos() / balancer.current().owners().size()); poller.afterPause(this::search); } }); }
+    /** Every owner has begun its part, and takes in nothing until that is written. So each may go on as soon as its own is. */
+    private void searchWhileWriting(long orderingNanos) {
+        poller.poll(WaveOrder.Phase.EXPAND, _ -> {
+            if (parts.ledger().anyWriting()) {
+                poller.afterPause(() -> searchWhileWriting(orderingNanos));
+            } else {
+                recordSaved(orderingNanos
+                        + parts.ledger().writingNanos()
+                                / balancer.current().owners().size());
+                poller.afterPause(this::search);
+            }
+        });
+    }
 
- private void recordSaved(long heldNanos) { spacing.recordSaved(heldNanos, session.nanoTime());
-   LoggerFactory.getLogger(SearchController.class).debug("held {} ms for a checkpoint", heldNanos / 1_000_000); }
+    private void recordSaved(long heldNanos) {
+        spacing.recordSaved(heldNanos, session.nanoTime());
+        LoggerFactory.getLogger(SearchController.class).debug("held {} ms for a checkpoint", heldNanos / 1_000_000);
+    }
 
     private void handOver() {
         if (!parts.checkpoints().busy() || spacing.sinceSavedNanos(session.nanoTime()) > HANDOVER_NANOS) {
@@ -400,7 +423,12 @@ final class SearchController {
         poller.poll(WaveOrder.Phase.HOLD, _ -> poller.afterPause(this::handOver));
     }
 
-private boolean savesBeforeClaims() { return !session.space().task().claims().isEmpty() && !savedAtEnd && !parts.checkpoints().busy() && spacing.isDueBeforeClaims(session.nanoTime()); }
+    private boolean savesBeforeClaims() {
+        return !session.space().task().claims().isEmpty()
+                && !savedAtEnd
+                && !parts.checkpoints().busy()
+                && spacing.isDueBeforeClaims(session.nanoTime());
+    }
 
     private void beginCounting() {
         if (savesBeforeClaims()) {

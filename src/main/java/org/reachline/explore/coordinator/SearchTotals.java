@@ -33,7 +33,9 @@ final class SearchTotals {
     private long heldStates;
     private long mostStates;
     private int scoutedCores;
-    private int writers; private long writingNanos; private long sentBytes;
+    private int writers;
+    private long writingNanos;
+    private long sentBytes;
     private long receivedBytes;
     private long busyNanos;
     private long networkBytes;
@@ -47,7 +49,8 @@ final class SearchTotals {
         heldStates = manifest.states();
         mostStates = Math.max(mostStates, heldStates);
         latest = WaveReport.NONE;
-        writers = 0; sentBytes = 0;
+        writers = 0;
+        sentBytes = 0;
         receivedBytes = 0;
         busyNanos = manifest.busyNanos();
         networkBytes = manifest.networkBytes();
@@ -60,7 +63,11 @@ final class SearchTotals {
         receivedBytes += status.receivedBytes();
         busyNanos += status.time().busyNanos();
         time = time.plus(status.time());
-        networkBytes += status.networkBytes(); for (Note.Written written : status.notesOf(Note.Written.class)) { writers--; writingNanos += written.heldNanos(); }
+        networkBytes += status.networkBytes();
+        for (Note.Written written : status.notesOf(Note.Written.class)) {
+            writers--;
+            writingNanos += written.heldNanos();
+        }
         status.notesOf(Note.Sighted.class).forEach(note -> add(note.sighting()));
         status.notesOf(Note.Counted.class).forEach(note -> tallies.add(note.tallies()));
         status.notesOf(Note.Listed.class).forEach(note -> markingLists.add(note.markings()));
@@ -77,15 +84,22 @@ final class SearchTotals {
     }
 
     /** So many owners begin to write a checkpoint. */
- void expectWriters(int count) { writers = count; writingNanos = 0; }
+    void expectWriters(int count) {
+        writers = count;
+        writingNanos = 0;
+    }
 
- /** An owner takes in no batch while it writes. */
- boolean anyWriting() { return writers > 0; }
+    /** An owner takes in no batch while it writes. */
+    boolean anyWriting() {
+        return writers > 0;
+    }
 
- /** Returns for how long the last checkpoint's writers have held, added up. */
- long writingNanos() { return writingNanos; }
+    /** Returns for how long the last checkpoint's writers have held, added up. */
+    long writingNanos() {
+        return writingNanos;
+    }
 
- byte[] encoding() {
+    byte[] encoding() {
         return base.encoding();
     }
 

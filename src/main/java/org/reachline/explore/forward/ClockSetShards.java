@@ -59,9 +59,9 @@ final class ClockSetShards implements MemoryShards {
     private static final int LISTING_COST_IN_REGIONS = 5;
 
     /** An owner that runs freely looks at its mail more often, since others wait for what it passes on. */
- private static final int LOOKS_PER_PORTION = 4;
+    private static final int LOOKS_PER_PORTION = 4;
 
- final SetGraph graph;
+    final SetGraph graph;
     final MarkingStore store;
     private final List<State> seeds;
     private final WorkLimits portions;
@@ -131,7 +131,12 @@ final class ClockSetShards implements MemoryShards {
         threads = 1;
         team.resize(1);
         inRounds = false;
-        if (map.hasFreeOwners()) { store.frontier.gather(); store.frontier.runFreely(); } else { store.frontier.goOnAlone(); }
+        if (map.hasFreeOwners()) {
+            store.frontier.gather();
+            store.frontier.runFreely();
+        } else {
+            store.frontier.goOnAlone();
+        }
         router.assign(map, self);
         int[] owners =
                 seeds.stream().mapToInt(seed -> map.owners()[shardOf(seed)]).toArray();
@@ -166,7 +171,13 @@ final class ClockSetShards implements MemoryShards {
         graph.codec().nets().task().entries().forEach(entry -> graph.entry(entry, router::route));
     }
 
-    @Override public void sow(State state) { if (graph.codec().fits(state)) { collectIfDue(); graph.give(state, router::route); } }
+    @Override
+    public void sow(State state) {
+        if (graph.codec().fits(state)) {
+            collectIfDue();
+            graph.give(state, router::route);
+        }
+    }
 
     @Override
     public void absorb(byte[] batch) {
@@ -196,7 +207,8 @@ final class ClockSetShards implements MemoryShards {
         }
         store.frontier.gather();
         boolean any = store.frontier.hasNext();
-        int portion = store.grouping.isByHomes() ? Math.ceilDiv(portions.work(), LOOKS_PER_PORTION) : portions.work(); for (long work = 0; work < portion && store.frontier.hasNext(); ) {
+        int portion = store.grouping.isByHomes() ? Math.ceilDiv(portions.work(), LOOKS_PER_PORTION) : portions.work();
+        for (long work = 0; work < portion && store.frontier.hasNext(); ) {
             collectIfDue();
             work += thin.isDue() ? thin.search(this::visitSome) : visitSome();
         }

@@ -131,11 +131,19 @@ public final class ClockSetSpace implements StateSpace {
     }
 
     @Override
-    public boolean needsRounds() { return true; }
+    public boolean needsRounds() {
+        return true;
+    }
 
- @Override public boolean canLeaveRounds() { return true; }
+    @Override
+    public boolean canLeaveRounds() {
+        return true;
+    }
 
- @Override public boolean gainsByScouts() { return true; }
+    @Override
+    public boolean gainsByScouts() {
+        return true;
+    }
 
     @Override
     public boolean searchesBackward() {

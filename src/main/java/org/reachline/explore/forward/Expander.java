@@ -1,9 +1,9 @@
 package org.reachline.explore.forward;
 
-import org.reachline.explore.tables.Grouping;
 import java.util.Deque;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
+import org.reachline.explore.tables.Grouping;
 import org.reachline.explore.tables.MarkingStore;
 import org.reachline.explore.tables.TableStretch;
 import org.reachline.explore.tables.Visits;
@@ -31,7 +31,8 @@ final class Expander {
     int atOnce = 1;
 
     private final ClockSets diagrams;
-    private final Grouping grouping; private final GrowthWatch growth;
+    private final Grouping grouping;
+    private final GrowthWatch growth;
     private final long workAtOnce;
     private @Nullable TableStretch uncounted;
 
@@ -41,7 +42,8 @@ final class Expander {
         this.growth = growth;
         this.workAtOnce = workAtOnce;
         diagrams = graph.sets().diagrams();
-        grouping = store.grouping; sources = visits.fresh;
+        grouping = store.grouping;
+        sources = visits.fresh;
         moves = graph.newMoves();
         goals = new GoalWatch(graph, sources);
         counting = new CountingPlan(graph, goals, store, visits.counts);
@@ -54,7 +56,8 @@ final class Expander {
             // Only finitely many markings lie below any bound, so a sample of them shows growth.
             growth.see(graph, sources, visits.firstVisits.getInt(0));
         }
-        graph.findMoves(sources, moves); grouping.setHashes(sources, visits.freshGroups);
+        graph.findMoves(sources, moves);
+        grouping.setHashes(sources, visits.freshGroups);
     }
 
     void expand(BiConsumer<StateSets, Moves> takeImages) {
@@ -89,7 +92,8 @@ final class Expander {
         sources.size = 0;
         while (sources.size < atOnce && (uncounted != null || (uncounted = stretches.poll()) != null)) {
             if (uncounted.advance()) {
-                visits.freshGroups[sources.size] = uncounted.group; sources.add(uncounted.table.cells, uncounted.slot, uncounted.visited());
+                visits.freshGroups[sources.size] = uncounted.group;
+                sources.add(uncounted.table.cells, uncounted.slot, uncounted.visited());
             } else {
                 uncounted = null;
             }
@@ -107,7 +111,8 @@ final class Expander {
 
     private long countSources(@Nullable MarkingLister lister, boolean unseen) {
         long before = diagrams.work();
-        graph.findMoves(sources, moves); grouping.setHashes(sources, visits.freshGroups);
+        graph.findMoves(sources, moves);
+        grouping.setHashes(sources, visits.freshGroups);
         diagrams.prefetch(sources.sets, sources.size);
         if (unseen) {
             goals.seeAll();

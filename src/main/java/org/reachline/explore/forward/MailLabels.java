@@ -18,7 +18,8 @@ final class MailLabels {
     /** Returns the label of a set that now leaves a store for a shard. */
     static int of(MarkingStore store, int shard) {
         return store.grouping.isByHomes()
-                ? Math.min(store.frontier.depth() + 1, GREATEST_DEPTH) * ShardFunction.GROUPS + ShardFunction.groupOf(shard)
+                ? Math.min(store.frontier.depth() + 1, GREATEST_DEPTH) * ShardFunction.GROUPS
+                        + ShardFunction.groupOf(shard)
                 : NONE;
     }
 

@@ -44,8 +44,8 @@ final class MarkingHandover implements ClockSets.Roots {
 
     private OwnedShards owners = OwnedShards.NONE;
 
- /** The kind of grouping that the leaving tables had. */
- private int leavingKind;
+    /** The kind of grouping that the leaving tables had. */
+    private int leavingKind;
 
     MarkingHandover(
             SetGraph graph,
@@ -62,7 +62,9 @@ final class MarkingHandover implements ClockSets.Roots {
         this.memory = memory;
     }
 
-    /** Takes on new owners. Nothing is outgoing. If the grouping was of another kind before, all markings leave, and whoever gets them sorts them. That may be this owner. */ void assign(OwnedShards next, int kindBefore) { leavingKind = kindBefore;
+    /** Takes on new owners. Nothing is outgoing. If the grouping was of another kind before, all markings leave, and whoever gets them sorts them. That may be this owner. */
+    void assign(OwnedShards next, int kindBefore) {
+        leavingKind = kindBefore;
         OwnedShards before = owners;
         owners = next;
         for (int group = 0; group < ShardFunction.GROUPS; group++) {
@@ -96,8 +98,7 @@ final class MarkingHandover implements ClockSets.Roots {
                     pieceBytes(),
                     (markings, at, visited) -> store.subtract(markings, at, cutter.group, visited));
             outlet.send(
-                    owners.firstOwner(piece.group(), piece.shards()),
-                    TablePiece.toBatch(List.of(piece), leavingKind));
+                    owners.firstOwner(piece.group(), piece.shards()), TablePiece.toBatch(List.of(piece), leavingKind));
             bytes -= piece.markings().length;
             if (cutter.isDone()) {
                 memory.free(leaving.remove().table.cells);
@@ -115,7 +116,13 @@ final class MarkingHandover implements ClockSets.Roots {
                 .map(stretch -> cutterOf(stretch, owners.ownShards(stretch.group)))
                 .toList();
         return new Snapshot<>(
-                tables, StoreCursor.overPending(store, graphs.size()), graphs, store.grouping.kind(), pack, batchBytes, pieceBytes());
+                tables,
+                StoreCursor.overPending(store, graphs.size()),
+                graphs,
+                store.grouping.kind(),
+                pack,
+                batchBytes,
+                pieceBytes());
     }
 
     @Override
@@ -128,13 +135,21 @@ final class MarkingHandover implements ClockSets.Roots {
                 stretch, shards, Ints.saturatedCast(store.sizeOf(stretch.group)), counting.sumsOf(stretch.group));
     }
 
-    private boolean regroups() { return leavingKind != store.grouping.kind(); }
+    private boolean regroups() {
+        return leavingKind != store.grouping.kind();
+    }
 
- private int pieceBytes() {
+    private int pieceBytes() {
         return Math.clamp(memory.roomBytes() / ROOM_PER_PIECE, batchBytes, BATCHES_PER_PIECE * batchBytes);
     }
 
     private void passOn(int[] markings, int at, int shard, int visited, int pending) {
-        outbox.add(owners.of(shard), markings, at, visited, pending, regroups() ? MailLabels.NONE : MailLabels.of(store, shard));
+        outbox.add(
+                owners.of(shard),
+                markings,
+                at,
+                visited,
+                pending,
+                regroups() ? MailLabels.NONE : MailLabels.of(store, shard));
     }
 }

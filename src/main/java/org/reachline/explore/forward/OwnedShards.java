@@ -38,9 +38,11 @@ final class OwnedShards {
     }
 
     /** Returns the owner of the first of some shards, of which there is at least one. */
- int firstOwner(int group, int shards) { return owners[group * ShardFunction.SHARDS_PER_GROUP + Integer.numberOfTrailingZeros(shards)]; }
+    int firstOwner(int group, int shards) {
+        return owners[group * ShardFunction.SHARDS_PER_GROUP + Integer.numberOfTrailingZeros(shards)];
+    }
 
- /** Returns the owner of all of some shards, of which there is at least one, or {@link #SEVERAL}. */
+    /** Returns the owner of all of some shards, of which there is at least one, or {@link #SEVERAL}. */
     int soleOwner(int group, int shards) {
         int first = group * ShardFunction.SHARDS_PER_GROUP;
         int owner = firstOwner(group, shards);

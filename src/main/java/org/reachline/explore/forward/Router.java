@@ -50,7 +50,9 @@ final class Router implements ClockSets.Roots {
 
     private final StateSets arrived;
     private final int[] arrivedVisited = new int[StateSets.CAPACITY];
-    private final int[] arrivedLabels = new int[StateSets.CAPACITY]; private final int[] arrivedHashes = new int[StateSets.CAPACITY]; private final BatchReaders readers;
+    private final int[] arrivedLabels = new int[StateSets.CAPACITY];
+    private final int[] arrivedHashes = new int[StateSets.CAPACITY];
+    private final BatchReaders readers;
 
     /** The pieces of other owners' tables that were read from a checkpoint here. */
     private final Deque<TablePiece> foreignPieces = new ArrayDeque<>();
@@ -75,7 +77,9 @@ final class Router implements ClockSets.Roots {
         owners = new OwnedShards(map, self);
         readers.clear();
         outbox.assign(self);
-        int kindBefore = store.grouping.kind(); store.grouping.follow(map); handover.assign(owners, kindBefore);
+        int kindBefore = store.grouping.kind();
+        store.grouping.follow(map);
+        handover.assign(owners, kindBefore);
     }
 
     /** See {@link Shards#snapshot}. */
@@ -90,7 +94,8 @@ final class Router implements ClockSets.Roots {
 
     /** Takes the images of some moves. */
     void route(StateSets from, Moves moves) {
-        offers.markings = moves.targets; store.grouping.findHashes(moves);
+        offers.markings = moves.targets;
+        store.grouping.findHashes(moves);
         for (int move = 0; move < moves.size; move++) {
             boolean otherGroup = moves.clockHashes[move] != from.clockHash(moves.sources[move]);
             route(move * words, moves.clockHashes[move], EMPTY, moves.images[move], otherGroup);
@@ -145,17 +150,29 @@ final class Router implements ClockSets.Roots {
         offers.markings = arrived.markings;
         while (reader.hasMore()) {
             reader.readSome(arrived, arrivedVisited, arrivedLabels);
- findArrivedHashes();
- for (int index = 0, depth = -1; index < arrived.size; index++) {
-   if (MailLabels.depthOf(arrivedLabels[index]) != depth) { store.offer(offers); depth = MailLabels.depthOf(arrivedLabels[index]); store.frontier.expectAt(depth); }
-   route(index * words, arrivedHashes[index], arrivedVisited[index], arrived.sets[index], depth > 0);
- } store.offer(offers); sets.diagrams().tidy(); } }
+            findArrivedHashes();
+            for (int index = 0, depth = -1; index < arrived.size; index++) {
+                if (MailLabels.depthOf(arrivedLabels[index]) != depth) {
+                    store.offer(offers);
+                    depth = MailLabels.depthOf(arrivedLabels[index]);
+                    store.frontier.expectAt(depth);
+                }
+                route(index * words, arrivedHashes[index], arrivedVisited[index], arrived.sets[index], depth > 0);
+            }
+            store.offer(offers);
+            sets.diagrams().tidy();
+        }
+    }
 
- private void findArrivedHashes() {
-   for (int index = 0; index < arrived.size; index++) {
-     if (arrivedLabels[index] == MailLabels.NONE) { store.grouping.findHashes(arrived.markings, arrived.size, arrivedHashes); return; }
-     arrivedHashes[index] = ShardFunction.clocksOfGroup(MailLabels.groupOf(arrivedLabels[index]));
-   } }
+    private void findArrivedHashes() {
+        for (int index = 0; index < arrived.size; index++) {
+            if (arrivedLabels[index] == MailLabels.NONE) {
+                store.grouping.findHashes(arrived.markings, arrived.size, arrivedHashes);
+                return;
+            }
+            arrivedHashes[index] = ShardFunction.clocksOfGroup(MailLabels.groupOf(arrivedLabels[index]));
+        }
+    }
 
     /** Weighs each shard by its markings. Those of a group are spread evenly over this owner's shards of it. */
     Sample weigh() {
@@ -209,7 +226,8 @@ final class Router implements ClockSets.Roots {
         int owner = ownerOf(at, shard);
         if (owner != owners.self) {
             if (ClockSets.isInterned(pending)) {
-                outbox.add(owner, offers.markings, at, visited, pending, MailLabels.of(store, shard)); } else {
+                outbox.add(owner, offers.markings, at, visited, pending, MailLabels.of(store, shard));
+            } else {
                 departures.add(at, hash, shard, pending, fromOtherGroup);
             }
             if (departures.isFull()) {
@@ -236,7 +254,14 @@ final class Router implements ClockSets.Roots {
         sets.diagrams().internAll(departures.sets, departures.size);
         for (int index = 0; index < departures.size; index++) {
             int at = departures.starts[index];
-            int shard = departures.shards[index]; outbox.add(ownerOf(at, shard), offers.markings, at, EMPTY, departures.sets[index], MailLabels.of(store, shard));
+            int shard = departures.shards[index];
+            outbox.add(
+                    ownerOf(at, shard),
+                    offers.markings,
+                    at,
+                    EMPTY,
+                    departures.sets[index],
+                    MailLabels.of(store, shard));
         }
         departures.size = 0;
     }

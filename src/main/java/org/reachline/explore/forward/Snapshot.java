@@ -20,7 +20,8 @@ import org.reachline.states.symbolic.SetGraph;
 final class Snapshot<T> extends AbstractIterator<T> {
     private final Deque<TableCutter> tables;
     private final Deque<StoreCursor> pending;
-    private final List<SetGraph> graphs; private final int grouping;
+    private final List<SetGraph> graphs;
+    private final int grouping;
     private final Function<byte[], T> pack;
     private final int batchBytes;
     private final int pieceBytes;
@@ -30,12 +31,15 @@ final class Snapshot<T> extends AbstractIterator<T> {
     Snapshot(
             List<TableCutter> tables,
             List<StoreCursor> pending,
-            List<SetGraph> graphs, int grouping, Function<byte[], T> pack,
+            List<SetGraph> graphs,
+            int grouping,
+            Function<byte[], T> pack,
             int batchBytes,
             int pieceBytes) {
         this.tables = new ConcurrentLinkedDeque<>(tables);
         this.pending = new ConcurrentLinkedDeque<>(pending);
-        this.graphs = graphs; this.grouping = grouping;
+        this.graphs = graphs;
+        this.grouping = grouping;
         this.pack = pack;
         this.batchBytes = batchBytes;
         this.pieceBytes = pieceBytes;

@@ -26,7 +26,9 @@ record TablePiece(int group, int shards, int tableSize, Map<Integer, Tally> coun
         return batch[0] == 0 && batch[1] == 0;
     }
 
-    /** Returns the {@link org.reachline.explore.tables.Grouping#kind} of a batch of pieces. Its reader may have another. */ static int groupingOf(byte[] batch) { return batch[2];
+    /** Returns the {@link org.reachline.explore.tables.Grouping#kind} of a batch of pieces. Its reader may have another. */
+    static int groupingOf(byte[] batch) {
+        return batch[2];
     }
 
     static byte[] toBatch(List<TablePiece> pieces, int grouping) {

@@ -14,7 +14,8 @@ package org.reachline.explore.group;
  */
 public record SearchLimits(
         long creditBytes,
-        int mostDirectOwners, int mostMachinesInRounds,
+        int mostDirectOwners,
+        int mostMachinesInRounds,
         long aloneNanos,
         long surveyNanos,
         int freeSwaps,

@@ -24,9 +24,9 @@ public sealed interface Note {
     record Weighed(Sample weights) implements Note {}
 
     /** A worker has written its part of a checkpoint, and held for so long to do that. */
- record Written(long heldNanos) implements Note {}
+    record Written(long heldNanos) implements Note {}
 
- /** A worker's tables near their largest size. It says so in every report. */
+    /** A worker's tables near their largest size. It says so in every report. */
     record Crowded() implements Note {}
 
     /** A successor of this state does not fit the encoding. */

@@ -14,11 +14,15 @@ public record ShardMap(byte[] function, short[] owners) {
     public static final int SHARDS = 1 << SHARD_BITS;
 
     /** Returns the function under which owners that {@link StateSpace#needsRounds need rounds} do without them. */
- public static byte[] functionForFreeOwners() { return new byte[] {1}; }
+    public static byte[] functionForFreeOwners() {
+        return new byte[] {1};
+    }
 
- public boolean hasFreeOwners() { return Arrays.equals(function, functionForFreeOwners()); }
+    public boolean hasFreeOwners() {
+        return Arrays.equals(function, functionForFreeOwners());
+    }
 
- /** Returns the map that deals the shards out evenly. */
+    /** Returns the map that deals the shards out evenly. */
     public static ShardMap even(byte[] function, int ownerCount) {
         short[] owners = new short[SHARDS];
         for (int shard = 0; shard < SHARDS; shard++) {

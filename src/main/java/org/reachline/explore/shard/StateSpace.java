@@ -71,9 +71,11 @@ public interface StateSpace {
     }
 
     /** Whether its shards know {@link ShardMap#functionForFreeOwners}. Their only other function is then the empty one. */
- default boolean canLeaveRounds() { return false; }
+    default boolean canLeaveRounds() {
+        return false;
+    }
 
- /** Whether owners that run freely and lack work should {@link Shards#sow} far states. */
+    /** Whether owners that run freely and lack work should {@link Shards#sow} far states. */
     default boolean gainsByScouts() {
         return false;
     }

@@ -1,9 +1,9 @@
 package org.reachline.explore.tables;
 
-import org.jspecify.annotations.Nullable;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.function.IntSupplier;
 import java.util.function.IntUnaryOperator;
+import org.jspecify.annotations.Nullable;
 import org.reachline.platform.store.NumberReader;
 import org.reachline.states.clocks.ClockSets;
 import org.reachline.states.clocks.SetReader;
@@ -22,7 +22,8 @@ public final class BatchReader implements ClockSets.Roots {
     private final int words;
     private final IntArrayList knownLayouts = new IntArrayList();
     private final IntSupplier readLayout = this::readLayout;
-    private int lastLabel; private NumberReader in = new NumberReader(new byte[0]);
+    private int lastLabel;
+    private NumberReader in = new NumberReader(new byte[0]);
 
     BatchReader(LabelledSets store, int words) {
         this.words = words;
@@ -41,10 +42,12 @@ public final class BatchReader implements ClockSets.Roots {
     }
 
     /** Replaces some markings by the next few of the batch, with their pending sets and their visited sets, all interned. */
-    public void readSome(StateSets into, int[] visited) { readSome(into, visited, null); }
+    public void readSome(StateSets into, int[] visited) {
+        readSome(into, visited, null);
+    }
 
- /** Does the same, and also gives their labels. */
- public void readSome(StateSets into, int[] visited, int @Nullable [] labels) {
+    /** Does the same, and also gives their labels. */
+    public void readSome(StateSets into, int[] visited, int @Nullable [] labels) {
         long before = diagrams.work();
         for (into.size = 0;
                 into.size < into.capacity() && !in.atEnd() && diagrams.work() - before < WORK_AT_ONCE;
@@ -52,7 +55,12 @@ public final class BatchReader implements ClockSets.Roots {
             for (int word = 0; word < words; word++) {
                 into.markings[into.size * words + word] = in.readWord();
             }
-            int change = in.readInt(); lastLabel += change >>> 1 ^ -(change & 1); if (labels != null) { labels[into.size] = lastLabel; } visited[into.size] = sets.readLabelled(in, readLayout);
+            int change = in.readInt();
+            lastLabel += change >>> 1 ^ -(change & 1);
+            if (labels != null) {
+                labels[into.size] = lastLabel;
+            }
+            visited[into.size] = sets.readLabelled(in, readLayout);
             into.sets[into.size] = sets.readLabelled(in, readLayout);
         }
         diagrams.internAll(visited, into.size);

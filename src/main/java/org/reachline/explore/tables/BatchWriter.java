@@ -24,7 +24,8 @@ public final class BatchWriter {
     private final int sender;
     private final Int2IntOpenHashMap layoutNumbers = new Int2IntOpenHashMap();
     private final IntConsumer writeLayout = this::writeLayout;
-    private NumberWriter out; private int lastLabel;
+    private NumberWriter out;
+    private int lastLabel;
 
     public BatchWriter(LabelledSets store, int words, int sender) {
         this.words = words;
@@ -40,13 +41,17 @@ public final class BatchWriter {
     }
 
     /** The marking's words begin at {@code at}. */
-    public void add(int[] markings, int at, int visited, int pending) { add(markings, at, visited, pending, 0); }
+    public void add(int[] markings, int at, int visited, int pending) {
+        add(markings, at, visited, pending, 0);
+    }
 
- void add(int[] markings, int at, int visited, int pending, int label) {
+    void add(int[] markings, int at, int visited, int pending, int label) {
         for (int word = 0; word < words; word++) {
             out.writeWord(markings[at + word]);
         }
-        out.write(label >= lastLabel ? 2 * (label - lastLabel) : 2 * (lastLabel - label) - 1); lastLabel = label; sets.writeLabelled(visited, out, writeLayout);
+        out.write(label >= lastLabel ? 2 * (label - lastLabel) : 2 * (lastLabel - label) - 1);
+        lastLabel = label;
+        sets.writeLabelled(visited, out, writeLayout);
         sets.writeLabelled(pending, out, writeLayout);
     }
 

@@ -22,7 +22,8 @@ final class DepthOrder {
 
     DepthOrder(RecordQueue ready, MemoryAccount memory) {
         this.ready = ready;
-        waiting = new DepthBuckets<>(() -> new RecordQueue(ready.words, memory), RecordQueue::isEmpty, RecordQueue::free);
+        waiting =
+                new DepthBuckets<>(() -> new RecordQueue(ready.words, memory), RecordQueue::isEmpty, RecordQueue::free);
     }
 
     List<RecordQueue> queues() {

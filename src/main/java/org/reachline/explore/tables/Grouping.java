@@ -13,7 +13,7 @@ import org.reachline.states.symbolic.StateSets;
  */
 public final class Grouping {
     private final SetGraph graph;
-    
+
     private @Nullable HomeFinder homes;
     private boolean byHomes;
 
@@ -36,7 +36,8 @@ public final class Grouping {
     }
 
     public int hashOf(int[] marking) {
-        int[] one = new int[1]; findHashes(marking, 1, one);
+        int[] one = new int[1];
+        findHashes(marking, 1, one);
         return one[0];
     }
 

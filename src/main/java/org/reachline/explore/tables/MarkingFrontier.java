@@ -33,7 +33,8 @@ public final class MarkingFrontier {
     private final RecordQueue held;
     private final MemoryAccount memory;
     private @Nullable SharedFrontier shared;
-    private @Nullable DepthOrder byDepth; private boolean alone = true;
+    private @Nullable DepthOrder byDepth;
+    private boolean alone = true;
 
     /** Whether several owners are in a round that also admits the markings which are found during it. */
     private boolean admitting;
@@ -51,7 +52,10 @@ public final class MarkingFrontier {
         held = new RecordQueue(words, true, memory);
     }
 
-    List<RecordQueue> queues() { if (byDepth != null) { return byDepth.queues(); }
+    List<RecordQueue> queues() {
+        if (byDepth != null) {
+            return byDepth.queues();
+        }
         return shared == null
                 ? ownQueues()
                 : Stream.concat(ownQueues().stream(), shared.queues().stream()).toList();
@@ -101,7 +105,10 @@ public final class MarkingFrontier {
     }
 
     void add(int[] markings, int at, int visited, int shard, boolean fromOtherGroup) {
-        RecordQueue queue = byDepth != null ? byDepth.queueFor(fromOtherGroup) : visited == EMPTY && !admitting ? held : fromOtherGroup ? nextRound : ready; queue.add(markings, at, visited, shard);
+        RecordQueue queue = byDepth != null
+                ? byDepth.queueFor(fromOtherGroup)
+                : visited == EMPTY && !admitting ? held : fromOtherGroup ? nextRound : ready;
+        queue.add(markings, at, visited, shard);
     }
 
     public int size() {
@@ -109,7 +116,9 @@ public final class MarkingFrontier {
     }
 
     public boolean hasNext() {
-        return !ready.isEmpty() || (byDepth != null && byDepth.hasWaiting()) || (alone && !(nextRound.isEmpty() && held.isEmpty()));
+        return !ready.isEmpty()
+                || (byDepth != null && byDepth.hasWaiting())
+                || (alone && !(nextRound.isEmpty() && held.isEmpty()));
     }
 
     /**
@@ -117,7 +126,10 @@ public final class MarkingFrontier {
      * so they are only a small part of those that are ready.
      */
     public int prepare(int most) {
-        if (byDepth != null) { byDepth.turnToLowest(); } else if (ready.isEmpty()) { turnRound(nextRound.isEmpty());
+        if (byDepth != null) {
+            byDepth.turnToLowest();
+        } else if (ready.isEmpty()) {
+            turnRound(nextRound.isEmpty());
         }
         return Math.clamp(ready.size() / READY_PER_TAKEN, 1, most);
     }
@@ -129,27 +141,50 @@ public final class MarkingFrontier {
     }
 
     /** Takes the lowest depth first from now on. */
- public void runFreely() { ready.takeAll(nextRound); ready.takeAll(held); if (byDepth == null) { byDepth = new DepthOrder(ready, memory); } }
+    public void runFreely() {
+        ready.takeAll(nextRound);
+        ready.takeAll(held);
+        if (byDepth == null) {
+            byDepth = new DepthOrder(ready, memory);
+        }
+    }
 
- /** Returns the depth of the markings that are ready, which is 0 in rounds. */
- public int depth() { return byDepth == null ? 0 : byDepth.depth(); }
+    /** Returns the depth of the markings that are ready, which is 0 in rounds. */
+    public int depth() {
+        return byDepth == null ? 0 : byDepth.depth();
+    }
 
- /** Says at which depth the next sets from other groups arrive. */
- public void expectAt(int depth) { if (byDepth != null) { byDepth.expectAt(depth); } }
+    /** Says at which depth the next sets from other groups arrive. */
+    public void expectAt(int depth) {
+        if (byDepth != null) {
+            byDepth.expectAt(depth);
+        }
+    }
 
- public void goOnAlone() { if (byDepth != null) { byDepth.end(); byDepth = null; }
+    public void goOnAlone() {
+        if (byDepth != null) {
+            byDepth.end();
+            byDepth = null;
+        }
         alone = true;
         admitting = false;
     }
 
     /** Some visits, of which some were a marking's first, have taken this much. */
     public void recordWork(long work, int visits, int firstVisits) {
-        if (byDepth != null) { byDepth.recordWork(work, visits); return; } firstWork += work * firstVisits / visits;
+        if (byDepth != null) {
+            byDepth.recordWork(work, visits);
+            return;
+        }
+        firstWork += work * firstVisits / visits;
         repeatedWork += work * (visits - firstVisits) / visits;
     }
 
     /** Returns the work of a recent round. Those that several owners would not have waited for count as none. */
-    public long usualRoundWork() { if (byDepth != null) { return byDepth.workOf(size()); }
+    public long usualRoundWork() {
+        if (byDepth != null) {
+            return byDepth.workOf(size());
+        }
         return (long) (usualRoundWork * (RoundAdmission.repeatsLittle(total) ? SMALL_SETS_WEIGHT : 1));
     }
 

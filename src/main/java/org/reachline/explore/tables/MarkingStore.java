@@ -35,7 +35,8 @@ public final class MarkingStore implements ClockSets.DividedRoots {
 
     private static final int FEWEST_SHARED_CELLS = 1 << 10;
 
-    public final MarkingFrontier frontier; public final Grouping grouping;
+    public final MarkingFrontier frontier;
+    public final Grouping grouping;
 
     /** Those of its own thread. */
     public final Visits visits;
@@ -73,7 +74,9 @@ public final class MarkingStore implements ClockSets.DividedRoots {
         sets = graph.sets();
         unions = new UnionBatch(sets);
         frontier = new MarkingFrontier(words, memory);
-        grouping = new Grouping(graph); counts = new StateCounts(codec.nets().size()); visits = new Visits(this, graph, counts);
+        grouping = new Grouping(graph);
+        counts = new StateCounts(codec.nets().size());
+        visits = new Visits(this, graph, counts);
     }
 
     public long size() {

@@ -33,7 +33,8 @@ public final class SetOutbox implements ClockSets.Roots {
 
     /** The way to one owner. A record's two ints are its visited and its pending set. */
     private static final class Link {
-        final RecordQueue waiting; final IntArrayList labels = new IntArrayList();
+        final RecordQueue waiting;
+        final IntArrayList labels = new IntArrayList();
 
         @Nullable
         BatchWriter writer;
@@ -65,15 +66,18 @@ public final class SetOutbox implements ClockSets.Roots {
         return size >= batchBytes / BYTES_PER_MARKING;
     }
 
-    public void add(int owner, int[] markings, int at, int visited, int pending) { add(owner, markings, at, visited, pending, 0); }
+    public void add(int owner, int[] markings, int at, int visited, int pending) {
+        add(owner, markings, at, visited, pending, 0);
+    }
 
- /** See {@link BatchWriter} for the label. */
- public void add(int owner, int[] markings, int at, int visited, int pending, int label) {
+    /** See {@link BatchWriter} for the label. */
+    public void add(int owner, int[] markings, int at, int visited, int pending, int label) {
         while (links.size() <= owner) {
             links.add(new Link(new RecordQueue(words, memory)));
         }
         links.get(owner).waiting.add(markings, at, visited, pending);
-        links.get(owner).labels.add(label); size++;
+        links.get(owner).labels.add(label);
+        size++;
     }
 
     /** Writes at most one batch for each owner. They take turns if not all fit. */
@@ -103,12 +107,21 @@ public final class SetOutbox implements ClockSets.Roots {
         }
     }
 
-    private byte[] write(Link link, BatchWriter writer) { RecordQueue waiting = link.waiting; int written = 0;
+    private byte[] write(Link link, BatchWriter writer) {
+        RecordQueue waiting = link.waiting;
+        int written = 0;
         do {
             int record = waiting.remove();
-            writer.add(waiting.cells, record, waiting.first(record), waiting.second(record), link.labels.getInt(written++));
+            writer.add(
+                    waiting.cells,
+                    record,
+                    waiting.first(record),
+                    waiting.second(record),
+                    link.labels.getInt(written++));
         } while (!waiting.isEmpty() && writer.length() < batchBytes);
-        size -= written; link.labels.removeElements(0, written); waiting.trim();
+        size -= written;
+        link.labels.removeElements(0, written);
+        waiting.trim();
         return writer.finish();
     }
 }

@@ -17,8 +17,8 @@ public final class Visits {
     /** The parts of the pending sets that were new. */
     public final StateSets fresh;
 
- /** The group of each of those. */
- public final int[] freshGroups = new int[Prefetch.AT_ONCE];
+    /** The group of each of those. */
+    public final int[] freshGroups = new int[Prefetch.AT_ONCE];
 
     /** The indexes in {@link #fresh} of the markings that were never visited before. */
     public final IntArrayList firstVisits = new IntArrayList();
@@ -39,7 +39,6 @@ public final class Visits {
     private final int[] values = new int[Prefetch.AT_ONCE];
     private final int[] known = new int[Prefetch.AT_ONCE];
     private final int[] offered = new int[Prefetch.AT_ONCE];
-    
 
     Visits(MarkingStore store, SetGraph graph, StateCounts counts) {
         this.store = store;

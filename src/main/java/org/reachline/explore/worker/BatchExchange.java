@@ -58,7 +58,9 @@ final class BatchExchange implements Shards.Outlet {
             Shards shards,
             WaveOrder.Assign assignment,
             int self,
-            boolean inRounds, boolean keepsOrder, BiConsumer<SearchParty, SearchMessage> network) {
+            boolean inRounds,
+            boolean keepsOrder,
+            BiConsumer<SearchParty, SearchMessage> network) {
         this.session = session;
         this.shards = shards;
         this.self = self;

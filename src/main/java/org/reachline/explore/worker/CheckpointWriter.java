@@ -1,9 +1,9 @@
 package org.reachline.explore.worker;
 
-import java.util.function.LongSupplier;
 import java.util.Iterator;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import org.reachline.explore.message.Batch;
 import org.reachline.explore.message.FileRange;
 import org.reachline.explore.message.Note;
@@ -20,7 +20,9 @@ final class CheckpointWriter {
     private final Iterator<Batch> batches;
     private final List<Peer> copyTargets;
     private final Consumer<Note> notes;
-    private final LongSupplier clock; private final long startNanos; private boolean holding = true;
+    private final LongSupplier clock;
+    private final long startNanos;
+    private boolean holding = true;
 
     CheckpointWriter(
             int checkpoint,
@@ -28,7 +30,10 @@ final class CheckpointWriter {
             FileSeries snapshot,
             Iterator<Batch> batches,
             List<Peer> copyTargets,
-            Consumer<Note> notes, LongSupplier clock) { this.clock = clock; startNanos = clock.getAsLong();
+            Consumer<Note> notes,
+            LongSupplier clock) {
+        this.clock = clock;
+        startNanos = clock.getAsLong();
         this.checkpoint = checkpoint;
         this.log = log;
         this.snapshot = snapshot;
@@ -52,7 +57,8 @@ final class CheckpointWriter {
             return true;
         }
         if (!snapshot.writing() && !log.writing()) {
-            holding = false; notes.accept(new Note.Written(clock.getAsLong() - startNanos));
+            holding = false;
+            notes.accept(new Note.Written(clock.getAsLong() - startNanos));
             log.secure(log.size(), copyTargets, this::secureSnapshot, this::giveUp);
         }
         return false;

@@ -13,7 +13,8 @@ final class Pacing {
     private static final long NANOS_PER_PROCESS = 50_000;
     private static final long NANOS_PER_MACHINE = 250_000;
 
-    /** Others may be waiting for what an idle worker has. But with less, idle workers would flood one that has fallen behind. */ private static final int IDLE_FACTOR = 4;
+    /** Others may be waiting for what an idle worker has. But with less, idle workers would flood one that has fallen behind. */
+    private static final int IDLE_FACTOR = 4;
 
     /** A worker that has other work loses more by sending. */
     private static final int BUSY_FACTOR = 32;

@@ -240,16 +240,20 @@ final class ShardOwner implements AutoCloseable {
         }
     }
 
-    private boolean isWriting() { return writer != null && writer.holding(); }
+    private boolean isWriting() {
+        return writer != null && writer.holding();
+    }
 
- private boolean scout(BatchExchange batches) {
+    private boolean scout(BatchExchange batches) {
         spend(Activity.WAITING);
         return starved
                 && phase == WaveOrder.Phase.EXPAND
                 && owning
                 && rounds == null
                 && batches.owners().size() > 1
-                && !isWriting() && !shards.outgoingIsLarge() && scout.advance(shards);
+                && !isWriting()
+                && !shards.outgoingIsLarge()
+                && scout.advance(shards);
     }
 
     private boolean count() {
@@ -313,9 +317,9 @@ final class ShardOwner implements AutoCloseable {
         if (self >= 0 || exchange != null) {
             owning = self >= 0;
             phase = WaveOrder.Phase.HOLD;
-            boolean inRounds = needsRounds && (!order.map().hasFreeOwners() || shards instanceof BackwardShards); exchange = new BatchExchange(session, shards, order, self, inRounds, needsRounds, network);
-            rounds =
-                    owning && order.owners().size() > 1 && inRounds ? new RoundKeeper(shards, exchange, self) : null;
+            boolean inRounds = needsRounds && (!order.map().hasFreeOwners() || shards instanceof BackwardShards);
+            exchange = new BatchExchange(session, shards, order, self, inRounds, needsRounds, network);
+            rounds = owning && order.owners().size() > 1 && inRounds ? new RoundKeeper(shards, exchange, self) : null;
             shards.assign(order.map(), self);
             shards.lendThrough(exchange.lending);
             List<SearchMessage.Bundle> waiting = List.copyOf(early);
@@ -360,7 +364,9 @@ final class ShardOwner implements AutoCloseable {
                     log,
                     new FileSeries(session, worker, prefix),
                     shards.snapshot(Compression::compressed),
-                    CopyTargets.of(seat.node(), owners, session.plan()), notes::add, session::nanoTime);
+                    CopyTargets.of(seat.node(), owners, session.plan()),
+                    notes::add,
+                    session::nanoTime);
         }
     }
 

@@ -57,7 +57,8 @@ public final class HomeFinder {
             int step = moves.changes[move];
             if (open.shapes[source].instant
                     && needsNoClock(moves.effects[move])
-                    && (chosen[source] == StepLists.NONE || Arrays.compare(transitionsOf(step), transitionsOf(chosen[source])) < 0)) {
+                    && (chosen[source] == StepLists.NONE
+                            || Arrays.compare(transitionsOf(step), transitionsOf(chosen[source])) < 0)) {
                 chosen[source] = step;
             }
         }

@@ -54,7 +54,8 @@ final class MoveFinder {
         tables.forgetTrees();
     }
 
-    /** Adds the moves of the sources whose indexes are the first {@code count} of {@code members}. Unless {@code all} are wanted, see {@link SetGraph#findSingleSteps}. */ void find(StateSets from, int[] members, int count, Moves moves, boolean all) {
+    /** Adds the moves of the sources whose indexes are the first {@code count} of {@code members}. Unless {@code all} are wanted, see {@link SetGraph#findSingleSteps}. */
+    void find(StateSets from, int[] members, int count, Moves moves, boolean all) {
         tables.forgetSources();
         walk.begin(from, members, count, shapes.keyWords());
         for (int part = 0; part < shapes.parts.size(); part++) {

@@ -122,12 +122,17 @@ public final class SetGraph {
 
     /** Replaces the moves by all that some state of the sources may have inside the task, and perhaps others. */
     public void findMoves(StateSets from, Moves moves) {
-        clearTablesIfLarge(); find(from, moves, true); }
+        clearTablesIfLarge();
+        find(from, moves, true);
+    }
 
- /** Finds only steps that single transitions start, and looks at no set. Moves that were found before stay valid. */
- void findSingleSteps(StateSets from, Moves moves) { find(from, moves, false); }
+    /** Finds only steps that single transitions start, and looks at no set. Moves that were found before stay valid. */
+    void findSingleSteps(StateSets from, Moves moves) {
+        find(from, moves, false);
+    }
 
- private void find(StateSets from, Moves moves, boolean allMoves) { moves.size = 0;
+    private void find(StateSets from, Moves moves, boolean allMoves) {
+        moves.size = 0;
         from.forgetMoves();
         int left = from.size;
         for (int index = 0; index < left; index++) {

@@ -80,9 +80,11 @@ public final class StateSets {
     }
 
     /** Puts another hash in the place of a source's {@link #clockHash}. Those of its targets are then of no use. */
- public void replaceClockHash(int index, int hash) { clockHashes[index] = hash; }
+    public void replaceClockHash(int index, int hash) {
+        clockHashes[index] = hash;
+    }
 
- /** Returns how many switches out of the task are open. Its moves have been found. */
+    /** Returns how many switches out of the task are open. Its moves have been found. */
     public int exits(int index) {
         return exits[index];
     }

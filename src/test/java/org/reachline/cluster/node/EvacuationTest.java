@@ -31,19 +31,20 @@ class EvacuationTest {
         assertThat(cluster.attempts.getLast().spec.members().getFirst().peer()).isEqualTo(slow.peer);
     }
 
-    @Test void aMemberThatBarelyRunsIsNotWaitedFor() {
- SimulatedAttempt attempt = start(0, SimulatedTask.of(0, 1e9));
- SimulatedNode slow = memberBeside(attempt);
- setSpeed(slow, 0.05);
- cluster.time.pass(3_000);
- assertThat(attempt.running()).isFalse();
+    @Test
+    void aMemberThatBarelyRunsIsNotWaitedFor() {
+        SimulatedAttempt attempt = start(0, SimulatedTask.of(0, 1e9));
+        SimulatedNode slow = memberBeside(attempt);
+        setSpeed(slow, 0.05);
+        cluster.time.pass(3_000);
+        assertThat(attempt.running()).isFalse();
 
- cluster.finish(HOUR_MILLIS);
- assertThat(cluster.attempts).hasSize(2);
- assertThat(cluster.attempts.getLast().group.members()).doesNotContain(slow.life());
- }
+        cluster.finish(HOUR_MILLIS);
+        assertThat(cluster.attempts).hasSize(2);
+        assertThat(cluster.attempts.getLast().group.members()).doesNotContain(slow.life());
+    }
 
- /** No checkpoint is due, so whatever the next attempt resumes from was saved for the move. */
+    /** No checkpoint is due, so whatever the next attempt resumes from was saved for the move. */
     @ParameterizedTest
     @CsvSource({"0, true", "0, false", "3, true", "3, false"})
     void aSearchLosesNothingWithItsCoordinator(int spread, boolean stopped) {

@@ -1,7 +1,5 @@
 package org.reachline.explore.forward;
 
-import org.reachline.semantics.step.BlindSearch;
-import org.reachline.semantics.step.Nets;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 import static org.reachline.explore.forward.Owners.deliverAll;
@@ -26,6 +24,8 @@ import org.reachline.model.task.Share;
 import org.reachline.model.task.Task;
 import org.reachline.platform.failure.NoVerdictException;
 import org.reachline.platform.memory.MemoryPool;
+import org.reachline.semantics.step.BlindSearch;
+import org.reachline.semantics.step.Nets;
 import org.reachline.states.graph.Tally;
 import org.reachline.testing.Models;
 import org.reachline.testing.PlainExplorer;
@@ -82,25 +82,37 @@ class ClockSetShardsTest {
     }
 
     /** Each owner learns its steps in another order, and all must find the same homes. */
- @ParameterizedTest @ValueSource(ints = {0, 5, 60, 1_000_000})
- void everyStateIsCountedOnceWheneverItsOwnersLeaveOrEnterRounds(int turnsBeforeMove) {
-   List<Shards> owners = List.of(newOwner(AMPLE_BYTES, 1, 0), newOwner(AMPLE_BYTES, 1, -1), newOwner(AMPLE_BYTES, 1, -1));
-   byte[] free = ShardMap.functionForFreeOwners();
-   BlindSearch scout = new BlindSearch(new Nets(LOOP), turnsBeforeMove);
-   owners.getFirst().addEntries();
-   for (ShardMap map : List.of(ShardMap.even(free, 3), ShardMap.even(free, 2), ShardMap.even(new byte[0], 3), ShardMap.even(free, 3))) {
-     for (int turn = 0; turn < turnsBeforeMove && takeTurn(owners); turn++) {}
-     for (int self = 0; self < owners.size(); self++) { owners.get(self).assign(map, map.owners()[self] == self ? self : -1); }
-     while (owners.stream().anyMatch(Shards::hasOutgoing)) { deliverAll(owners); }
-     for (int seed = 0; seed < 300; seed++) { owners.getFirst().sow(scout.next()); }
-     deliverAll(owners);
-   }
-   while (takeTurn(owners)) {}
-   assertThat(count(owners)).isEqualTo(expected);
-   owners.forEach(Shards::close);
- }
+    @ParameterizedTest
+    @ValueSource(ints = {0, 5, 60, 1_000_000})
+    void everyStateIsCountedOnceWheneverItsOwnersLeaveOrEnterRounds(int turnsBeforeMove) {
+        List<Shards> owners =
+                List.of(newOwner(AMPLE_BYTES, 1, 0), newOwner(AMPLE_BYTES, 1, -1), newOwner(AMPLE_BYTES, 1, -1));
+        byte[] free = ShardMap.functionForFreeOwners();
+        BlindSearch scout = new BlindSearch(new Nets(LOOP), turnsBeforeMove);
+        owners.getFirst().addEntries();
+        for (ShardMap map : List.of(
+                ShardMap.even(free, 3),
+                ShardMap.even(free, 2),
+                ShardMap.even(new byte[0], 3),
+                ShardMap.even(free, 3))) {
+            for (int turn = 0; turn < turnsBeforeMove && takeTurn(owners); turn++) {}
+            for (int self = 0; self < owners.size(); self++) {
+                owners.get(self).assign(map, map.owners()[self] == self ? self : -1);
+            }
+            while (owners.stream().anyMatch(Shards::hasOutgoing)) {
+                deliverAll(owners);
+            }
+            for (int seed = 0; seed < 300; seed++) {
+                owners.getFirst().sow(scout.next());
+            }
+            deliverAll(owners);
+        }
+        while (takeTurn(owners)) {}
+        assertThat(count(owners)).isEqualTo(expected);
+        owners.forEach(Shards::close);
+    }
 
- /** Senders and receivers collect at different times, while batches that name earlier sets are on their way. */
+    /** Senders and receivers collect at different times, while batches that name earlier sets are on their way. */
     @Test
     void linksStayInStepThroughCollectionsAndDelays() {
         int answers = 0;

@@ -33,7 +33,13 @@ final class Coverage {
         REBALANCED,
         CHANGED_FUNCTION,
         MOVED_IN_ROUNDS,
-        SAVED_IN_ROUNDS, MOVED_FREELY, RESUMED_FREELY, LEFT_OR_ENTERED_ROUNDS, JUDGED_BY_HOMES, SCOUTED, WIDENED_TIMED,
+        SAVED_IN_ROUNDS,
+        MOVED_FREELY,
+        RESUMED_FREELY,
+        LEFT_OR_ENTERED_ROUNDS,
+        JUDGED_BY_HOMES,
+        SCOUTED,
+        WIDENED_TIMED,
         MOVED_STRETCHES,
         RESUMED_STRETCHES,
         SPILLED_STRETCHES,
@@ -106,9 +112,12 @@ final class Coverage {
         }
     }
 
-    private boolean runsFreely(Envelope envelope) { WaveOrder.Assign present = assignments.get(envelope.attempt()); return present != null && present.map().hasFreeOwners(); }
+    private boolean runsFreely(Envelope envelope) {
+        WaveOrder.Assign present = assignments.get(envelope.attempt());
+        return present != null && present.map().hasFreeOwners();
+    }
 
- private boolean isTimed() {
+    private boolean isTimed() {
         return world.space.real() instanceof ClockSetSpace;
     }
 
@@ -144,12 +153,14 @@ final class Coverage {
             world.breaches.add("worker " + envelope.to() + " was asked to join twice");
         } else if (order instanceof WaveOrder.Load && isTimed() && assignments.containsKey(envelope.attempt())) {
             short[] owners = assignments.get(envelope.attempt()).map().owners();
-            note(Feature.RESUMED_FREELY, runsFreely(envelope)); long changes = IntStream.range(1, owners.length)
+            note(Feature.RESUMED_FREELY, runsFreely(envelope));
+            long changes = IntStream.range(1, owners.length)
                     .filter(shard -> owners[shard] != owners[shard - 1])
                     .count();
             note(Feature.KEPT_GROUPS_WHOLE_ON_RESUMING, changes > 0 && changes < owners.length / 16);
         } else if (order instanceof WaveOrder.TurnBackward(WaveOrder.Assign counted)) {
-            judging.add(envelope.attempt()); note(Feature.JUDGED_BY_HOMES, counted.map().hasFreeOwners());
+            judging.add(envelope.attempt());
+            note(Feature.JUDGED_BY_HOMES, counted.map().hasFreeOwners());
             note(
                     Feature.JUDGED_ON_SEVERAL_NODES,
                     SearchParty.nodesOf(counted.owners()).size() > 1);
@@ -165,13 +176,17 @@ final class Coverage {
                     Feature.SOUGHT_TIME_LOCKS,
                     orders.getLast() instanceof SetOrder.Compute(int _, SetOperation.TimeLocked _));
         } else if (order instanceof WaveOrder.Poll poll) {
-            note(Feature.WITHHELD_CREDIT, poll.creditBytes() == 0); note(Feature.SCOUTED, poll.starved() && world.space.gainsByScouts() && runsFreely(envelope));
+            note(Feature.WITHHELD_CREDIT, poll.creditBytes() == 0);
+            note(Feature.SCOUTED, poll.starved() && world.space.gainsByScouts() && runsFreely(envelope));
         } else if (order instanceof WaveOrder.Assign next) {
             WaveOrder.Assign last = assignments.put(envelope.attempt(), next);
             if (next.epoch() > 1 && (last == null || last.epoch() != next.epoch())) {
                 int growth =
                         next.owners().size() - (last == null ? 1 : last.owners().size());
-                boolean wasFree = last != null && last.map().hasFreeOwners(); note(Feature.MOVED_FREELY, wasFree && runsFreely(envelope)); note(Feature.LEFT_OR_ENTERED_ROUNDS, wasFree != runsFreely(envelope)); note(Feature.GREW, growth > 0);
+                boolean wasFree = last != null && last.map().hasFreeOwners();
+                note(Feature.MOVED_FREELY, wasFree && runsFreely(envelope));
+                note(Feature.LEFT_OR_ENTERED_ROUNDS, wasFree != runsFreely(envelope));
+                note(Feature.GREW, growth > 0);
                 note(Feature.SHRANK, growth < 0);
                 note(Feature.REBALANCED, growth == 0);
                 note(

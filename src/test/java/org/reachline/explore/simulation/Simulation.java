@@ -71,7 +71,8 @@ final class Simulation {
         space = SmallSpace.of(task, bytesPerState, scouts, random);
         limits = new SearchLimits(
                 8 << random.nextInt(8),
-                2 << random.nextInt(4), seed % 7 < 3 ? 0 : Integer.MAX_VALUE,
+                2 << random.nextInt(4),
+                seed % 7 < 3 ? 0 : Integer.MAX_VALUE,
                 timeline.delayNanos(100),
                 timeline.delayNanos(1000),
                 Integer.MAX_VALUE,

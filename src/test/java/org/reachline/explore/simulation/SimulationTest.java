@@ -39,7 +39,11 @@ class SimulationTest {
             // Only packed states have a function that changes in memory, and they are a third of the runs.
             Map.entry(Coverage.Feature.CHANGED_FUNCTION, 3),
             Map.entry(Coverage.Feature.MOVED_IN_ROUNDS, 5),
-            Map.entry(Coverage.Feature.SAVED_IN_ROUNDS, 5), Map.entry(Coverage.Feature.MOVED_FREELY, 3), Map.entry(Coverage.Feature.RESUMED_FREELY, 3), Map.entry(Coverage.Feature.LEFT_OR_ENTERED_ROUNDS, 3), Map.entry(Coverage.Feature.SCOUTED, 2),
+            Map.entry(Coverage.Feature.SAVED_IN_ROUNDS, 5),
+            Map.entry(Coverage.Feature.MOVED_FREELY, 3),
+            Map.entry(Coverage.Feature.RESUMED_FREELY, 3),
+            Map.entry(Coverage.Feature.LEFT_OR_ENTERED_ROUNDS, 3),
+            Map.entry(Coverage.Feature.SCOUTED, 2),
             Map.entry(Coverage.Feature.KEPT_GROUPS_WHOLE_ON_RESUMING, 9),
             Map.entry(Coverage.Feature.USED_GRID, 9),
             Map.entry(Coverage.Feature.WITHHELD_CREDIT, 9),
@@ -164,7 +168,8 @@ class SimulationTest {
                         .flatMap(Optional::stream))
                 .isEmpty();
         assertThat(reached.count(Coverage.Feature.JUDGED_ON_SEVERAL_NODES)).isGreaterThanOrEqualTo(seeds / 8);
-        assertThat(reached.count(Coverage.Feature.JUDGED_BY_HOMES)).isGreaterThanOrEqualTo(seeds / 20); assertThat(reached.count(Coverage.Feature.JUDGED_AGAIN)).isGreaterThanOrEqualTo(seeds / 16);
+        assertThat(reached.count(Coverage.Feature.JUDGED_BY_HOMES)).isGreaterThanOrEqualTo(seeds / 20);
+        assertThat(reached.count(Coverage.Feature.JUDGED_AGAIN)).isGreaterThanOrEqualTo(seeds / 16);
     }
 
     @Test

@@ -104,11 +104,18 @@ record SmallSpace(
 
     @Override
     public boolean needsRounds() {
-        return inRounds; }
+        return inRounds;
+    }
 
- @Override public boolean canLeaveRounds() { return real.canLeaveRounds(); }
+    @Override
+    public boolean canLeaveRounds() {
+        return real.canLeaveRounds();
+    }
 
- @Override public boolean gainsByScouts() { return real.gainsByScouts() && markingsPerOwner == 1; }
+    @Override
+    public boolean gainsByScouts() {
+        return real.gainsByScouts() && markingsPerOwner == 1;
+    }
 
     @Override
     public Division divide(List<Sample> samples, int owners, byte[] currentFunction) {

@@ -31,6 +31,8 @@ final class Avoidance {
 
     private int onSomePath = UNKNOWN;
     private int onCountingPath = UNKNOWN;
+    /** Is known only if it {@link #keepsToJams}. */
+    private int jams = UNKNOWN;
 
     Avoidance(
             FormulaSets formulas,
@@ -53,6 +55,22 @@ final class Avoidance {
         cone = trigger.cone(unanswered);
         waiting = algebra.intersection(algebra.intersection(cone, among), unanswered);
         answered = algebra.difference(cone, waiting);
+    }
+
+    /**
+     * Tells whether a wait can lead into a <i>jam</i>: a state from which steps lead neither to the response nor to an urgent switch. That is the usual
+     * cause of a failure, and takes only two searches. If so, it gives only the states that lead there from now on. There is no fairness, and the response is no step.
+     */
+    boolean keepsToJams(Trigger trigger) {
+        int urgent = algebra.where(StateFormula.opening(model, index -> model.switches().get(index).urgent()));
+        int ends = algebra.union(answered, algebra.intersection(waiting, urgent));
+        int stuck = algebra.difference(waiting, algebra.somePath(waiting, ends, MoveFilter.stepsOf(model)));
+        if (!algebra.isEmpty(stuck) && trigger.beginsIn(algebra.somePath(waiting, stuck, moves))) {
+            jams = stuck;
+            onSomePath = algebra.somePath(waiting, jams, moves);
+            onCountingPath = onSomePath;
+        }
+        return jams != UNKNOWN;
     }
 
     /** Returns the states from which a path waits for ever or until it is at rest, be it unfair or only switching in no time. */
@@ -81,7 +99,10 @@ final class Avoidance {
         int avoiding = onCountingPath();
         if (trace.endsIn(algebra.somePath(avoiding, resting(), moves))) {
             trace.goTo(avoiding, resting(), moves);
-        } else if (hasSwitches && trace.endsIn(algebra.somePath(avoiding, trapped(), moves))) {
+        } else if (jams != UNKNOWN) {
+ trace.goTo(avoiding, jams, moves);
+ trace.loop(() -> trace.take(MoveFilter.stepsOf(model), jams));
+ } else if (hasSwitches && trace.endsIn(algebra.somePath(avoiding, trapped(), moves))) {
             trace.goTo(avoiding, trapped(), moves);
             trace.loop(() -> trace.take(moves, avoiding));
         } else if (formulas.scope.hasFairness()) {

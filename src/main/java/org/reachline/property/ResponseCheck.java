@@ -1,5 +1,6 @@
 package org.reachline.property;
 
+import org.reachline.model.ClaimScope;
 import static org.reachline.property.ReachableSets.LONGEST_STAY;
 import static org.reachline.property.ReachableSets.Stays.TOO_LONG;
 
@@ -56,7 +57,10 @@ final class ResponseCheck implements AutoCloseable {
             avoidance = new Avoidance(formulas, sets, anywhere, shared.response(), wait, among);
             anyWaits = anywhere.beginsIn(avoidance.waiting);
             if (anyWaits && sets instanceof ExploredSets explored) {
-                latest = BoundedWaits.find(explored, formulas, avoidance, wait, shared.limit());
+                boolean jams = shared.scope().equals(ClaimScope.WHOLE_GRAPH)
+                        && !(shared.response() instanceof StateFormula.Fires)
+                        && avoidance.keepsToJams(anywhere);
+                latest = jams ? null : BoundedWaits.find(explored, formulas, avoidance, wait, shared.limit());
             }
             boolean allEnd = allBounded || !anyWaits || latest != null;
             anyMayAvoid = !allEnd && anywhere.beginsIn(avoidance.onSomePath());

@@ -1,5 +1,8 @@
 package org.reachline.explore.coordinator;
 
+import org.reachline.platform.memory.MemoryPool;
+import org.reachline.explore.witness.PathsIntoSets;
+import org.reachline.model.task.Task;
 import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -37,7 +40,14 @@ final class OwnedSets implements ExploredSets {
     /** Owners that are short of memory find a path piece by piece, each with a search of its own. The verdict waits for them all. */
     private static final int MOST_SEARCHES = 1_000;
 
+    /** Among fewer states a search backwards is quick, and its paths are the shortest. */
+    private static final long LEAST_STATES_TO_GUESS = 1_000_000;
+    // A search forwards may cost a small part of one backwards, and a few seconds of the one thread that it has.
+    private static final long STATES_PER_VISIT = 100;
+    private static final long MOST_VISITS = 1_000_000;
+
     private final Function<List<SetOrder>, List<SetOrder.Answer>> owners;
+    private final PathsIntoSets forward;
     private final Interpreter interpreter;
     private final FormulaBytes formulaBytes;
     private final List<SetOrder> waiting = new ArrayList<>();
@@ -54,10 +64,11 @@ final class OwnedSets implements ExploredSets {
     private int lastOwnSet;
 
     /** {@code owners} blocks until some orders are done, and returns the answers. */
-    OwnedSets(Model model, Function<List<SetOrder>, List<SetOrder.Answer>> owners) {
+    OwnedSets(Task task, long states, MemoryPool memory, Function<List<SetOrder>, List<SetOrder.Answer>> owners) {
         this.owners = owners;
-        interpreter = new Interpreter(model);
-        formulaBytes = new FormulaBytes(model);
+        interpreter = new Interpreter(task.model());
+        formulaBytes = new FormulaBytes(task.model());
+        forward = new PathsIntoSets(task, this, memory, states < LEAST_STATES_TO_GUESS ? 0 : Math.min(MOST_VISITS, states / STATES_PER_VISIT));
     }
 
     @Override
@@ -158,6 +169,11 @@ final class OwnedSets implements ExploredSets {
 
     @Override
     public Optional<List<Move>> path(State start, int through, int goal, MoveFilter filter) {
+        Optional<List<Move>> guessed = through == ALL && filter.equals(MoveFilter.ALL) ? forward.find(start, goal) : Optional.empty();
+        return guessed.or(() -> pathBackwards(start, through, goal, filter));
+    }
+
+    private Optional<List<Move>> pathBackwards(State start, int through, int goal, MoveFilter filter) {
         List<Move> moves = new ArrayList<>();
         long firings = 0;
         State end = start;

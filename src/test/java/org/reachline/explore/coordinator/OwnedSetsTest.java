@@ -1,5 +1,6 @@
 package org.reachline.explore.coordinator;
 
+import org.reachline.model.State;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.HashMultiset;
@@ -104,7 +105,25 @@ class OwnedSetsTest {
     }
 
     @Test
-    void aStationsResponseIsOftenProvedOnItsModulesAndAlwaysJudgedAsTheDefinitionsDo() {
+    void pathsThatAreGuessedAsForALargeGraphShowTheirFailuresAndSpareMostSearches() {
+        int[] searches = new int[2];
+        for (long seed = 0; seed < SEEDS / 4; seed++) {
+            Task task = seed % 2 == 0 ? WatchedStations.task(seed) : CyclingLines.task(seed);
+            State entry = State.declared(task.model(), task.entries().getFirst());
+            for (int guessing = 0; guessing < 2; guessing++) {
+                try (Owners owners = Owners.drawn(task, seed)) {
+                    OwnedSets sets = new OwnedSets(task, guessing * 100_000_000L, new MemoryPool(1 << 28), owners::run);
+                    PlainVerdicts.assertRight(task, ClaimJudge.judge(task, sets));
+                    for (SetOrder order : owners.given) {
+                        searches[guessing] += order instanceof SetOrder.Seek seek && seek.start().equals(entry) ? 1 : 0;
+                    }
+                }
+            }
+        }
+        assertThat(searches[1]).isLessThan(searches[0] / 3);
+    }
+
+    @Test void aStationsResponseIsOftenProvedOnItsModulesAndAlwaysJudgedAsTheDefinitionsDo() {
         int proved = 0;
         int searched = 0;
         for (long seed = 0; seed < SEEDS / 2; seed++) {
@@ -232,7 +251,7 @@ class OwnedSetsTest {
             forward.forEach(shards -> owners.add(shards.turnBackward(map, owners.size())));
             owners.getFirst().useThreads(threads);
             assertThat(owners.getFirst() instanceof BackwardTeam).isEqualTo(threads > 1);
-            sets = new OwnedSets(task.model(), this::run);
+            sets = new OwnedSets(task, 0, pools.getFirst(), this::run);
         }
 
         private List<SetOrder.Answer> run(List<SetOrder> orders) {

@@ -1,5 +1,11 @@
 package org.reachline.property;
 
+import java.util.Collections;
+import com.google.common.math.LongMath;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import java.util.function.Supplier;
+import static java.util.Objects.requireNonNull;
 import java.math.BigInteger;
 import java.util.ArrayDeque;
 import java.util.Comparator;
@@ -39,37 +45,44 @@ final class ModuleProofs {
 
     private static final int SAMPLES = 512;
 
-    /** The search from one sample visits at most this many states for each unit of the wait, and as many besides. */
-    private static final int VISITS_PER_UNIT = 16;
+    /** A time is worked out up to twice its limit and this much, since a claim that fails has a value too. */
+    private static final int SPARE_TIME = 500;
+    /** A trace tries so many walks of each length. */
+    private static final int WALKS = 8;
 
     private final Task task;
     private final ReachableSets sets;
     private @Nullable Long work;
     private @Nullable Boolean timeGoesOn;
 
+    /** Judges the claims of one property. {@code usual} does what it cannot: that gives the verdict, or goes on with a trace that is begun. */
+    @FunctionalInterface
+    interface Prover {
+        Verdict judge(Claim claim, SetAlgebra algebra, TraceBuilder trace, Supplier<Verdict> usual);
+    }
+
     ModuleProofs(Task task, ReachableSets sets) {
         this.task = task;
         this.sets = sets;
     }
 
-    /** Returns what gives each claim of one property its verdict if that holds, or else nothing. */
-    BiFunction<Claim, SetAlgebra, Optional<Verdict>> proverOf(Claim shared) {
+    Prover proverOf(Claim shared) {
         if (shared instanceof Claim.LeadsTo claim
                 && sets instanceof ExploredSets explored
                 && claim.trigger() instanceof StateFormula.Marking trigger
                 && claim.response() instanceof StateFormula.Marking response) {
-            Proof proof = new Proof(
+            return new Proof(
                     explored,
                     trigger,
                     response,
                     WaitMoves.of(task.model(), claim).moves());
-            return (own, algebra) -> proof.attempt((Claim.LeadsTo) own, algebra);
+            
         }
-        return (_, _) -> Optional.empty();
+        return (_, _, _, usual) -> usual.get();
     }
 
     /** The claims of one property share a slice. It costs at most a unit of work for each state, far less than a search. */
-    private final class Proof {
+    private final class Proof implements Prover {
         private final ExploredSets explored;
         private final StateFormula.Marking trigger;
         private final StateFormula.Marking response;
@@ -95,30 +108,44 @@ final class ModuleProofs {
             budget = new SearchBudget(Math.max(LEAST_WORK, work));
         }
 
-        /** After one failure it tries no more, since the search that follows serves all claims. */
-        Optional<Verdict> attempt(Claim.LeadsTo claim, SetAlgebra algebra) {
-            Optional<Verdict> verdict = Optional.empty();
-            try {
-                if (!failed && claim.least() == Claim.LeadsTo.NO_LEAST) {
-                    verdict = longestTime(claim, algebra)
-                            .filter(_ -> timeGoesOn(explored))
-                            .map(time -> new Verdict(true, BigInteger.valueOf(time), null));
-                }
-            } catch (NoVerdictException failure) {
-                // A slice may overflow a place that the whole model keeps small.
-                if (failure.reason() != NoVerdictException.Reason.OVER_BUDGET
-                        && failure.reason() != NoVerdictException.Reason.TOKEN_OVERFLOW) {
-                    throw failure;
-                }
+        @Override
+        public Verdict judge(Claim any, SetAlgebra algebra, TraceBuilder trace, Supplier<Verdict> usual) {
+            Claim.LeadsTo claim = (Claim.LeadsTo) any;
+            Long time = attempt(claim, algebra).orElse(null);
+            if (time == null) {
+                return usual.get();
             }
-            failed = verdict.isEmpty();
-            return verdict;
+            Verdict verdict = new Verdict(time <= claim.limit(), BigInteger.valueOf(time), null);
+            return verdict.holds() ? verdict : trace.showing(verdict, () -> worstPath(claim.scope(), algebra, trace).ifPresentOrElse(trace::follow, usual::get));
+        }
+
+        private Optional<List<Move>> worstPath(ClaimScope scope, SetAlgebra algebra, TraceBuilder trace) {
+            if (task.entries().size() > 1) {
+                return Optional.empty();
+            }
+            SliceWaits known = requireNonNull(waits);
+            int starts = algebra.where(known.worstStarts(scope::judges));
+            Optional<List<Move>> approach = trace.endsIn(starts) ? Optional.of(List.of()) : sets.path(trace.end(), ReachableSets.ALL, starts, MoveFilter.ALL);
+            return approach.flatMap(first -> {
+                State near = new Interpreter(task.model()).replay(trace.end(), first).end();
+                return withinBudget(() -> witness(known, scope).from(Collections.nCopies(WALKS, near)))
+                        .map(rest -> Stream.concat(first.stream(), rest.stream()).toList());
+            });
+        }
+
+        /** After one failure it tries no more, since the search that follows serves all claims. */
+        private Optional<Long> attempt(Claim.LeadsTo claim, SetAlgebra algebra) {Optional<Long> time = failed || claim.least() != Claim.LeadsTo.NO_LEAST
+                    ? Optional.empty()
+                    : withinBudget(() -> longestTime(claim, algebra)).filter(_ -> timeGoesOn(explored));
+            failed = time.isEmpty();
+            return time;
         }
 
         private Optional<Long> longestTime(Claim.LeadsTo claim, SetAlgebra algebra) {
             SliceWaits known =
                     waits != null ? waits : waitsIn(ModelSlice.of(task.model(), List.of(trigger, response), budget));
-            while (known != null && !(known.endWithin(claim.limit()) && isExact(known, claim.scope(), algebra))) {
+            long most = LongMath.saturatedAdd(LongMath.saturatedMultiply(claim.limit(), 2), SPARE_TIME);
+ while (known != null && !(known.endWithin(most) && isExact(known, claim.scope(), algebra))) {
                 known = known.widerSlice().map(this::waitsIn).orElse(null);
             }
             waits = known;
@@ -130,53 +157,32 @@ final class ModuleProofs {
         }
 
         private boolean isExact(SliceWaits known, ClaimScope scope, SetAlgebra algebra) {
-            long bound = known.longest(scope::judges);
-            // A bound that is too high must leave work for a wider slice.
-            long spared = budget.workLeft() / 2;
             try (SetAlgebra scratch = algebra.scratch()) {
-                return bound == 0
-                        || explored.sample(scratch.where(known.worstStarts(scope::judges)), SAMPLES).stream()
-                                .filter(start -> known.from(start) == bound)
-                                .takeWhile(_ -> budget.workLeft() > spared)
-                                .anyMatch(start -> waitsAsLong(start, known, budget));
+                return known.longest(scope::judges) == 0
+                        || witness(known, scope).from(explored.sample(scratch.where(known.worstStarts(scope::judges)), SAMPLES)).isPresent();
             }
+        }
+
+        private WaitWitness witness(SliceWaits known, ClaimScope scope) {
+            long bound = known.longest(scope::judges);
+            Predicate<State> beginsWorst = state -> scope.judges(state.configuration())
+                    && trigger.formulas().get(state.configuration()).holds(state.marking())
+                    && known.from(state) == bound;
+            return new WaitWitness(task.model(), known, beginsWorst, budget);
         }
     }
 
-    /** Seeks a path from a state that waits for its whole bound. It takes only edges that lose none of it: the longest first, and of those the steps that disturb least, as they are due anyway. */
-    private boolean waitsAsLong(State start, SliceWaits waits, SearchBudget budget) {
-        Interpreter interpreter = new Interpreter(task.model()).within(budget);
-        Set<State> seen = new HashSet<>(List.of(start));
-        Deque<State> pending = new ArrayDeque<>(seen);
-        for (long visits = VISITS_PER_UNIT * (waits.from(start) + 1); visits > 0 && !pending.isEmpty(); visits--) {
-            State state = pending.pop();
-            long left = waits.from(state);
-            if (left == 0) {
-                return true;
+    private static <T> Optional<T> withinBudget(Supplier<Optional<T>> search) {
+        try {
+            return search.get();
+        } catch (NoVerdictException failure) {
+            // A slice may overflow a place that the whole model keeps small.
+            if (failure.reason() == NoVerdictException.Reason.OVER_BUDGET
+                    || failure.reason() == NoVerdictException.Reason.TOKEN_OVERFLOW) {
+                return Optional.empty();
             }
-            interpreter.edges(state).stream()
-                    .filter(edge -> edge.target().configuration() != Switch.OUTSIDE
-                            && edge.move().delay() + waits.from(edge.target()) == left)
-                    .sorted(Comparator.<Edge>comparingLong(edge -> edge.move().delay())
-                            .thenComparing(edge -> isDue(state, edge.move())))
-                    .map(Edge::target)
-                    .filter(seen::add)
-                    .forEachOrdered(pending::push);
+            throw failure;
         }
-        return false;
-    }
-
-    private boolean isDue(State source, Move move) {
-        return move instanceof Move.Fire step
-                && step.transitions().stream()
-                        .map(task.model()
-                                .configurations()
-                                .get(source.configuration())
-                                .transitions()::get)
-                        .noneMatch(transition -> transition.anytime()
-                                || transition.takes().stream()
-                                        .anyMatch(take -> take.hasDeadline()
-                                                && source.clocks()[take.place()] + move.delay() < take.latest()));
     }
 
     /** Whether no path takes steps or urgent switches for ever in no time. Other switches cannot keep time from passing. */

@@ -21,7 +21,7 @@ import org.reachline.model.task.Verdict;
 final class SharedCheck implements AutoCloseable {
     private final Claim shared;
     private final ReachableSets sets;
-    private final BiFunction<Claim, SetAlgebra, Optional<Verdict>> prover;
+    private final ModuleProofs.Prover prover;
     private final Supplier<FormulaSets> formulas;
     private @Nullable ResponseCheck responses;
 
@@ -50,7 +50,7 @@ final class SharedCheck implements AutoCloseable {
     }
 
     Verdict judge(Claim claim, TraceBuilder trace) {
-        Verdict verdict = prover.apply(claim, formulas().algebra).orElseGet(() -> decide(claim, trace));
+        Verdict verdict = prover.judge(claim, formulas().algebra, trace, () -> decide(claim, trace));
         // A failure, or a wait that takes time, has already shown that the premise can hold.
         boolean mayBeVacuous =
                 verdict.holds() && BigInteger.ZERO.equals(requireNonNullElse(verdict.value(), BigInteger.ZERO));

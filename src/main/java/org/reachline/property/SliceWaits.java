@@ -121,7 +121,8 @@ final class SliceWaits {
                 for (Moment next : moment.atOnce) {
                     longest = Math.max(longest, next.longest);
                 }
-                if (longest > limit) {
+                // A wait with more units than there are moments has gone round.
+ if (longest > Math.min(limit, cone.size())) {
                     return false;
                 }
                 grew |= longest > moment.longest;

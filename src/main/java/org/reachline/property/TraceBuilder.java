@@ -145,11 +145,12 @@ final class TraceBuilder {
 
     void goTo(int through, int goal, MoveFilter filter) {
         if (!endsIn(goal)) {
-            for (Move move :
-                    sets.path(end, through, goal, filter).orElseThrow(() -> new LeftOut(Witness.Path.NOT_FOUND))) {
-                take(new Edge(move, interpreter.follow(end, move).orElseThrow()));
-            }
+            follow(sets.path(end, through, goal, filter).orElseThrow(() -> new LeftOut(Witness.Path.NOT_FOUND)));
         }
+    }
+
+    void follow(List<Move> path) {
+        path.forEach(move -> take(new Edge(move, interpreter.follow(end, move).orElseThrow())));
     }
 
     /** Repeats a round of at least one move until it ends where one has begun. */

@@ -62,7 +62,8 @@ final class Avoidance {
      * cause of a failure, and takes only two searches. If so, it gives only the states that lead there from now on. There is no fairness, and the response is no step.
      */
     boolean keepsToJams(Trigger trigger) {
-        int urgent = algebra.where(StateFormula.opening(model, index -> model.switches().get(index).urgent()));
+        int urgent = algebra.where(
+                StateFormula.opening(model, index -> model.switches().get(index).urgent()));
         int ends = algebra.union(answered, algebra.intersection(waiting, urgent));
         int stuck = algebra.difference(waiting, algebra.somePath(waiting, ends, MoveFilter.stepsOf(model)));
         if (!algebra.isEmpty(stuck) && trigger.beginsIn(algebra.somePath(waiting, stuck, moves))) {
@@ -100,9 +101,9 @@ final class Avoidance {
         if (trace.endsIn(algebra.somePath(avoiding, resting(), moves))) {
             trace.goTo(avoiding, resting(), moves);
         } else if (jams != UNKNOWN) {
- trace.goTo(avoiding, jams, moves);
- trace.loop(() -> trace.take(MoveFilter.stepsOf(model), jams));
- } else if (hasSwitches && trace.endsIn(algebra.somePath(avoiding, trapped(), moves))) {
+            trace.goTo(avoiding, jams, moves);
+            trace.loop(() -> trace.take(MoveFilter.stepsOf(model), jams));
+        } else if (hasSwitches && trace.endsIn(algebra.somePath(avoiding, trapped(), moves))) {
             trace.goTo(avoiding, trapped(), moves);
             trace.loop(() -> trace.take(moves, avoiding));
         } else if (formulas.scope.hasFairness()) {

@@ -1,31 +1,24 @@
 package org.reachline.property;
 
-import java.util.Collections;
-import com.google.common.math.LongMath;
-import java.util.function.Predicate;
-import java.util.stream.Stream;
-import java.util.function.Supplier;
 import static java.util.Objects.requireNonNull;
+
+import com.google.common.math.LongMath;
 import java.math.BigInteger;
-import java.util.ArrayDeque;
-import java.util.Comparator;
-import java.util.Deque;
-import java.util.HashSet;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
-import java.util.function.BiFunction;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.reachline.model.Claim;
 import org.reachline.model.ClaimScope;
 import org.reachline.model.Move;
 import org.reachline.model.State;
 import org.reachline.model.StateFormula;
-import org.reachline.model.Switch;
 import org.reachline.model.task.Task;
 import org.reachline.model.task.Verdict;
 import org.reachline.platform.failure.NoVerdictException;
-import org.reachline.semantics.interpreter.Edge;
 import org.reachline.semantics.interpreter.Interpreter;
 import org.reachline.semantics.interpreter.SearchBudget;
 
@@ -76,7 +69,6 @@ final class ModuleProofs {
                     trigger,
                     response,
                     WaitMoves.of(task.model(), claim).moves());
-            
         }
         return (_, _, _, usual) -> usual.get();
     }
@@ -116,7 +108,11 @@ final class ModuleProofs {
                 return usual.get();
             }
             Verdict verdict = new Verdict(time <= claim.limit(), BigInteger.valueOf(time), null);
-            return verdict.holds() ? verdict : trace.showing(verdict, () -> worstPath(claim.scope(), algebra, trace).ifPresentOrElse(trace::follow, usual::get));
+            return verdict.holds()
+                    ? verdict
+                    : trace.showing(
+                            verdict,
+                            () -> worstPath(claim.scope(), algebra, trace).ifPresentOrElse(trace::follow, usual::get));
         }
 
         private Optional<List<Move>> worstPath(ClaimScope scope, SetAlgebra algebra, TraceBuilder trace) {
@@ -125,16 +121,21 @@ final class ModuleProofs {
             }
             SliceWaits known = requireNonNull(waits);
             int starts = algebra.where(known.worstStarts(scope::judges));
-            Optional<List<Move>> approach = trace.endsIn(starts) ? Optional.of(List.of()) : sets.path(trace.end(), ReachableSets.ALL, starts, MoveFilter.ALL);
+            Optional<List<Move>> approach = trace.endsIn(starts)
+                    ? Optional.of(List.of())
+                    : sets.path(trace.end(), ReachableSets.ALL, starts, MoveFilter.ALL);
             return approach.flatMap(first -> {
-                State near = new Interpreter(task.model()).replay(trace.end(), first).end();
+                State near =
+                        new Interpreter(task.model()).replay(trace.end(), first).end();
                 return withinBudget(() -> witness(known, scope).from(Collections.nCopies(WALKS, near)))
-                        .map(rest -> Stream.concat(first.stream(), rest.stream()).toList());
+                        .map(rest ->
+                                Stream.concat(first.stream(), rest.stream()).toList());
             });
         }
 
         /** After one failure it tries no more, since the search that follows serves all claims. */
-        private Optional<Long> attempt(Claim.LeadsTo claim, SetAlgebra algebra) {Optional<Long> time = failed || claim.least() != Claim.LeadsTo.NO_LEAST
+        private Optional<Long> attempt(Claim.LeadsTo claim, SetAlgebra algebra) {
+            Optional<Long> time = failed || claim.least() != Claim.LeadsTo.NO_LEAST
                     ? Optional.empty()
                     : withinBudget(() -> longestTime(claim, algebra)).filter(_ -> timeGoesOn(explored));
             failed = time.isEmpty();
@@ -145,7 +146,7 @@ final class ModuleProofs {
             SliceWaits known =
                     waits != null ? waits : waitsIn(ModelSlice.of(task.model(), List.of(trigger, response), budget));
             long most = LongMath.saturatedAdd(LongMath.saturatedMultiply(claim.limit(), 2), SPARE_TIME);
- while (known != null && !(known.endWithin(most) && isExact(known, claim.scope(), algebra))) {
+            while (known != null && !(known.endWithin(most) && isExact(known, claim.scope(), algebra))) {
                 known = known.widerSlice().map(this::waitsIn).orElse(null);
             }
             waits = known;
@@ -159,7 +160,9 @@ final class ModuleProofs {
         private boolean isExact(SliceWaits known, ClaimScope scope, SetAlgebra algebra) {
             try (SetAlgebra scratch = algebra.scratch()) {
                 return known.longest(scope::judges) == 0
-                        || witness(known, scope).from(explored.sample(scratch.where(known.worstStarts(scope::judges)), SAMPLES)).isPresent();
+                        || witness(known, scope)
+                                .from(explored.sample(scratch.where(known.worstStarts(scope::judges)), SAMPLES))
+                                .isPresent();
             }
         }
 

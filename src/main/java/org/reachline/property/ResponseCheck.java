@@ -1,6 +1,5 @@
 package org.reachline.property;
 
-import org.reachline.model.ClaimScope;
 import static org.reachline.property.ReachableSets.LONGEST_STAY;
 import static org.reachline.property.ReachableSets.Stays.TOO_LONG;
 
@@ -10,6 +9,7 @@ import java.util.function.LongPredicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.reachline.model.Claim;
+import org.reachline.model.ClaimScope;
 import org.reachline.model.Model;
 import org.reachline.model.StateFormula;
 import org.reachline.model.task.Verdict;

@@ -122,7 +122,7 @@ final class SliceWaits {
                     longest = Math.max(longest, next.longest);
                 }
                 // A wait with more units than there are moments has gone round.
- if (longest > Math.min(limit, cone.size())) {
+                if (longest > Math.min(limit, cone.size())) {
                     return false;
                 }
                 grew |= longest > moment.longest;

@@ -1,26 +1,28 @@
 package org.reachline.property;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
-import org.reachline.model.Configuration;
 import java.util.Deque;
-import org.reachline.semantics.interpreter.Edge;
 import java.util.HashMap;
-import org.reachline.semantics.interpreter.Interpreter;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.SplittableRandom;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.reachline.model.Configuration;
 import org.reachline.model.Model;
 import org.reachline.model.Move;
-import java.util.Optional;
-import java.util.function.Predicate;
-import org.reachline.semantics.interpreter.SearchBudget;
-import java.util.SplittableRandom;
 import org.reachline.model.State;
-import java.util.stream.Stream;
 import org.reachline.model.Switch;
 import org.reachline.model.Transition;
-import static java.util.Objects.requireNonNull;
+import org.reachline.semantics.interpreter.Edge;
+import org.reachline.semantics.interpreter.Interpreter;
+import org.reachline.semantics.interpreter.SearchBudget;
+
 /** Seeks a path of the whole model on which a wait takes as long as its {@link SliceWaits} allow. Use once. */
 final class WaitWitness {
     /** The search from one start visits at most this many states for each unit of the wait, and as many besides. */
@@ -80,14 +82,16 @@ final class WaitWitness {
      */
     private boolean addWait(State start, List<Move> moves) {
         // For each state, the edge by which it was reached, turned round.
- Map<State, Edge> arrivals = new HashMap<>();
+        Map<State, Edge> arrivals = new HashMap<>();
         Deque<State> pending = new ArrayDeque<>(List.of(start));
         for (long visits = VISITS_PER_UNIT * (waits.from(start) + 1); visits > 0 && !pending.isEmpty(); visits--) {
             State state = pending.pop();
             long left = waits.from(state);
             if (left == 0) {
                 List<Move> back = new ArrayList<>();
-                for (State end = state; !end.equals(start); end = requireNonNull(arrivals.get(end)).target()) {
+                for (State end = state;
+                        !end.equals(start);
+                        end = requireNonNull(arrivals.get(end)).target()) {
                     back.add(requireNonNull(arrivals.get(end)).move());
                 }
                 moves.addAll(back.reversed());
@@ -109,10 +113,12 @@ final class WaitWitness {
 
     private boolean isDue(State source, Move move) {
         Configuration net = interpreter.model().configurations().get(source.configuration());
-        Predicate<Transition.Take> early = take -> take.hasDeadline() && source.clocks()[take.place()] + move.delay() < take.latest();
+        Predicate<Transition.Take> early =
+                take -> take.hasDeadline() && source.clocks()[take.place()] + move.delay() < take.latest();
         return move instanceof Move.Fire step
                 && step.transitions().stream()
                         .map(net.transitions()::get)
-                        .noneMatch(transition -> transition.anytime() || transition.takes().stream().anyMatch(early));
+                        .noneMatch(transition -> transition.anytime()
+                                || transition.takes().stream().anyMatch(early));
     }
 }

@@ -77,7 +77,13 @@ final class AfterCount implements AutoCloseable {
         this.interim = interim;
         this.then = then;
         task = session.space().task();
-        sets = new OwnedSets(task, ledger.shares(task.model()).stream().mapToLong(share -> share.states().longValue()).sum(), session.environment().memory(), orders -> running.await(answered -> owners.run(orders, answered)));
+        sets = new OwnedSets(
+                task,
+                ledger.shares(task.model()).stream()
+                        .mapToLong(share -> share.states().longValue())
+                        .sum(),
+                session.environment().memory(),
+                orders -> running.await(answered -> owners.run(orders, answered)));
     }
 
     void start() {

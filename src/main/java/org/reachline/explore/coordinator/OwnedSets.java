@@ -1,8 +1,5 @@
 package org.reachline.explore.coordinator;
 
-import org.reachline.platform.memory.MemoryPool;
-import org.reachline.explore.witness.PathsIntoSets;
-import org.reachline.model.task.Task;
 import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -19,14 +16,16 @@ import java.util.function.LongBinaryOperator;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.reachline.explore.shard.SetOrder;
+import org.reachline.explore.witness.PathsIntoSets;
 import org.reachline.model.Claim;
 import org.reachline.model.Formula;
-import org.reachline.model.Model;
 import org.reachline.model.Move;
 import org.reachline.model.State;
 import org.reachline.model.StateFormula;
 import org.reachline.model.canonical.FormulaBytes;
+import org.reachline.model.task.Task;
 import org.reachline.model.task.Witness;
+import org.reachline.platform.memory.MemoryPool;
 import org.reachline.property.ExploredSets;
 import org.reachline.property.MoveFilter;
 import org.reachline.property.SetOperation;
@@ -68,7 +67,11 @@ final class OwnedSets implements ExploredSets {
         this.owners = owners;
         interpreter = new Interpreter(task.model());
         formulaBytes = new FormulaBytes(task.model());
-        forward = new PathsIntoSets(task, this, memory, states < LEAST_STATES_TO_GUESS ? 0 : Math.min(MOST_VISITS, states / STATES_PER_VISIT));
+        forward = new PathsIntoSets(
+                task,
+                this,
+                memory,
+                states < LEAST_STATES_TO_GUESS ? 0 : Math.min(MOST_VISITS, states / STATES_PER_VISIT));
     }
 
     @Override
@@ -169,7 +172,8 @@ final class OwnedSets implements ExploredSets {
 
     @Override
     public Optional<List<Move>> path(State start, int through, int goal, MoveFilter filter) {
-        Optional<List<Move>> guessed = through == ALL && filter.equals(MoveFilter.ALL) ? forward.find(start, goal) : Optional.empty();
+        Optional<List<Move>> guessed =
+                through == ALL && filter.equals(MoveFilter.ALL) ? forward.find(start, goal) : Optional.empty();
         return guessed.or(() -> pathBackwards(start, through, goal, filter));
     }
 

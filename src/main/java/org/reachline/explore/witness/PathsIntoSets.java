@@ -1,29 +1,30 @@
 package org.reachline.explore.witness;
 
-import java.util.stream.Stream;
+import com.google.common.collect.EvictingQueue;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
-import org.reachline.model.Configuration;
-import org.reachline.property.ExploredSets;
-import org.reachline.model.Formula;
-import org.reachline.model.task.Goal;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
-import it.unimi.dsi.fastutil.ints.IntList;
-import java.util.stream.IntStream;
-import org.reachline.semantics.interpreter.Interpreter;
-import org.reachline.model.Invariant;
 import java.util.List;
-import org.reachline.platform.memory.MemoryPool;
-import org.reachline.model.Model;
-import org.reachline.model.Move;
 import java.util.Optional;
 import java.util.Queue;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.reachline.explore.shard.Sighting;
+import org.reachline.model.Configuration;
+import org.reachline.model.Formula;
+import org.reachline.model.Invariant;
+import org.reachline.model.Model;
+import org.reachline.model.Move;
 import org.reachline.model.State;
+import org.reachline.model.task.Goal;
 import org.reachline.model.task.Task;
 import org.reachline.model.task.Witness;
-import com.google.common.collect.EvictingQueue;
+import org.reachline.platform.memory.MemoryPool;
+import org.reachline.property.ExploredSets;
+import org.reachline.semantics.interpreter.Interpreter;
+
 /**
  * Seeks paths from a task's one entry into sets of its counted states, with no search through those. One thread uses it at a time.
  *
@@ -78,7 +79,8 @@ public final class PathsIntoSets {
                 return path;
             }
             // No formula tells states apart that differ only in their clocks.
-            samples.removeIf(sample -> alike(sample, outside).anyMatch(other -> Arrays.equals(other, sample.marking())));
+            samples.removeIf(
+                    sample -> alike(sample, outside).anyMatch(other -> Arrays.equals(other, sample.marking())));
         }
         return Optional.empty();
     }
@@ -86,7 +88,8 @@ public final class PathsIntoSets {
     /** Returns the part of a path that leads into a set. If there is none, its states are added to those {@code outside}. */
     private Optional<List<Move>> upTo(int set, List<Move> moves, List<State> outside) {
         List<State> states = new ArrayList<>(List.of(start));
-        moves.forEach(move -> states.add(interpreter.follow(states.getLast(), move).orElseThrow()));
+        moves.forEach(
+                move -> states.add(interpreter.follow(states.getLast(), move).orElseThrow()));
         int length = sets.members(set, states).nextSetBit(0);
         if (length < 0) {
             outside.addAll(states);
@@ -99,20 +102,29 @@ public final class PathsIntoSets {
         int[] tokens = samples.getFirst().marking();
         int[] dissent = new int[tokens.length];
         alike(samples.getFirst(), samples)
-                .forEach(other -> Arrays.setAll(dissent, place -> dissent[place] + (other[place] == tokens[place] ? 0 : 1)));
-        List<int[]> admitted = new ArrayList<>(alike(samples.getFirst(), outside).toList());
+                .forEach(other ->
+                        Arrays.setAll(dissent, place -> dissent[place] + (other[place] == tokens[place] ? 0 : 1)));
+        List<int[]> admitted =
+                new ArrayList<>(alike(samples.getFirst(), outside).toList());
         IntList named = new IntArrayList();
-        IntStream.range(0, tokens.length).boxed().sorted(Comparator.comparingInt(place -> dissent[place])).forEachOrdered(place -> {
-            if (admitted.removeIf(other -> other[place] != tokens[place]) || dissent[place] == 0) {
-                named.add(place.intValue());
-            }
-        });
-        return Formula.having(named.toIntArray(), named.intStream().map(place -> tokens[place]).toArray());
+        IntStream.range(0, tokens.length)
+                .boxed()
+                .sorted(Comparator.comparingInt(place -> dissent[place]))
+                .forEachOrdered(place -> {
+                    if (admitted.removeIf(other -> other[place] != tokens[place]) || dissent[place] == 0) {
+                        named.add(place.intValue());
+                    }
+                });
+        return Formula.having(
+                named.toIntArray(),
+                named.intStream().map(place -> tokens[place]).toArray());
     }
 
     /** Returns the markings of those of some states that have the configuration of one. */
     private static Stream<int[]> alike(State one, List<State> states) {
-        return states.stream().filter(other -> other.configuration() == one.configuration()).map(State::marking);
+        return states.stream()
+                .filter(other -> other.configuration() == one.configuration())
+                .map(State::marking);
     }
 
     /** Returns a path to a formula that holds in a reachable state, or no moves once the visits are spent. */
@@ -120,7 +132,9 @@ public final class PathsIntoSets {
         Model model = task.model();
         List<Configuration> nets = new ArrayList<>(model.configurations());
         Configuration net = nets.get(example.configuration());
-        nets.set(example.configuration(), net.withInvariants(List.of(new Invariant("guess", new Formula.Not(formula), net.location()))));
+        nets.set(
+                example.configuration(),
+                net.withInvariants(List.of(new Invariant("guess", new Formula.Not(formula), net.location()))));
         Task aimed = new Task(new Model(nets, model.switches(), model.rules(), model.initial()), task.entries());
         Sighting goal = new Sighting(new Goal(Goal.Kind.INVARIANT, example.configuration(), 0), example.marking());
         try (Tracer tracer = new Tracer(aimed, List.of(goal), memory, start.mostAtOnce(MOST_MOVES))) {

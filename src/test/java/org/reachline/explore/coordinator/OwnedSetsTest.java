@@ -1,6 +1,5 @@
 package org.reachline.explore.coordinator;
 
-import org.reachline.model.State;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.HashMultiset;
@@ -23,6 +22,7 @@ import org.reachline.model.Claim;
 import org.reachline.model.Model;
 import org.reachline.model.Move;
 import org.reachline.model.Property;
+import org.reachline.model.State;
 import org.reachline.model.StateFormula;
 import org.reachline.model.language.ModelReader;
 import org.reachline.model.language.ParsedModel;
@@ -115,7 +115,10 @@ class OwnedSetsTest {
                     OwnedSets sets = new OwnedSets(task, guessing * 100_000_000L, new MemoryPool(1 << 28), owners::run);
                     PlainVerdicts.assertRight(task, ClaimJudge.judge(task, sets));
                     for (SetOrder order : owners.given) {
-                        searches[guessing] += order instanceof SetOrder.Seek seek && seek.start().equals(entry) ? 1 : 0;
+                        searches[guessing] += order instanceof SetOrder.Seek seek
+                                        && seek.start().equals(entry)
+                                ? 1
+                                : 0;
                     }
                 }
             }
@@ -123,7 +126,8 @@ class OwnedSetsTest {
         assertThat(searches[1]).isLessThan(searches[0] / 3);
     }
 
-    @Test void aStationsResponseIsOftenProvedOnItsModulesAndAlwaysJudgedAsTheDefinitionsDo() {
+    @Test
+    void aStationsResponseIsOftenProvedOnItsModulesAndAlwaysJudgedAsTheDefinitionsDo() {
         int proved = 0;
         int searched = 0;
         for (long seed = 0; seed < SEEDS / 2; seed++) {

@@ -1,5 +1,6 @@
 package org.reachline.property;
 
+import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.math.LongMath;
@@ -112,7 +113,7 @@ final class ModuleProofs {
                     ? verdict
                     : trace.showing(
                             verdict,
-                            () -> worstPath(claim.scope(), algebra, trace).ifPresentOrElse(trace::follow, usual::get));
+                            () -> worstPath(claim.scope(), algebra, trace).ifPresentOrElse(trace::follow, () -> checkState(!usual.get().holds(), "a proof and a search differ")));
         }
 
         private Optional<List<Move>> worstPath(ClaimScope scope, SetAlgebra algebra, TraceBuilder trace) {

@@ -113,7 +113,10 @@ final class ModuleProofs {
                     ? verdict
                     : trace.showing(
                             verdict,
-                            () -> worstPath(claim.scope(), algebra, trace).ifPresentOrElse(trace::follow, () -> checkState(!usual.get().holds(), "a proof and a search differ")));
+                            () -> worstPath(claim.scope(), algebra, trace)
+                                    .ifPresentOrElse(
+                                            trace::follow,
+                                            () -> checkState(!usual.get().holds(), "a proof and a search differ")));
         }
 
         private Optional<List<Move>> worstPath(ClaimScope scope, SetAlgebra algebra, TraceBuilder trace) {

@@ -33,12 +33,6 @@ class TokensTest {
     private static final String ADA = "--cluster=./ada.json";
     private static final String BOB = "--cluster=./bob.json";
 
-    /** Has far too many states to end during the test. */
-    private static final String ENDLESS = """
-            module Pump { place power = 1, level  transition fill : power[1, inf] -> power + level }
-            configuration Cell { instance pump : Pump }
-            """;
-
     @TempDir
     Path folder;
 
@@ -50,7 +44,7 @@ class TokensTest {
     @Test
     void aTokenSubmitsAsItsOwnerReadsAllCancelsItsOwnAndEndsWhenRevoked() throws Exception {
         Files.writeString(folder.resolve("pusher.tnces"), Models.PUSHER);
-        Files.writeString(folder.resolve("endless.tnces"), ENDLESS);
+        Files.writeString(folder.resolve("endless.tnces"), Models.GROWS_BEHIND_TESTS_FOR_ZERO);
         Run.clusterUp(folder, 3, ReservedPorts.take(6)).expect(0);
         run("token", "create", "Ada Müller", "-o", "./ada.json", OPERATOR).expect(0);
         run("token", "create", "bob", "-o", "./bob.json", OPERATOR).expect(0);

@@ -9,6 +9,7 @@ import org.reachline.check.Answer;
 import org.reachline.check.Failures;
 import org.reachline.check.TaskRun;
 import org.reachline.cluster.policy.Demand;
+import org.reachline.cluster.policy.FailureBudget;
 import org.reachline.cluster.policy.RunHistory;
 import org.reachline.explore.InterruptedAttemptException;
 import org.reachline.explore.shard.Sighting;
@@ -23,8 +24,6 @@ import org.reachline.platform.failure.NoVerdictException;
 final class LocalRun implements TaskRun {
     /** A failure for want of memory may take this long to arrive, and its cause may have ended meanwhile. */
     private static final long FAILURE_DELAY_MILLIS = 5_000;
-
-    private static final int MOST_INTERRUPTIONS = 3;
 
     final byte[] task;
     final CheckOptions options;
@@ -46,6 +45,7 @@ final class LocalRun implements TaskRun {
     private final CompletableFuture<Answer> answer = new CompletableFuture<>();
     private volatile List<Sighting> sightedEarlier = List.of();
     private volatile Optional<Answer> earlierInterim = Optional.empty();
+    private final FailureBudget budget = new FailureBudget();
     private int interruptions;
     private long crowdedUntilMillis = Long.MIN_VALUE;
 
@@ -86,7 +86,10 @@ final class LocalRun implements TaskRun {
     void fail(Throwable failure) {
         if (!(Failures.cause(failure) instanceof InterruptedAttemptException interruption)) {
             answer.completeExceptionally(failure);
-        } else if (++interruptions == MOST_INTERRUPTIONS) {
+            return;
+        }
+        interruptions++;
+        if (!budget.spend(FailureBudget.Failure.INTERRUPTED_LOCALLY)) {
             answer.completeExceptionally(new NoVerdictException(
                     NoVerdictException.Reason.DISK_FULL,
                     "gave up after " + interruptions + " attempts: " + interruption.getMessage()));

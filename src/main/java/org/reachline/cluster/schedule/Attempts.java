@@ -13,6 +13,7 @@ import java.util.Set;
 import java.util.stream.Collectors;
 import org.reachline.cluster.jobs.CheckpointLedger;
 import org.reachline.cluster.jobs.LeadNumbering;
+import org.reachline.cluster.policy.FailureBudget;
 import org.reachline.cluster.protocol.AttemptSpec;
 import org.reachline.cluster.protocol.ClusterEnvironment;
 import org.reachline.cluster.protocol.LeaderOrder;
@@ -131,7 +132,7 @@ final class Attempts {
                 stop(attempt, "stopped");
             } else if (attempt.run.history.stuck()) {
                 String cause = attempt.run.history.stuckMessage();
-                fail(attempt, RetryPolicy.Kind.STUCK, cause, new TaskEnding.Crashed(cause));
+                fail(attempt, FailureBudget.Failure.STUCK, cause, new TaskEnding.Crashed(cause));
             }
         }
     }
@@ -170,7 +171,7 @@ final class Attempts {
             case TaskEnding.Interrupted _ when attempt.suspended() -> stop(attempt, "suspended");
             case TaskEnding.Interrupted(String cause) -> broke(attempt, cause, ending);
             case TaskEnding.Overlapped _ -> throw new IllegalArgumentException("no attempt ends so");
-            case TaskEnding.Crashed(String cause) -> fail(attempt, RetryPolicy.Kind.CRASHED, cause, ending);
+            case TaskEnding.Crashed(String cause) -> fail(attempt, FailureBudget.Failure.CRASHED, cause, ending);
             case TaskEnding.NoVerdict(NoVerdictException.Reason reason, String cause, var _) -> {
                 switch (reason) {
                     case OUT_OF_MEMORY -> ranOutOfMemory(attempt, ending);
@@ -214,7 +215,7 @@ final class Attempts {
             if (attempt != null && host.attempts.containsKey(attempt)) {
                 boolean alone = attempt.seats().size() == 1;
                 run.suspicion.blame(loss, nowMillis - attempt.startedMillis, alone);
-                fail(attempt, RetryPolicy.Kind.NODE_LOST, cause, new TaskEnding.Interrupted(cause));
+                fail(attempt, FailureBudget.Failure.NODE_LOST, cause, new TaskEnding.Interrupted(cause));
                 judge(run, cause);
             } else if (broken != null) {
                 run.suspicion.blame(loss, broken.ageMillis(), false);
@@ -227,7 +228,7 @@ final class Attempts {
     void relieve(WorkerHost host) {
         String cause = "the disk of node " + host.peer().name() + " does not answer";
         for (Attempt attempt : List.copyOf(host.attempts.keySet())) {
-            fail(attempt, RetryPolicy.Kind.INTERRUPTED, cause, new TaskEnding.Interrupted(cause));
+            fail(attempt, FailureBudget.Failure.INTERRUPTED, cause, new TaskEnding.Interrupted(cause));
         }
     }
 
@@ -258,7 +259,7 @@ final class Attempts {
     private void broke(Attempt attempt, String cause, TaskEnding ending) {
         long nowMillis = environment.nowMillis();
         attempt.run.broken = new Run.Broken(attempt.hosts(), nowMillis - attempt.startedMillis, nowMillis);
-        fail(attempt, RetryPolicy.Kind.INTERRUPTED, cause, ending);
+        fail(attempt, FailureBudget.Failure.INTERRUPTED, cause, ending);
     }
 
     /** The next attempts do without the member that has least room, if another node has twice as much. */
@@ -270,7 +271,11 @@ final class Attempts {
                 && run.roomyAmong(fleet.largestGroup()).stream()
                         .anyMatch(host -> host.vitals.freeDiskBytes() / 2 > fullest.vitals.freeDiskBytes())
                 && run.cramped.add(fullest.peer().name());
-        fail(attempt, elsewhere ? RetryPolicy.Kind.DISK_TOO_SMALL : RetryPolicy.Kind.DISK_FULL, cause, ending);
+        fail(
+                attempt,
+                elsewhere ? FailureBudget.Failure.DISK_TOO_SMALL : FailureBudget.Failure.DISK_FULL,
+                cause,
+                ending);
     }
 
     /** A run fails only once it has had all the present nodes that it may have, and no others are expected back. */
@@ -308,7 +313,7 @@ final class Attempts {
                 || attempt.run.awaitsLargerNode(fleet, environment.nowMillis());
     }
 
-    private void fail(Attempt attempt, RetryPolicy.Kind kind, String cause, TaskEnding ending) {
+    private void fail(Attempt attempt, FailureBudget.Failure kind, String cause, TaskEnding ending) {
         LOG.warn("{} failed: {}", ActivityLog.nameOf(attempt), cause);
         meters.counter("reachline.attempts.failed", "cause", kind.label()).increment();
         if (attempt.run.retries.fail(kind, attempt.cores(), fleet.quietMillis(), environment.nowMillis())) {

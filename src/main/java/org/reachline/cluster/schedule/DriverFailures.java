@@ -3,26 +3,21 @@ package org.reachline.cluster.schedule;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.Set;
+import org.reachline.cluster.policy.FailureBudget;
 
 /**
  * The times that a job's driver broke down, usually because its node's heap was full. Other work may have filled it, so
  * the job is held to blame only if it keeps failing.
  */
 final class DriverFailures {
-    private static final int MOST_ALONE = 2;
-    private static final int MOST = 5;
-
     private final Set<String> nodes = new HashSet<>();
-    private int alone;
-    private int all;
+    private final FailureBudget budget = new FailureBudget();
 
     /** Records a failure on a node that still drives the job, and tells whether it may be tried again. */
     boolean add(WorkerHost host) {
         nodes.add(host.peer().name());
-        if (host.driven.size() == 1 && host.attempts.isEmpty()) {
-            alone++;
-        }
-        return ++all < MOST && alone < MOST_ALONE;
+        boolean alone = host.driven.size() == 1 && host.attempts.isEmpty();
+        return budget.spend(alone ? FailureBudget.Failure.DRIVER_ALONE : FailureBudget.Failure.DRIVER_CROWDED);
     }
 
     /** Puts first the nodes that it has not failed on, then those with the most memory for each job. */

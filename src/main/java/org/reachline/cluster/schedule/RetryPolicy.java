@@ -1,33 +1,11 @@
 package org.reachline.cluster.schedule;
 
 import java.util.List;
-import java.util.Locale;
+import org.reachline.cluster.policy.FailureBudget;
 
 /** What has gone wrong with a run, and what that means for its next attempt. */
 final class RetryPolicy {
-    /** What a failure costs of a run's allowance, which progress renews. The likelier it is to repeat, the more. Lost nodes are counted by {@link CrashAttribution}. */
-    enum Kind {
-        NODE_LOST(0),
-        INTERRUPTED(1),
-        DISK_FULL(10),
-        /** The node at fault is left out from now on, so this cannot repeat for ever. */
-        DISK_TOO_SMALL(0),
-        STUCK(20),
-        CRASHED(20);
-
-        private final int cost;
-
-        Kind(int cost) {
-            this.cost = cost;
-        }
-
-        /** Returns its cause in the metrics. */
-        String label() {
-            return (this == DISK_TOO_SMALL ? DISK_FULL : this).name().toLowerCase(Locale.ROOT);
-        }
-    }
-
-    private static final int ALLOWANCE = 60;
+    private static final int BREAKS_WITHOUT_LINKS = 20;
     private static final long LONGEST_PAUSE_MILLIS = 8_000;
     private static final long NARROWED_MILLIS = 30_000;
 
@@ -37,10 +15,7 @@ final class RetryPolicy {
     /** If more nodes took it no further, nothing tells what it needs, and few steps should lead to all of them. */
     private static final double BLIND_MEMORY_GROWTH = 4;
 
-    /** What it costs to run out of memory beside others with nothing else to try. A busy cluster must not retry for ever. */
-    private static final int CROWDED_COST = 10;
-
-    private int spent;
+    private final FailureBudget budget = new FailureBudget();
     private int failures;
     private long mostSavedStates;
     private int sinceCheckpoint;
@@ -58,10 +33,9 @@ final class RetryPolicy {
      * <p>Unless the cause is known, the next attempt waits until a dead member would have fallen quiet. If failures
      * repeat, some of the members may be unable to reach each other, and the group is halved.
      */
-    boolean fail(Kind kind, int cores, long quietMillis, long nowMillis) {
-        spent += kind.cost;
+    boolean fail(FailureBudget.Failure kind, int cores, long quietMillis, long nowMillis) {
         failures++;
-        if (kind != Kind.NODE_LOST) {
+        if (kind != FailureBudget.Failure.NODE_LOST) {
             sinceCheckpoint++;
             retryAtMillis = nowMillis + Math.min(LONGEST_PAUSE_MILLIS, quietMillis * Math.ceilDiv(sinceCheckpoint, 3));
             if (sinceCheckpoint > 1) {
@@ -69,12 +43,12 @@ final class RetryPolicy {
                 narrowedUntilMillis = nowMillis + NARROWED_MILLIS;
             }
         }
-        return spent < ALLOWANCE;
+        return budget.spend(kind);
     }
 
     /** Notes that a node of its last group is gone, which explains that attempt's failure and ends the pause after it. */
     void memberLost(long nowMillis) {
-        spent = Math.max(0, spent - Kind.INTERRUPTED.cost);
+        budget.refund(FailureBudget.Failure.INTERRUPTED);
         if (pausing(nowMillis)) {
             sinceCheckpoint = Math.max(0, sinceCheckpoint - 1);
             narrowedUntilMillis = sinceCheckpoint > 1 ? narrowedUntilMillis : Long.MIN_VALUE;
@@ -106,8 +80,7 @@ final class RetryPolicy {
         boolean again = moreNodesToBeHad || !maySpill;
         if (!again && attempt.crowded) {
             nodesTooFew = filled.size() - 1;
-            spent += CROWDED_COST;
-            return spent < ALLOWANCE;
+            return budget.spend(FailureBudget.Failure.CROWDED);
         }
         maySpill |= !moreNodesToBeHad;
         return again;
@@ -115,7 +88,7 @@ final class RetryPolicy {
 
     /** Whether so many attempts in a row have broken that even a run with a fixed group should try without links. */
     boolean keepsBreaking() {
-        return sinceCheckpoint >= ALLOWANCE / 3;
+        return sinceCheckpoint >= BREAKS_WITHOUT_LINKS;
     }
 
     boolean maySpill() {
@@ -134,7 +107,7 @@ final class RetryPolicy {
         boolean further = states > mostSavedStates;
         if (further) {
             mostSavedStates = states;
-            spent = 0;
+            budget.renew();
         }
         return further;
     }

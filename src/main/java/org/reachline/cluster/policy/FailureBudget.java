@@ -1,0 +1,57 @@
+package org.reachline.cluster.policy;
+
+import java.util.Locale;
+
+/** How often a piece of work may fail before it is given up: a task, locally or on a cluster, or a job's driver. One thread uses it. */
+public final class FailureBudget {
+    private static final int ALLOWANCE = 60;
+
+    /** The likelier a failure is to repeat, the more it costs. */
+    public enum Failure {
+        /** Whether the work ends its nodes is judged from the pattern of their losses, not from their number. */
+        NODE_LOST(0),
+        /** A link or a file broke, and other nodes may do better. */
+        INTERRUPTED(1),
+        DISK_FULL(10),
+        /** The node at fault is left out from now on, so this cannot repeat for ever. */
+        DISK_TOO_SMALL(0),
+        /** It lacked memory beside other tasks, with nothing else left to try. */
+        CROWDED(10),
+        /** A driver broke down beside other work, which may be what filled the heap. */
+        DRIVER_CROWDED(12),
+        /** A file broke, and there is no other disk to try. */
+        INTERRUPTED_LOCALLY(20),
+        STUCK(20),
+        CRASHED(20),
+        DRIVER_ALONE(30);
+
+        private final int cost;
+
+        Failure(int cost) {
+            this.cost = cost;
+        }
+
+        /** Returns its cause in the metrics. */
+        public String label() {
+            return (this == DISK_TOO_SMALL ? DISK_FULL : this).name().toLowerCase(Locale.ROOT);
+        }
+    }
+
+    private int spent;
+
+    /** Records a failure, and tells whether the work may be tried again. */
+    public boolean spend(Failure failure) {
+        spent += failure.cost;
+        return spent < ALLOWANCE;
+    }
+
+    /** Takes back a failure that has turned out to be no fault of the work. */
+    public void refund(Failure failure) {
+        spent = Math.max(0, spent - failure.cost);
+    }
+
+    /** Forgets all failures, since the work has got further. */
+    public void renew() {
+        spent = 0;
+    }
+}

@@ -4,7 +4,7 @@ import com.google.common.base.Suppliers;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Set;
+import java.util.Optional;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.reachline.cluster.policy.Allocator;
@@ -27,13 +27,11 @@ final class CoreSharing {
     private final Fleet fleet;
     private final Runs runs;
     private final Attempts attempts;
-    private final SpreadRuns spreadRuns;
 
     CoreSharing(Fleet fleet, Runs runs, Attempts attempts) {
         this.fleet = fleet;
         this.runs = runs;
         this.attempts = attempts;
-        spreadRuns = new SpreadRuns(fleet, attempts);
     }
 
     /** A run that pauses after a failure is given its cores, which stay free until it starts. */
@@ -41,47 +39,36 @@ final class CoreSharing {
         if (usable.isEmpty() || runs.all().isEmpty()) {
             return;
         }
+        SpreadPlacement spreads = new SpreadPlacement(fleet, usable, nowMillis);
+        attempts.all().stream().filter(attempt -> spreads.mayWiden(attempt)).forEach(attempts::suspend);
         List<Run> sized = new ArrayList<>();
-        List<Run> spread = new ArrayList<>();
+        List<Demand> demands = new ArrayList<>();
         for (Run run : runs.all()) {
-            if (run.attempt == null
-                    && run.allowedAmong(usable, fleet, nowMillis).isEmpty()) {
-                continue;
-            }
-            if (run.attempt == null && run.retries.mayRetry(usable.size(), fleet.awaitsNodes(nowMillis), nowMillis)) {
-                (run.spread() > 0 ? spread : sized).add(run);
-            } else if (run.spread() == 0
-                    && (run.attempt == null ? run.retries.pausing(nowMillis) : !run.attempt.suspended())) {
+            demandOf(run, spreads, usable, nowMillis).ifPresent(demand -> {
                 sized.add(run);
-            }
+                demands.add(demand);
+            });
         }
-        Set<WorkerHost> kept = spreadRuns.start(spread, usable, nowMillis);
-        List<WorkerHost> left = kept.isEmpty()
-                ? usable
-                : usable.stream().filter(host -> !kept.contains(host)).toList();
-        if (!left.isEmpty()) {
-            sized.removeIf(
-                    run -> run.attempt == null ? waitsForSpreadRuns(run, usable, kept) : run.attempt.suspended());
-            allocate(sized, left, nowMillis);
-        }
+        allocate(sized, demands, usable, nowMillis);
     }
 
-    /** The allocator would give a run whatever spread runs leave, even if it has already filled that much. */
-    private static boolean waitsForSpreadRuns(Run run, List<WorkerHost> usable, Set<WorkerHost> kept) {
-        if (run.retries.coresForMemory() == 0) {
-            return false;
+    private Optional<Demand> demandOf(Run run, SpreadPlacement spreads, List<WorkerHost> usable, long nowMillis) {
+        Attempt attempt = run.attempt;
+        boolean wantsCores = attempt == null
+                ? !run.allowedAmong(usable, fleet, nowMillis).isEmpty()
+                        && (run.retries.pausing(nowMillis)
+                                || run.retries.mayRetry(usable.size(), fleet.awaitsNodes(nowMillis), nowMillis))
+                : !attempt.suspended();
+        if (!wantsCores) {
+            return Optional.empty();
+        } else if (run.spread() == 0) {
+            return Optional.of(run.demand(mostCores(run, usable, nowMillis), nowMillis));
         }
-        List<WorkerHost> roomy = run.roomyAmong(usable);
-        int left = (int) roomy.stream()
-                .filter(host -> !host.hasSpreadRuns() && !kept.contains(host))
-                .count();
-        return left < roomy.size() && (left == 0 || run.retries.tooFew(left));
+        int cores = spreads.coresToAskFor(run);
+        return cores == 0 ? Optional.empty() : Optional.of(run.demandForExactly(cores, nowMillis));
     }
 
-    private void allocate(List<Run> sized, List<WorkerHost> usable, long nowMillis) {
-        List<Demand> demands = sized.stream()
-                .map(run -> run.demand(mostCores(run, usable, nowMillis), nowMillis))
-                .toList();
+    private void allocate(List<Run> sized, List<Demand> demands, List<WorkerHost> usable, long nowMillis) {
         Capacity capacity = capacity(usable, demands);
         int[] cores = Allocator.allocate(demands, capacity);
         Supplier<Vacancies> vacancies = Suppliers.memoize(() -> new Vacancies(usable));
@@ -98,31 +85,16 @@ final class CoreSharing {
         return allowed.size() == usable.size() ? Integer.MAX_VALUE : Math.max(1, WorkerHost.coresOf(allowed));
     }
 
-    /**
-     * Counts what the demands hold and what usable nodes have beyond their load, so that a quiet node moves no group. Spread
-     * runs take no core from a group that needs several for its memory, but share them with it.
-     */
+    /** Counts what the demands hold and what usable nodes have beyond their load, so that a quiet node moves no group. */
     private static Capacity capacity(List<WorkerHost> usable, List<Demand> demands) {
         int cores = demands.stream().mapToInt(Demand::heldCores).sum();
         long bytesPerCore = Long.MAX_VALUE;
         for (WorkerHost host : usable) {
-            // What spread runs overbook on one node takes nothing from another.
-            cores += Math.max(host.cores(), host.spreadCores()) - host.heldCores;
+            cores += host.coresToShare() - host.heldCores;
             bytesPerCore = Math.min(bytesPerCore, host.memoryBytes() / host.cores());
         }
-        int spreadCores = usable.stream()
-                .mapToInt(host -> Math.min(host.cores(), host.spreadCores()))
-                .sum();
-        Capacity whole = new Capacity(Math.max(1, cores + spreadCores), Math.max(1, bytesPerCore), MOVE_MILLIS);
-        int heldForMemory = demands.stream()
-                .filter(demand -> demand.coresForMemory(whole) > 1)
-                .mapToInt(Demand::heldCores)
-                .sum();
-        return new Capacity(
-                Math.clamp(Math.max(cores, heldForMemory), 1, whole.cores()),
-                whole.bytesPerCore(),
-                MOVE_MILLIS,
-                usable.stream().mapToInt(WorkerHost::freeCores).sum());
+        int freeCores = usable.stream().mapToInt(WorkerHost::freeCores).sum();
+        return new Capacity(Math.max(1, cores), Math.max(1, bytesPerCore), MOVE_MILLIS, freeCores);
     }
 
     private void apply(
@@ -130,7 +102,13 @@ final class CoreSharing {
         Run run = change.run();
         Attempt attempt = run.attempt;
         List<WorkerHost> allowed = run.allowedAmong(usable, fleet, nowMillis);
-        if (attempt == null) {
+        if (run.spread() > 0 && change.cores() > 0) {
+            if (attempt == null) {
+                new SpreadPlacement(fleet, usable, nowMillis)
+                        .seatsFor(run)
+                        .ifPresent(seats -> attempts.start(run, seats, usable));
+            }
+        } else if (attempt == null) {
             List<AttemptSeat> seats = allowed.isEmpty()
                     ? List.of()
                     : (allowed.size() == usable.size() ? vacancies.get() : new Vacancies(allowed))

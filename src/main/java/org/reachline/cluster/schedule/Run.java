@@ -135,6 +135,10 @@ final class Run {
                 owner, confirmed, leastCores, Math.min(mostCores, retries.mostCores(nowMillis)), nowMillis);
     }
 
+    Demand demandForExactly(int cores, long nowMillis) {
+        return history.demand(payer().entry.job().owner(), confirmed, cores, cores, nowMillis);
+    }
+
     /** Returns the exact number of nodes that the user asked for, or 0. */
     int spread() {
         return composeOnly() ? 0 : spec.options().spread();

@@ -82,17 +82,13 @@ final class WorkerHost {
         return (int) attempts.keySet().stream().filter(attempt -> attempt.guest).count();
     }
 
-    boolean hasSpreadRuns() {
-        return attempts.keySet().stream().anyMatch(attempt -> attempt.run.spread() > 0);
-    }
-
-    /** Returns the cores that spread runs hold, which may be more than it has. */
-    int spreadCores() {
-        int cores = 0;
-        for (Map.Entry<Attempt, Integer> part : attempts.entrySet()) {
-            cores += part.getKey().run.spread() > 0 && !part.getKey().suspended() ? part.getValue() : 0;
+    /** Returns its cores, counted again for each further spread run that shares them. */
+    int coresToShare() {
+        int spread = 0;
+        for (Attempt attempt : attempts.keySet()) {
+            spread += (attempt.run.spread() > 0 && !attempt.suspended()) ? 1 : 0;
         }
-        return cores;
+        return cores() * Math.max(1, spread);
     }
 
     long memoryBytes() {

@@ -195,7 +195,6 @@ class LackOfMemoryTest {
     }
 
     @Test
-    @KnownIssue(because = "spread tasks give turns only to each other", failsWith = "the later task ends")
     void aTaskThatNeedsTheNodesOfAnEndlessSpreadOneGetsATurn() {
         Simulation cluster = Simulation.settled(4);
         cluster.submit("bob", spread(2), List.of(small(1, 1e12)));

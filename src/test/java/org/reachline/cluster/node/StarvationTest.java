@@ -165,8 +165,8 @@ class StarvationTest {
         cluster.time.pass(1_000);
         SimulatedClient small = cluster.submit("bob", options(2), List.of(SimulatedTask.of(9, 1e3)));
 
-        assertThat(cluster.time.runUntil(small::done, 700_000)).isTrue();
-        cluster.time.pass(1_000);
+        assertThat(cluster.time.runUntil(small::done, 20_000)).isTrue();
+        cluster.time.runUntil(() -> cluster.attempts.size() > 5, 20_000);
         assertThat(cluster.attempts)
                 .hasSize(6)
                 .allMatch(attempt -> attempt.spec.members().size() == 2);

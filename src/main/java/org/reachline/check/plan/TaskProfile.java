@@ -1,5 +1,8 @@
 package org.reachline.check.plan;
 
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Lists;
+import com.google.common.collect.Multiset;
 import com.google.common.collect.Sets;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -13,8 +16,8 @@ import org.reachline.model.task.Task;
 /**
  * What tells a production line from others, and its revisions from each other, when names are not known.
  *
- * @param outline a hash of the tree of instances and their initial tokens, which edits to timers, transitions, guards
- *     and wiring leave alone
+ * @param outline a hash of the trees of instances that any of its configurations has, with their initial tokens. Edits to
+ *     timers, transitions, guards and wiring leave it alone, and so does another mode of the same stations.
  * @param clockRange the sum of the values at which the clocks stop
  * @param parts hashes of the instances' nets and of their wiring; of a large task, only the smallest hashes
  * @param claims how many the task has
@@ -23,14 +26,16 @@ record TaskProfile(long outline, long clockRange, List<Integer> parts, int claim
     private static final int MOST_PARTS = 128;
 
     static TaskProfile of(Task task) {
-        long outline = 0;
+        Multiset<Long> stations = HashMultiset.create();
         List<Long> parts = new ArrayList<>();
         for (Configuration configuration : task.model().configurations()) {
-            outline += Hashes.of(outlineOf(configuration.instances(), configuration));
+            HashMultiset.create(
+                            Lists.transform(configuration.instances(), top -> outlineOf(List.of(top), configuration)))
+                    .forEachEntry((tree, count) -> stations.setCount(tree, Math.max(count, stations.count(tree))));
             parts.addAll(ModuleHashes.netsAndWiring(configuration));
         }
         return new TaskProfile(
-                outline,
+                stations.stream().mapToLong(Long::longValue).sum(),
                 clockRangeOf(task),
                 parts.stream()
                         .map(Long::intValue)

@@ -60,6 +60,14 @@ final class TaskHistoryTest {
     }
 
     @Test
+    void aLineIsFoundAfterAModeGainsOneOfItsStations() {
+        String hold = "configuration Hold { instance a : Station(10, 12) %s }";
+        record(LINE + hold.formatted(""), USUAL);
+        assertThat(forecast(LINE + hold.formatted("instance b : Station(15, 18)")))
+                .contains(USUAL);
+    }
+
+    @Test
     void linesThatDifferOnlyInPaceAreToldApart() {
         record(LINE, USUAL);
         assertThat(forecast(SLOWER_LINE)).isEmpty();

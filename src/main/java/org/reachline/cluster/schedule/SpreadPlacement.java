@@ -134,10 +134,6 @@ final class SpreadPlacement {
         return needsMemory(run) ? run.leastNodeBytes(fleet, nowMillis) : 0;
     }
 
-    private static List<WorkerHost> smallerThan(long memoryBytes, List<WorkerHost> hosts) {
-        return hosts.stream().filter(host -> host.memoryBytes() < memoryBytes).toList();
-    }
-
     private static boolean needsMemory(Run run) {
         return run.retries.coresForMemory() > 0;
     }

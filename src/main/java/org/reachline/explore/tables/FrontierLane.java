@@ -10,6 +10,9 @@ import org.reachline.platform.memory.MemoryAccount;
 final class FrontierLane {
     private static final int READY_PER_TAKEN = 8;
 
+/** Visits that are made so many at a time are cheaper to repeat than to make in small portions. */
+private static final int MANY = 32;
+
     final RecordQueue ready;
     final RecordQueue nextRound;
     final RecordQueue held;
@@ -67,7 +70,7 @@ final class FrontierLane {
     /** Gives some ready markings, and tells if there were any. They will not see each other's successors, so it keeps a part. */
     synchronized boolean give(Turn now, RecordQueue taker, int most) {
         catchUp(now);
-        int count = Math.min(Math.ceilDiv(ready.size(), READY_PER_TAKEN), most);
+        int count = Math.min(most >= MANY ? ready.size() : Math.ceilDiv(ready.size(), READY_PER_TAKEN), most);
         taker.take(ready, count);
         publish();
         return count > 0;

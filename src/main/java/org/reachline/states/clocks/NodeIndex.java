@@ -122,10 +122,10 @@ final class NodeIndex {
 
     /** Makes it empty, for so many nodes that are about to be {@link #add added}. All credit is void. */
     void clear(int nodes, Crew crew) {
-        count.set(nodes);
+        int before = count.getAndSet(nodes);
         long roomy = Math.max(
                 shared ? FEWEST_SLOTS_IF_SHARED : FEWEST_SLOTS,
-                (hasRoomToDouble() ? 8L : 4L) * Integer.highestOneBit(nodes));
+                4L * Integer.highestOneBit(hasRoomToDouble() ? Math.max(before, 2 * nodes) : nodes));
         if (slots.length > roomy) {
             memory.free(slots);
             slots = memory.newLongs(roomy);

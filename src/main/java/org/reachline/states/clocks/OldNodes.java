@@ -45,8 +45,7 @@ final class OldNodes {
         if (added < liveWords / 4 + LEAST_WORDS_IF_SHORT) {
             return 0;
         }
-        long least = (long) LEAST_WORDS_TO_COLLECT * members.size();
-        long enough = Math.max(least, GROWTH_BEFORE_COLLECTION * liveWords) + roots - liveWords;
+        long enough = usualGrowth() + roots;
         long roomWords = Math.min(memory.roomBytes() / Long.BYTES, range.freeAddresses());
         return roomWords < 2 * added ? Double.POSITIVE_INFINITY : (double) added / enough;
     }
@@ -60,5 +59,10 @@ final class OldNodes {
     void collect(ClockSets.Roots roots, Crew crew) {
         new Compactor(members, crew, memory).compact(roots);
         liveWords = members.getFirst().store.old.usedWordsOfRange();
+// The pages that will soon be needed again stay.
+range.trim(Math.min(usualGrowth(), memory.roomBytes() / (4 * Long.BYTES))); }
+
+/** Returns how many words are added between two collections, if there are few roots and there is room. */
+private long usualGrowth() { return Math.max((long) LEAST_WORDS_TO_COLLECT * members.size(), GROWTH_BEFORE_COLLECTION * liveWords) - liveWords;
     }
 }

@@ -1,5 +1,6 @@
 package org.reachline.states.symbolic;
 
+import com.google.common.primitives.Longs;
 import static org.reachline.states.clocks.Sets.EMPTY;
 import static org.reachline.states.clocks.Sets.INFINITY;
 import static org.reachline.states.symbolic.ClockLayout.ZERO;
@@ -177,7 +178,7 @@ final class Timing {
     }
 
     private long countEndless(ClockSets sets, int set, MomentQuery query) {
-        long afterAllStops = Arrays.stream(layout.levelStops).max().orElseThrow() + 1;
+        long afterAllStops = Longs.max(layout.levelStops) + 1;
         return sets.count(set, query, new Interval(afterAllStops, afterAllStops));
     }
 }

@@ -74,7 +74,7 @@ final class MarkingHandover implements ClockSets.Roots {
                 if (!regroups() && owners.soleOwner(group, held) == OwnedShards.SEVERAL) {
                     divided.set(group);
                 } else {
-                    TableStretch.ofGroup(store, group, 1).forEach(stretch -> leaving.add(cutterOf(stretch, held)));
+                    leaving.add(cutterOf(new TableStretch(store, group, 0, 1), held));
                 }
                 counting.forget(group);
             }
@@ -101,7 +101,7 @@ final class MarkingHandover implements ClockSets.Roots {
                     owners.firstOwner(piece.group(), piece.shards()), TablePiece.toBatch(List.of(piece), leavingKind));
             bytes -= piece.markings().length;
             if (cutter.isDone()) {
-                memory.free(leaving.remove().table.cells);
+                leaving.remove().tables.forEach(table -> memory.free(table.cells));
             }
         }
         for (int group; leaving.isEmpty() && !outbox.isLarge() && (group = divided.nextSetBit(0)) >= 0; ) {
@@ -127,12 +127,12 @@ final class MarkingHandover implements ClockSets.Roots {
 
     @Override
     public void update(IntUnaryOperator keep) {
-        leaving.forEach(cutter -> MarkingStore.update(cutter.table, keep));
+        leaving.forEach(cutter -> cutter.tables.forEach(table -> MarkingStore.update(table, keep)));
     }
 
     private TableCutter cutterOf(TableStretch stretch, int shards) {
         return new TableCutter(
-                stretch, shards, Ints.saturatedCast(store.sizeOf(stretch.group)), counting.sumsOf(stretch.group));
+                stretch, shards,  counting.sumsOf(stretch.group));
     }
 
     private boolean regroups() {

@@ -1,5 +1,7 @@
 package org.reachline.explore.forward;
 
+import com.google.common.primitives.Ints;
+import java.util.List;
 import static org.reachline.states.clocks.Sets.EMPTY;
 
 import java.util.Map;
@@ -9,14 +11,13 @@ import org.reachline.states.graph.Tally;
 import org.reachline.states.symbolic.KeyTable;
 
 /**
- * Cuts a stretch of one group's table into {@link TablePiece}s, and leaves out the markings that have pending states. The table keeps its
+ * Cuts a stretch of one group's tables into {@link TablePiece}s, and leaves out the markings that have pending states. The tables keep their
  * keys meanwhile. One thread uses it at a time.
  */
 final class TableCutter {
     final int group;
-    final KeyTable table;
+    final List<KeyTable> tables;
     private final int shards;
-    private final int tableSize;
     private Map<Integer, Tally> counted;
     private final TableStretch stretch;
 
@@ -27,12 +28,11 @@ final class TableCutter {
     }
 
     /** See {@link TablePiece} for the arguments. */
-    TableCutter(TableStretch stretch, int shards, int tableSize, Map<Integer, Tally> counted) {
+    TableCutter(TableStretch stretch, int shards, Map<Integer, Tally> counted) {
         this.stretch = stretch;
         group = stretch.group;
-        table = stretch.table;
+        tables = stretch.tables;
         this.shards = shards;
-        this.tableSize = tableSize;
         this.counted = stretch.isFirst ? counted : Map.of();
     }
 
@@ -44,10 +44,10 @@ final class TableCutter {
     /** Returns the next piece, of about so many bytes or fewer. The writer is new, and stands alone. */
     TablePiece next(BatchWriter writer, int bytes, Listener listener) {
         while (writer.length() < bytes && stretch.advance()) {
-            writer.add(table.cells, stretch.slot, stretch.visited(), EMPTY);
-            listener.written(table.cells, stretch.slot, stretch.visited());
+            writer.add(stretch.table.cells, stretch.slot, stretch.visited(), EMPTY);
+            listener.written(stretch.table.cells, stretch.slot, stretch.visited());
         }
-        TablePiece piece = new TablePiece(group, shards, tableSize, counted, writer.finish());
+        TablePiece piece = new TablePiece(group, shards, Ints.saturatedCast(stretch.groupSize), counted, writer.finish());
         counted = Map.of();
         return piece;
     }

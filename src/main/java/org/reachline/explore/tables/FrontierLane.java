@@ -53,11 +53,11 @@ private static final int MANY = 32;
         return heldSize > 0;
     }
 
-    /** Takes over the markings that a thread has gathered for it. */
-    synchronized void add(Turn now, RecordQueue moreReady, RecordQueue moreNext) {
-        catchUp(now);
-        ready.take(moreReady, moreReady.size());
-        nextRound.take(moreNext, moreNext.size());
+    /** Takes over the markings that a thread has gathered for it in some turn. The round after that one may have begun meanwhile. */
+synchronized void add(Turn then, RecordQueue moreReady, RecordQueue moreNext) {
+catchUp(then);
+ready.take(moreReady, moreReady.size());
+(then.rounds() < turn.rounds() ? ready : nextRound).take(moreNext, moreNext.size());
         publish();
     }
 

@@ -135,6 +135,11 @@ public final class SharedFrontier {
         private final RecordQueue[] nextRound = newQueues();
         private final RecordQueue[] held = newQueues();
         private FrontierLane helped;
+
+/** The turn in which it took its markings. */
+private volatile Turn working = turn();
+
+
         private long idleNanos;
 
         private Port(int thread) {
@@ -156,7 +161,7 @@ public final class SharedFrontier {
                 if (lane == null) {
                     rest();
                 } else if (lane.give(now, taken, most)) {
-                    return taken.size();
+                    working = now; return taken.size();
                 }
             }
             passOn(1);
@@ -209,7 +214,7 @@ public final class SharedFrontier {
         private void passOn(int leastHeld) {
             for (int lane = 0; lane < lanes.length; lane++) {
                 if (!ready[lane].isEmpty() || !nextRound[lane].isEmpty()) {
-                    lanes[lane].add(turn(), ready[lane], nextRound[lane]);
+                    lanes[lane].add(working, ready[lane], nextRound[lane]);
                 }
                 if (held[lane].size() >= leastHeld) {
                     lanes[lane].hold(turn(), held[lane]);

@@ -1,6 +1,5 @@
 package org.reachline.explore.forward;
 
-import com.google.common.primitives.Ints;
 import java.util.ArrayDeque;
 import java.util.BitSet;
 import java.util.Deque;
@@ -131,8 +130,7 @@ final class MarkingHandover implements ClockSets.Roots {
     }
 
     private TableCutter cutterOf(TableStretch stretch, int shards) {
-        return new TableCutter(
-                stretch, shards,  counting.sumsOf(stretch.group));
+        return new TableCutter(stretch, shards, counting.sumsOf(stretch.group));
     }
 
     private boolean regroups() {

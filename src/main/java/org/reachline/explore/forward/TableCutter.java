@@ -1,9 +1,9 @@
 package org.reachline.explore.forward;
 
-import com.google.common.primitives.Ints;
-import java.util.List;
 import static org.reachline.states.clocks.Sets.EMPTY;
 
+import com.google.common.primitives.Ints;
+import java.util.List;
 import java.util.Map;
 import org.reachline.explore.tables.BatchWriter;
 import org.reachline.explore.tables.TableStretch;
@@ -47,7 +47,8 @@ final class TableCutter {
             writer.add(stretch.table.cells, stretch.slot, stretch.visited(), EMPTY);
             listener.written(stretch.table.cells, stretch.slot, stretch.visited());
         }
-        TablePiece piece = new TablePiece(group, shards, Ints.saturatedCast(stretch.groupSize), counted, writer.finish());
+        TablePiece piece =
+                new TablePiece(group, shards, Ints.saturatedCast(stretch.groupSize), counted, writer.finish());
         counted = Map.of();
         return piece;
     }

@@ -10,8 +10,8 @@ import org.reachline.platform.memory.MemoryAccount;
 final class FrontierLane {
     private static final int READY_PER_TAKEN = 8;
 
-/** Visits that are made so many at a time are cheaper to repeat than to make in small portions. */
-private static final int MANY = 32;
+    /** Visits that are made so many at a time are cheaper to repeat than to make in small portions. */
+    private static final int MANY = 32;
 
     final RecordQueue ready;
     final RecordQueue nextRound;
@@ -45,8 +45,8 @@ private static final int MANY = 32;
                 + (own.admissions() < now.admissions() ? heldSize : 0);
     }
 
-    boolean hasNextRound() {
-        return nextSize > 0;
+    int nextRoundSize() {
+        return nextSize;
     }
 
     boolean hasHeld() {
@@ -54,10 +54,10 @@ private static final int MANY = 32;
     }
 
     /** Takes over the markings that a thread has gathered for it in some turn. The round after that one may have begun meanwhile. */
-synchronized void add(Turn then, RecordQueue moreReady, RecordQueue moreNext) {
-catchUp(then);
-ready.take(moreReady, moreReady.size());
-(then.rounds() < turn.rounds() ? ready : nextRound).take(moreNext, moreNext.size());
+    synchronized void add(Turn then, RecordQueue moreReady, RecordQueue moreNext) {
+        catchUp(then);
+        ready.take(moreReady, moreReady.size());
+        (then.rounds() < turn.rounds() ? ready : nextRound).take(moreNext, moreNext.size());
         publish();
     }
 

@@ -18,13 +18,15 @@ import org.reachline.platform.memory.MemoryAccount;
  * The order of a {@link MarkingFrontier}, for several threads that search in <i>bursts</i>. Each uses its own {@link Port}.
  *
  * <p>Each group of shards has one thread's lane, since that thread's memos know the group's sets. A thread whose lane is empty takes from the
- * fullest. A round begins as soon as nothing is ready, and waits for no thread. Held markings are admitted once all threads are at rest.
+ * fullest. A round begins as soon as nothing is ready, and waits for no thread. What a thread finds
+ * after that still joins this round. Held markings are admitted once the others are too few to keep the threads busy.
  *
  * <p>A race can only begin a round early or end a burst early. Whether the search is over is judged between bursts.
  */
 public final class SharedFrontier {
 
     private static final int HELD_AT_ONCE = 1 << 10;
+    private static final int THIN_ROUND_PER_THREAD = 3;
 
     private final int words;
     private final MemoryAccount memory;
@@ -105,15 +107,24 @@ public final class SharedFrontier {
         if (anyLane(lane -> lane.readyIn(now) > 0)) {
             return true;
         }
-        boolean hasNext = anyLane(FrontierLane::hasNextRound);
+        boolean hasNext = anyLane(lane -> lane.nextRoundSize() > 0);
         if (!hasNext && (busyBefore > 0 || busy.get() > 0)) {
             return false;
         }
         if (hasNext || anyLane(FrontierLane::hasHeld)) {
-            return latestTurn.compareAndSet(now, new Turn(now.rounds() + 1, now.admissions() + (hasNext ? 0 : 1)));
+            boolean admits = !hasNext || isThin();
+            return latestTurn.compareAndSet(now, new Turn(now.rounds() + 1, now.admissions() + (admits ? 1 : 0)));
         }
         stop();
         return false;
+    }
+
+    private boolean isThin() {
+        int markings = 0;
+        for (int thread = 0; thread < lanes.length; thread++) {
+            markings += lanes[thread].nextRoundSize() + ports[thread].visiting;
+        }
+        return markings <= THIN_ROUND_PER_THREAD * lanes.length;
     }
 
     private boolean anyLane(Predicate<FrontierLane> test) {
@@ -136,9 +147,11 @@ public final class SharedFrontier {
         private final RecordQueue[] held = newQueues();
         private FrontierLane helped;
 
-/** The turn in which it took its markings. */
-private volatile Turn working = turn();
+        /** The turn in which it took its markings. */
+        private Turn working = turn();
 
+        /** How many markings it is working on. */
+        private volatile int visiting;
 
         private long idleNanos;
 
@@ -161,7 +174,9 @@ private volatile Turn working = turn();
                 if (lane == null) {
                     rest();
                 } else if (lane.give(now, taken, most)) {
-                    working = now; return taken.size();
+                    working = now;
+                    visiting = taken.size();
+                    return taken.size();
                 }
             }
             passOn(1);
@@ -203,6 +218,7 @@ private volatile Turn working = turn();
         private void rest() {
             passOn(1);
             long startNanos = System.nanoTime();
+            visiting = 0;
             busy.decrementAndGet();
             for (int tries = 0; !stopped && !isReadyOrTurns(); tries++) {
                 Backoff.pause(tries);

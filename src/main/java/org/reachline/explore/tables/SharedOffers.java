@@ -6,6 +6,7 @@ import static org.reachline.states.clocks.Sets.EMPTY;
 import java.util.Arrays;
 import org.reachline.explore.shard.ShardMap;
 import org.reachline.platform.memory.MemoryAccount;
+import org.reachline.states.clocks.ClockSets;
 import org.reachline.states.clocks.Prefetch;
 import org.reachline.states.symbolic.KeySearches;
 import org.reachline.states.symbolic.KeyTable;
@@ -42,8 +43,9 @@ public final class SharedOffers {
 
     private long added;
 
-    // By the index of an offer: its slot, or the complement of a free one, the value that was there, and its ticket or
-    // 0.
+    // By the index of an offer: its table, its slot or the complement of a free one, the value that was there,
+    // and its ticket or 0.
+    private final KeyTable[] tables = new KeyTable[Prefetch.AT_ONCE];
     private final int[] slots = new int[Prefetch.AT_ONCE];
     private final int[] values = new int[Prefetch.AT_ONCE];
     private final int[] tickets = new int[Prefetch.AT_ONCE];
@@ -121,14 +123,14 @@ public final class SharedOffers {
 
     private void addOffers() {
         for (int index = 0; index < offers.size; index++) {
-            searches.set(index, tableOf(index), offers.markings[offers.starts[index]], offers.hashes[index]);
+            tables[index] = store.tableOf(offers.shards[index]);
+            searches.set(index, tables[index], offers.markings[offers.starts[index]], offers.hashes[index]);
             lost[index] = index;
         }
         searches.fetch(offers.size);
         for (lostCount = offers.size; lostCount > 0; ) {
             Arrays.fill(tickets, 0, offers.size, 0);
-            int count = readValues();
-            lostCount = 0;
+            int count = addOrList();
             sets.prefetchUnions(known, offered, count);
             for (int position = 0; position < count; position++) {
                 add(waiting[position], known[position]);
@@ -139,17 +141,24 @@ public final class SharedOffers {
         offers.size = 0;
     }
 
-    /** Lists the offers that may add something, with their markings' pending sets, and returns how many there are. */
-    private int readValues() {
+    /** Adds the offers that need no union. Lists the others with their markings' pending sets, and returns how many there are. */
+    private int addOrList() {
         int count = 0;
-        for (int position = 0; position < lostCount; position++) {
+        int open = lostCount;
+        lostCount = 0;
+        for (int position = 0; position < open; position++) {
             int index = lost[position];
-            KeyTable table = tableOf(index);
+            KeyTable table = tables[index];
             int slot = table.findShared(searches.home(index), offers.markings, offers.starts[index]);
             int value = slot < 0 ? EMPTY : table.sharedValue(slot);
-            if ((value & ~QUEUED) != offers.sets[index]) {
-                slots[index] = slot;
-                values[index] = value;
+            if ((value & ~QUEUED) == offers.sets[index]) {
+                continue;
+            }
+            slots[index] = slot;
+            values[index] = value;
+            if (value >= 0 && ClockSets.isInterned(offers.sets[index])) {
+                commit(index, offers.sets[index]);
+            } else {
                 known[count] = value < 0 ? value & ~QUEUED : EMPTY;
                 offered[count] = known[count] == EMPTY ? EMPTY : offers.sets[index];
                 waiting[count++] = index;
@@ -193,7 +202,7 @@ public final class SharedOffers {
             postponed.add(offers.markings, offers.starts[index], pending, offers.shards[index]);
         } else if (!(value == EMPTY
                 ? addMarking(index, pending)
-                : tableOf(index).replaceShared(slots[index], value, pending | QUEUED))) {
+                : tables[index].replaceShared(slots[index], value, pending | QUEUED))) {
             offers.sets[index] = pending;
             lost[lostCount++] = index;
         } else if (value >= 0) {
@@ -204,21 +213,17 @@ public final class SharedOffers {
     private boolean hasRoom(int index) {
         int first = store.tables.firstBeside(offers.shards[index]);
         if (room[first] == 0) {
-            room[first] = tableOf(index).takeRoom();
+            room[first] = tables[index].takeRoom();
         }
         return room[first] > 0;
     }
 
     private boolean addMarking(int index, int pending) {
-        boolean done = tableOf(index).addShared(~slots[index], offers.markings, offers.starts[index], pending | QUEUED);
+        boolean done = tables[index].addShared(~slots[index], offers.markings, offers.starts[index], pending | QUEUED);
         if (done) {
             room[store.tables.firstBeside(offers.shards[index])]--;
             added++;
         }
         return done;
-    }
-
-    private KeyTable tableOf(int index) {
-        return store.tableOf(offers.shards[index]);
     }
 }

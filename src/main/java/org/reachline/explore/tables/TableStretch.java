@@ -12,55 +12,66 @@ public final class TableStretch {
 
     public final int group;
     public final List<KeyTable> tables;
-public final boolean isFirst;
+    public final boolean isFirst;
 
-/** How many markings the whole group has. */
-public final long groupSize;
+    /** How many markings the whole group has. */
+    public final long groupSize;
 
-// The table and the slot that it has advanced to.
-public KeyTable table;
-public int slot;
+    // The table and the slot that it has advanced to.
+    public KeyTable table;
+    public int slot;
 
-private final int part;
-private final int parts;
-private int nextTable;
-private int end;
-private int next;
+    private final int part;
+    private final int parts;
+    private int nextTable;
+    private int end;
+    private int next;
 
-/** Makes one of some equal parts of a group that has a table. */
-public TableStretch(MarkingStore store, int group, int part, int parts) {
-this.group = group; this.part = part; this.parts = parts;
-tables = store.tablesOf(group);
-groupSize = store.sizeOf(group);
-isFirst = part == 0;
-table = tables.getFirst();
-}
+    /** Makes one of some equal parts of a group that has a table. */
+    public TableStretch(MarkingStore store, int group, int part, int parts) {
+        this.group = group;
+        this.part = part;
+        this.parts = parts;
+        tables = store.tablesOf(group);
+        groupSize = store.sizeOf(group);
+        isFirst = part == 0;
+        table = tables.getFirst();
+    }
 
-/** Divides the tables of some groups between threads, the largest first. Groups share sets, so most stay whole. */
+    /** Divides the tables of some groups between threads, the largest first. Groups share sets, so most stay whole. */
     public static List<TableStretch> of(MarkingStore store, IntPredicate wanted, int threads) {
         List<TableStretch> stretches = new ArrayList<>();
         for (int group = 0; group < ShardFunction.GROUPS; group++) {
             long size = store.sizeOf(group);
-if (size > 0 && wanted.test(group)) {
-int parts = 1 + (int) ((threads - 1L) * STRETCHES_PER_THREAD * size / store.size());
-for (int part = 0; part < parts; part++) { stretches.add(new TableStretch(store, group, part, parts)); } } }
+            if (size > 0 && wanted.test(group)) {
+                int parts = 1 + (int) ((threads - 1L) * STRETCHES_PER_THREAD * size / store.size());
+                for (int part = 0; part < parts; part++) {
+                    stretches.add(new TableStretch(store, group, part, parts));
+                }
+            }
+        }
         if (threads > 1) {
             stretches.sort(Comparator.comparingLong(stretch -> -stretch.groupSize));
         }
         return stretches;
     }
 
-    
-
     /** Moves on to a marking that has no pending states, and returns false if there is none. */
     public boolean advance() {
         while (!isDone()) {
             if (next >= end) {
-table = tables.get(nextTable++);
-next = table.startOfPart(part, parts);
-end = table.startOfPart(part + 1, parts);
-continue; }
-slot = next; next = table.after(slot); if (visited() > 0) { return true; } } return false;
+                table = tables.get(nextTable++);
+                next = table.startOfPart(part, parts);
+                end = table.startOfPart(part + 1, parts);
+                continue;
+            }
+            slot = next;
+            next = table.after(slot);
+            if (visited() > 0) {
+                return true;
+            }
+        }
+        return false;
     }
 
     public boolean isDone() {

@@ -62,7 +62,7 @@ final class Compactor {
         crew.forEach(
                 Math.ceilDiv(newAddresses.length, NODES_AT_ONCE),
                 (member, part) -> relink(members.get(member), part * NODES_AT_ONCE));
-        
+
         memory.free(live);
         memory.free(liveBelow);
         memory.free(newAddresses);

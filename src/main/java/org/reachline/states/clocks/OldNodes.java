@@ -11,6 +11,10 @@ import org.reachline.platform.memory.MemoryAccount;
  */
 final class OldNodes {
     private static final int LEAST_WORDS_TO_COLLECT = 1 << 20;
+
+    /** A collection keeps a team less busy than a search does, so it is put off for longer. */
+    private static final long WORDS_PER_HELPER = 3 << 20;
+
     private static final int LEAST_WORDS_IF_SHORT = 1 << 14;
     private static final int GROWTH_BEFORE_COLLECTION = 3;
 
@@ -59,10 +63,15 @@ final class OldNodes {
     void collect(ClockSets.Roots roots, Crew crew) {
         new Compactor(members, crew, memory).compact(roots);
         liveWords = members.getFirst().store.old.usedWordsOfRange();
-// The pages that will soon be needed again stay.
-range.trim(Math.min(usualGrowth(), memory.roomBytes() / (4 * Long.BYTES))); }
+        // The pages that will soon be needed again stay.
+        range.trim(Math.min(usualGrowth(), memory.roomBytes() / (4 * Long.BYTES)));
+    }
 
-/** Returns how many words are added between two collections, if there are few roots and there is room. */
-private long usualGrowth() { return Math.max((long) LEAST_WORDS_TO_COLLECT * members.size(), GROWTH_BEFORE_COLLECTION * liveWords) - liveWords;
+    /** Returns how many words are added between two collections, if there are few roots and there is room. */
+    private long usualGrowth() {
+        return Math.max(
+                        LEAST_WORDS_TO_COLLECT + WORDS_PER_HELPER * (members.size() - 1),
+                        GROWTH_BEFORE_COLLECTION * liveWords)
+                - liveWords;
     }
 }

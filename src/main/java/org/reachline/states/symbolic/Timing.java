@@ -1,10 +1,10 @@
 package org.reachline.states.symbolic;
 
-import com.google.common.primitives.Longs;
 import static org.reachline.states.clocks.Sets.EMPTY;
 import static org.reachline.states.clocks.Sets.INFINITY;
 import static org.reachline.states.symbolic.ClockLayout.ZERO;
 
+import com.google.common.primitives.Longs;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;

@@ -152,7 +152,7 @@ final class SimulatedNode implements SearchEnvironment {
 
     @Override
     public int mostThreads() {
-        return 1;
+        return world.threadsOfNodes;
     }
 
     @Override

@@ -38,6 +38,9 @@ final class Simulation {
     /** Whether an attempt that is started calmly has all the memory that can be had. */
     boolean lastResort;
 
+    /** With more than one, a search may have a team of real threads, whose timing the seed does not fix. */
+    int threadsOfNodes = 1;
+
     int loans;
     final SearchLimits limits;
     final List<Peer> peers;
@@ -197,7 +200,7 @@ final class Simulation {
         int count =
                 Math.max(0, random.nextBoolean() ? others.size() - random.nextInt(3) : random.nextInt(peers.size()));
         List<Assignment.Member> group = new ArrayList<>();
-        group.add(new Assignment.Member(leader, random.nextInt(count == 0 ? 1 : 0, 3)));
+        group.add(new Assignment.Member(leader, random.nextInt(count == 0 ? 1 : 0, 2 + threadsOfNodes)));
         others.subList(0, count).forEach(peer -> group.add(new Assignment.Member(peer, 1 + random.nextInt(2))));
         coverage.note(Coverage.Feature.LED_WITHOUT_THREADS, group.getFirst().threads() == 0);
         return group;

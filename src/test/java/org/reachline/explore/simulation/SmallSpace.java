@@ -63,6 +63,10 @@ record SmallSpace(
                 real, markingsPerOwner, bytesPerState, inRounds, (_, memory) -> Optional.of(scout.apply(memory)));
     }
 
+    SmallSpace around(StateSpace other) {
+        return new SmallSpace(other, markingsPerOwner, bytesPerState, inRounds, scouts);
+    }
+
     private static long statesOf(Task task) {
         return PlainExplorer.explore(task).work().exploredStates();
     }
@@ -139,6 +143,16 @@ record SmallSpace(
     @Override
     public PathSearch frugalPaths(byte[] encoding, List<Goal> goals, MemoryPool memory, SpillFiles files) {
         return real.frugalPaths(encoding, goals, memory, files);
+    }
+
+    @Override
+    public boolean sharesTables() {
+        return real.sharesTables();
+    }
+
+    @Override
+    public int usefulThreads(long pendingWork) {
+        return usefulOwners(pendingWork);
     }
 
     @Override

@@ -29,7 +29,7 @@ record MethodPolicy(boolean timed, boolean hasClaims, Optional<Forecast> forecas
     private static final long MOST_MILLIS_ALONE = 10_000;
 
     /** Until it has all states, composition must be this much faster to lead. It also counts moments of waiting, and has more left to do. */
-    private static final double LEAD = 6;
+    private static final double LEAD = 4;
 
     /** It must be this much faster to make a group needless, and this much if it was forecast or the search has lacked memory. */
     private static final double LEAD_OVER_GROUPS = 50;
@@ -76,8 +76,12 @@ record MethodPolicy(boolean timed, boolean hasClaims, Optional<Forecast> forecas
     /** Once the search is out of room, composition may go on until it has had this many times the search's time. */
     private static final int LAST_CHANCE_FACTOR = 4;
 
+    private static final double LAST_CHANCE_LEAD = 3;
     private static final long LEAST_LAST_CHANCE_MILLIS = 2_000;
     private static final long MOST_LAST_CHANCE_MILLIS = 60_000;
+
+    /** A composition that has all states in this many times less than a search's whole time is taken to be the cheaper. */
+    private static final int CHEAPER_FACTOR = 5;
 
     /** What a composition may take if the user allows no search: a fixed time, and that of a slow search. */
     private static final long FORCED_MILLIS = 120_000;
@@ -172,7 +176,19 @@ record MethodPolicy(boolean timed, boolean hasClaims, Optional<Forecast> forecas
                 LAST_CHANCE_FACTOR * standing.searchedMillis(), LEAST_LAST_CHANCE_MILLIS, MOST_LAST_CHANCE_MILLIS);
         return standing.composed().millis() <= lastChanceMillis
                 || compositionLeads(standing)
-                || isFaster(standing, LEAD / 2);
+                || isFaster(standing, LAST_CHANCE_LEAD);
+    }
+
+    /** Returns a forecast of composition if that looks cheaper than the search which has outrun it, as a group may. */
+    Optional<Forecast> cheaperThanWinner(RaceStanding standing) {
+        Composing.Standing composed = standing.composed();
+        return forecast.filter(past -> past.composed()
+                        && composed.millis() < past.cpuMillis()
+                        && past.cpuMillis() < standing.searchedMillis())
+                .or(() -> Optional.of(new Forecast(true, composed.millis(), 1))
+                        .filter(_ -> composed.allKnown()
+                                && CHEAPER_FACTOR * Math.max(composed.millis(), composed.countMillis())
+                                        < standing.searchedMillis()));
     }
 
     /** Whether a composition goes on if the user allows no search. */

@@ -37,9 +37,6 @@ final class MethodRace {
     /** A search that is silent for this long loses its forecast's right to work alone, well before it counts as stuck. */
     private static final long MOST_SILENT_MILLIS_ALONE = 10_000;
 
-    /** A group may outrun a composition that is nearly done and this much cheaper. Similar tasks are then composed. */
-    private static final int CHEAPER_FACTOR = 5;
-
     /** The failures of a search that need not be those of a composition. */
     private static final Set<Reason> LACKS_OF_ROOM = Set.of(
             Reason.STATE_LIMIT, Reason.OUT_OF_MEMORY, Reason.DISK_FULL, Reason.OVER_BUDGET, Reason.TOO_MANY_PATHS);
@@ -112,16 +109,13 @@ final class MethodRace {
                 composing.stop();
             }
             RaceStanding standing = searchCost.against(composing.standing());
-            Forecast took = new Forecast(true, run.composedMillis() - earlierMillis, 1);
             if (composing.answer().state() == Future.State.SUCCESS) {
-                compositionForecast = Optional.of(took);
+                compositionForecast = Optional.of(new Forecast(true, run.composedMillis() - earlierMillis, 1));
                 return withPaths(composing);
             } else if (ending == Ending.GAVE_WAY) {
                 searchAloneUntil(() -> hasSearchedFor(policy.restartMillis(standing)));
             } else if (ending == Ending.OUTRUN) {
-                if (standing.composed().allKnown() && CHEAPER_FACTOR * took.cpuMillis() < standing.searchedMillis()) {
-                    compositionForecast = Optional.of(took);
-                }
+                compositionForecast = policy.cheaperThanWinner(standing);
                 break;
             } else {
                 run.throwIfCancelled();

@@ -137,6 +137,16 @@ final class MethodPolicyTest {
     }
 
     @Test
+    void aGroupThatWinsOnlyByItsCoresLeavesALineComposed() {
+        Forecast composed = new Forecast(true, 90_000, 1);
+        MethodPolicy policy = new MethodPolicy(true, true, Optional.of(composed));
+        assertThat(policy.cheaperThanWinner(standing(50_000, 1, true, 220_000, 1)))
+                .contains(composed);
+        assertThat(policy.cheaperThanWinner(standing(20_000, 1, true, 60_000, 1)))
+                .isEmpty();
+    }
+
+    @Test
     void noSearchStartsJustBeforeACompositionEnds() {
         assertThat(NEW_LINE.maySearch(standing(4_000, 200_000_000, true, 0, 0), 1))
                 .isFalse();

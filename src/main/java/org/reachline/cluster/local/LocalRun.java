@@ -10,6 +10,7 @@ import org.reachline.check.Failures;
 import org.reachline.check.TaskRun;
 import org.reachline.cluster.policy.Demand;
 import org.reachline.cluster.policy.FailureBudget;
+import org.reachline.cluster.policy.MemoryRemedies;
 import org.reachline.cluster.policy.RunHistory;
 import org.reachline.explore.InterruptedAttemptException;
 import org.reachline.explore.shard.Sighting;
@@ -30,9 +31,6 @@ final class LocalRun implements TaskRun {
     final RunHistory history;
     boolean confirmed;
 
-    /** It ran out of memory beside others, and starts again only when it has the machine to itself. */
-    boolean solitary;
-
     /** Whether it would lately have had more memory alone. Any thread may read it. */
     volatile boolean crowded;
 
@@ -46,6 +44,7 @@ final class LocalRun implements TaskRun {
     private volatile List<Sighting> sightedEarlier = List.of();
     private volatile Optional<Answer> earlierInterim = Optional.empty();
     private final FailureBudget budget = new FailureBudget();
+    private final MemoryRemedies memory = new MemoryRemedies(budget, true);
     private int interruptions;
     private long crowdedUntilMillis = Long.MIN_VALUE;
 
@@ -58,8 +57,18 @@ final class LocalRun implements TaskRun {
 
     /** A needed run that is {@code alone} starts on all threads, which saves it a move. */
     Demand demand(boolean alone, int threads, long nowMillis) {
-        boolean takesAll = solitary || (alone && confirmed && attempt == null);
+        boolean takesAll = solitary() || (alone && confirmed && attempt == null);
         return history.demand("", confirmed, takesAll ? threads : 1, threads, nowMillis);
+    }
+
+    /** Whether it has run out of memory, and starts again only when it has the machine to itself. */
+    boolean solitary() {
+        return memory.cores() > 0;
+    }
+
+    /** Takes a failure of its attempt, and tells whether that is a lack of memory with a remedy. */
+    boolean hasRemedyFor(Throwable failure, int threads, boolean shared) {
+        return Failures.isOutOfMemory(failure) && memory.next(MemoryRemedies.Shortage.onOnlyNode(threads, shared));
     }
 
     /** Forgets its attempt, but not what that has met and counted. */

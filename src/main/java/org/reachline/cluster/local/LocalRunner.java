@@ -141,9 +141,9 @@ final class LocalRunner implements AutoCloseable {
                 .filter(run -> !run.answer().isDone() && (run.attempt == null || !run.attempt.yielding()))
                 .toList();
         Optional<LocalRun> solitary = open.stream()
-                .filter(run -> run.solitary && run.confirmed)
+                .filter(run -> run.solitary() && run.confirmed)
                 .max(Comparator.comparing(running::containsKey));
-        List<LocalRun> others = open.stream().filter(run -> !run.solitary).toList();
+        List<LocalRun> others = open.stream().filter(run -> !run.solitary()).toList();
         if (solitary.isEmpty()
                 || (!running.containsKey(solitary.get()) && others.stream().anyMatch(run -> run.confirmed))) {
             return others;
@@ -176,8 +176,7 @@ final class LocalRunner implements AutoCloseable {
         var _ = attempt.answer().thenAcceptAsync(run::complete, decisions);
         var _ = attempt.outOfRoom()
                 .thenAccept(failure -> decide(() -> {
-                    if (attempt.equals(run.attempt) && lackedMemoryBesideOthers(run, failure)) {
-                        run.solitary = true;
+                    if (attempt.equals(run.attempt) && hasRemedy(run, failure)) {
                         give(run, 0);
                     }
                 }));
@@ -197,9 +196,7 @@ final class LocalRunner implements AutoCloseable {
         run.history.hold(0, nowMillis);
         Optional<Throwable> failure = Optional.ofNullable(
                 attempt.answer().handle((_, thrown) -> thrown).join());
-        if (failure.filter(thrown -> lackedMemoryBesideOthers(run, thrown)).isPresent()) {
-            run.solitary = true;
-        } else if (!attempt.yielding()) {
+        if (failure.filter(thrown -> hasRemedy(run, thrown)).isEmpty() && !attempt.yielding()) {
             failure.ifPresent(run::fail);
         }
         if (failure.isEmpty() || run.answer().isDone()) {
@@ -207,12 +204,12 @@ final class LocalRunner implements AutoCloseable {
         }
     }
 
-    private boolean lackedMemoryBesideOthers(LocalRun run, Throwable failure) {
-        return Failures.isOutOfMemory(failure) && isCrowded(run);
+    private boolean hasRemedy(LocalRun run, Throwable failure) {
+        return run.hasRemedyFor(failure, capacity.cores(), isCrowded(run));
     }
 
     private boolean isCrowded(LocalRun run) {
-        return !run.solitary
+        return !run.solitary()
                 && (running.keySet().stream().anyMatch(other -> !other.equals(run))
                         || run.hadNeighbourJustNow(clockMillis.getAsLong()));
     }

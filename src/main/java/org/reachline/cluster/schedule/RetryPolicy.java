@@ -2,6 +2,7 @@ package org.reachline.cluster.schedule;
 
 import java.util.List;
 import org.reachline.cluster.policy.FailureBudget;
+import org.reachline.cluster.policy.MemoryRemedies;
 
 /** What has gone wrong with a run, and what that means for its next attempt. */
 final class RetryPolicy {
@@ -9,23 +10,14 @@ final class RetryPolicy {
     private static final long LONGEST_PAUSE_MILLIS = 8_000;
     private static final long NARROWED_MILLIS = 30_000;
 
-    /** On this many times the cores that it has filled, a run starts at two thirds full, and can grow in place. */
-    private static final double MEMORY_GROWTH = 1.5;
-
-    /** If more nodes took it no further, nothing tells what it needs, and few steps should lead to all of them. */
-    private static final double BLIND_MEMORY_GROWTH = 4;
-
     private final FailureBudget budget = new FailureBudget();
+    private final MemoryRemedies memory = new MemoryRemedies(budget, false);
     private int failures;
     private long mostSavedStates;
     private int sinceCheckpoint;
     private long retryAtMillis = Long.MIN_VALUE;
     private int narrowedCores;
     private long narrowedUntilMillis = Long.MIN_VALUE;
-    private int coresForMemory;
-    private long statesWhenFull = -1;
-    private int nodesTooFew;
-    private boolean maySpill;
 
     /**
      * Records a failed attempt, and tells whether another is allowed.
@@ -57,33 +49,24 @@ final class RetryPolicy {
     }
 
     /**
-     * Records that memory ran out, and tells whether there is more to try: nodes of its own, more nodes, or else the disk.
+     * Records that memory ran out, and tells whether there is more to try.
      * It needs more than the nodes that held its states, or if that has failed before, than all that it had.
      */
     boolean runOutOfMemory(Attempt attempt, boolean moreNodesToBeHad) {
         Attempt.Occupancy occupancy = attempt.occupancy();
-        List<WorkerHost> filled = coresForMemory == 0 ? occupancy.holders() : occupancy.hosts();
-        int filledCores = WorkerHost.coresOf(filled);
+        List<WorkerHost> filled = memory.cores() == 0 ? occupancy.holders() : occupancy.hosts();
         if (attempt.run.spread() > 0 && keepsBreaking()) {
             // It was left one node. It tries its links again, and goes to disk if they still break.
             sinceCheckpoint = 0;
-            maySpill = true;
+            memory.allowSpilling();
         }
-        if (coresForMemory < filledCores && occupancy.shared()) {
-            coresForMemory = filledCores;
-            return true;
-        }
-        double growth = attempt.progress.states() > statesWhenFull ? MEMORY_GROWTH : BLIND_MEMORY_GROWTH;
-        statesWhenFull = Math.max(statesWhenFull, attempt.progress.states());
-        coresForMemory = (int) Math.ceil(growth * filledCores);
-        nodesTooFew = moreNodesToBeHad ? filled.size() : 0;
-        boolean again = moreNodesToBeHad || !maySpill;
-        if (!again && attempt.crowded) {
-            nodesTooFew = filled.size() - 1;
-            return budget.spend(FailureBudget.Failure.CROWDED);
-        }
-        maySpill |= !moreNodesToBeHad;
-        return again;
+        return memory.next(new MemoryRemedies.Shortage(
+                filled.size(),
+                WorkerHost.coresOf(filled),
+                attempt.progress.states(),
+                occupancy.shared(),
+                attempt.crowded,
+                moreNodesToBeHad));
     }
 
     /** Whether so many attempts in a row have broken that even a run with a fixed group should try without links. */
@@ -92,7 +75,7 @@ final class RetryPolicy {
     }
 
     boolean maySpill() {
-        return maySpill;
+        return memory.maySpill();
     }
 
     /** Records that the run has checkpoints from an attempt that was lost with an earlier leader. */
@@ -123,12 +106,7 @@ final class RetryPolicy {
 
     /** It does not start on nodes that were too few for it, as long as others are expected. */
     boolean mayRetry(int nodes, boolean moreExpected, long nowMillis) {
-        return !pausing(nowMillis) && !(tooFew(nodes) && moreExpected);
-    }
-
-    /** Whether it is known to run out of memory on so many nodes. */
-    boolean tooFew(int nodes) {
-        return nodesTooFew > 0 && nodes <= nodesTooFew;
+        return !pausing(nowMillis) && !(memory.tooFew(nodes) && moreExpected);
     }
 
     boolean pausing(long nowMillis) {
@@ -141,6 +119,6 @@ final class RetryPolicy {
 
     /** Returns how many cores it needs for the memory that comes with them, or 0 if it has never run out. */
     int coresForMemory() {
-        return coresForMemory;
+        return memory.cores();
     }
 }

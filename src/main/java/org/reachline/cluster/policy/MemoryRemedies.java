@@ -1,0 +1,87 @@
+package org.reachline.cluster.policy;
+
+/**
+ * Decides what a task that has run out of memory gets next, locally and on a cluster. The remedies come in the order of their cost:
+ *
+ * <ol>
+ *   <li>its nodes to itself,
+ *   <li>more nodes, or larger ones,
+ *   <li>the disk,
+ *   <li>a few more tries, if other tasks took memory all the same.
+ * </ol>
+ *
+ * <p>After that the task fails, and its job may ask for less. One thread uses it.
+ */
+public final class MemoryRemedies {
+    /** On this many times the cores that it has filled, a run starts at two thirds full, and can grow in place. */
+    private static final double GROWTH = 1.5;
+
+    /** If more nodes took it no further, nothing tells what it needs, and few steps should lead to all of them. */
+    private static final double BLIND_GROWTH = 4;
+
+    private final FailureBudget budget;
+    private int cores;
+    private long statesWhenFull = -1;
+    private int nodesTooFew;
+    private boolean maySpill;
+
+    /**
+     * An attempt that has filled so many nodes, which have so many cores, with its states.
+     *
+     * @param shared whether other tasks were on them
+     * @param crowded whether those held much memory while it could go to disk
+     * @param moreToBeHad whether it could have more nodes, or larger ones
+     */
+    public record Shortage(int nodes, int cores, long states, boolean shared, boolean crowded, boolean moreToBeHad) {
+        public static Shortage onOnlyNode(int cores, boolean shared) {
+            return new Shortage(1, cores, 0, shared, false, false);
+        }
+    }
+
+    /** {@code maySpill} says that an attempt with its nodes to itself goes to disk unasked, since there are no others. */
+    public MemoryRemedies(FailureBudget budget, boolean maySpill) {
+        this.budget = budget;
+        this.maySpill = maySpill;
+    }
+
+    /** Moves on to the next remedy, and tells whether there is one. */
+    public boolean next(Shortage shortage) {
+        if (cores < shortage.cores() && shortage.shared()) {
+            cores = shortage.cores();
+            return true;
+        }
+        boolean again = shortage.moreToBeHad() || !maySpill;
+        if (!again && !shortage.crowded()) {
+            return false;
+        }
+        double growth = shortage.states() > statesWhenFull ? GROWTH : BLIND_GROWTH;
+        statesWhenFull = Math.max(statesWhenFull, shortage.states());
+        cores = (int) Math.ceil(growth * shortage.cores());
+        nodesTooFew = shortage.moreToBeHad() ? shortage.nodes() : 0;
+        if (!again) {
+            nodesTooFew = shortage.nodes() - 1;
+            return budget.spend(FailureBudget.Failure.CROWDED);
+        }
+        maySpill |= !shortage.moreToBeHad();
+        return true;
+    }
+
+    /** Returns how many cores it needs for the memory that comes with them, or 0 if it has never run out. */
+    public int cores() {
+        return cores;
+    }
+
+    public boolean maySpill() {
+        return maySpill;
+    }
+
+    /** Lets its next attempts go to disk, whatever nodes there may be. */
+    public void allowSpilling() {
+        maySpill = true;
+    }
+
+    /** Whether it is known to run out of memory on so many nodes. */
+    public boolean tooFew(int nodes) {
+        return nodesTooFew > 0 && nodes <= nodesTooFew;
+    }
+}

@@ -35,6 +35,8 @@ class MethodAgreementTest {
     private static final int FAILURES_SHOWN = 3;
     private static final CheckOptions EXPLORE =
             new CheckOptions(false, CheckOptions.Method.EXPLORE, 0, Long.MAX_VALUE, false, 5_000);
+    private static final CheckOptions WORDS =
+            new CheckOptions(false, CheckOptions.Method.WORDS, 0, Long.MAX_VALUE, false, 5_000);
 
     private final MemoryPool memory = new MemoryPool(1 << 30);
     private final Compositions compositions = new Compositions(memory);
@@ -90,6 +92,9 @@ class MethodAgreementTest {
             outcomes.put(
                     "explored",
                     explorer.start(canonical.bytes(), EXPLORE, 1).outcome().join());
+            outcomes.put(
+                    "as words",
+                    explorer.start(canonical.bytes(), WORDS, 1).outcome().join());
             outcomes.forEach((method, outcome) ->
                     Outcomes.assertAgree(sample.task(), sample.expected(), canonical.restore(outcome), method));
             return Optional.empty();

@@ -205,7 +205,7 @@ public final class Planner implements AutoCloseable {
         Answer answer = switch (options.method()) {
             case COMPOSE ->
                 raceOf(task, Optional.empty(), Map::of, options, run).composeAlone();
-            case EXPLORE -> run.awaitExploration();
+            case EXPLORE, WORDS -> run.awaitExploration();
             case AUTO -> options.spread() > 0 ? run.awaitExploration() : choose(task, options, run);
         };
         Map<String, Long> newModules = lookUp.join();

@@ -14,8 +14,8 @@ public final class CheckFlags {
 
     @Option(
             names = "--method",
-            paramLabel = "auto|compose|explore",
-            description = "Override the planner. compose never falls back.")
+            paramLabel = "auto|compose|explore|words",
+            description = "Override the planner. compose never falls back. words explores with words from the start.")
     private @Nullable String method;
 
     @Option(

@@ -69,7 +69,7 @@ public record JobOptions(
         return Stream.of(CheckOptions.Method.values())
                 .filter(method -> method.name().equalsIgnoreCase(word))
                 .findFirst()
-                .orElseThrow(
-                        () -> new IllegalArgumentException("the method must be auto, compose or explore, not " + word));
+                .orElseThrow(() -> new IllegalArgumentException(
+                        "the method must be auto, compose, explore or words, not " + word));
     }
 }

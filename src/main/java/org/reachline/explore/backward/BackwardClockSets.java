@@ -25,6 +25,7 @@ public final class BackwardClockSets extends CountedShards {
             MarkingStore store,
             MemoryAccount memory,
             ShardMap map,
+            OwnerFinder finder,
             int self,
             WorkLimits portions) {
         super(counted);
@@ -38,7 +39,7 @@ public final class BackwardClockSets extends CountedShards {
                 .count();
         GraphPass.Ground ground = GraphPass.Ground.of(graph, own, (double) shards / owners.length, memory);
         post = new BatchPost(sets, self, portions.batchBytes(), memory);
-        owner = new SetOwner(ground, new BackwardMail(ground.markings(), owners, self, post));
+        owner = new SetOwner(ground, new BackwardMail(ground.markings(), finder, self, post));
     }
 
     @Override

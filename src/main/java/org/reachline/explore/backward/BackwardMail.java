@@ -15,14 +15,14 @@ final class BackwardMail {
     private static final int PAIR = 2;
 
     private final MarkingGraph markings;
-    private final short[] owners;
+    private final OwnerFinder owners;
     private final int self;
     private final Post post;
     private final int words;
     private final int[] record;
 
-    /** It begins with subscriptions. {@code owners} has the owner of each shard. */
-    BackwardMail(MarkingGraph markings, short[] owners, int self, Post post) {
+    /** It begins with subscriptions. */
+    BackwardMail(MarkingGraph markings, OwnerFinder owners, int self, Post post) {
         this.markings = markings;
         this.owners = owners;
         this.self = self;
@@ -43,7 +43,7 @@ final class BackwardMail {
         markings.spell(copy, record);
         record[words] = self * ShardFunction.GROUPS + ShardFunction.groupOf(shard);
         record[words + 1] = copy;
-        post.send(owners[shard], record, EMPTY, EMPTY);
+        post.send(owners.ownerOf(record, shard), record, EMPTY, EMPTY);
     }
 
     /**

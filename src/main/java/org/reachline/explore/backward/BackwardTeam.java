@@ -54,8 +54,9 @@ public final class BackwardTeam extends CountedShards {
             OwnMarkings own = new OwnMarkings(graphs.get(member).codec(), store, groups, memory);
             GraphPass.Ground ground =
                     GraphPass.Ground.of(graphs.get(member), own, (double) own.count / store.size(), memory);
-            members[member] =
-                    new SetOwner(ground, new BackwardMail(ground.markings(), owners, member, posts.get(member)));
+            members[member] = new SetOwner(
+                    ground,
+                    new BackwardMail(ground.markings(), (_, shard) -> owners[shard], member, posts.get(member)));
         });
         store.freeTables();
     }

@@ -14,6 +14,7 @@ import org.reachline.explore.message.WaveOrder;
 import org.reachline.explore.shard.Division;
 import org.reachline.explore.shard.Sample;
 import org.reachline.explore.shard.ShardMap;
+import org.reachline.explore.shard.StateSpace;
 import org.reachline.explore.shard.Stretches;
 import org.reachline.model.task.Progress;
 import org.slf4j.Logger;
@@ -48,6 +49,7 @@ final class Balancer {
     private static final double FASTEST = 1.5;
 
     private final SearchSession session;
+    private final StateSpace space;
     private final long startNanos;
     private final Optional<Stretches> stretches;
     private final Crowding crowding;
@@ -62,6 +64,7 @@ final class Balancer {
 
     Balancer(
             SearchSession session,
+            StateSpace space,
             List<SearchParty> owners,
             ShardMap map,
             long pendingWork,
@@ -70,6 +73,7 @@ final class Balancer {
         this.crowding = crowding;
         this.stretches = stretches;
         this.session = session;
+        this.space = space;
         current = new WaveOrder.Assign(1, owners, map);
         peakPending = (double) pendingWork;
         peakNanos = session.nanoTime();
@@ -79,8 +83,9 @@ final class Balancer {
     }
 
     /** Returns the function that decides whether some owners work in rounds. If they have no choice, that is the present one. */
-    static byte[] functionFor(SearchSession session, List<SearchParty> owners, Crowding crowding, byte[] present) {
-        if (!session.space().canLeaveRounds()) {
+    static byte[] functionFor(
+            SearchSession session, StateSpace space, List<SearchParty> owners, Crowding crowding, byte[] present) {
+        if (!space.canLeaveRounds()) {
             return present;
         }
         long machines =
@@ -97,9 +102,7 @@ final class Balancer {
 
     boolean ownersRunFreely() {
         return current.owners().size() > 1
-                && (current.map().hasFreeOwners()
-                        || stretches.isPresent()
-                        || !session.space().needsRounds());
+                && (current.map().hasFreeOwners() || stretches.isPresent() || !space.needsRounds());
     }
 
     void observe(long pendingWork, long heldBytes) {
@@ -115,13 +118,11 @@ final class Balancer {
     }
 
     int usefulThreads() {
-        return session.space().usefulThreads((long) peakPending);
+        return space.usefulThreads((long) peakPending);
     }
 
     int usefulOwners() {
-        return stretches
-                .map(Stretches::usefulOwners)
-                .orElseGet(() -> session.space().usefulOwners((long) peakPending));
+        return stretches.map(Stretches::usefulOwners).orElseGet(() -> space.usefulOwners((long) peakPending));
     }
 
     /**
@@ -192,7 +193,7 @@ final class Balancer {
         surveyedNanos = session.nanoTime();
         busyNanosAtSurvey = busyNanos;
         ShardMap map = current.map();
-        byte[] function = functionFor(session, owners, crowding, map.function());
+        byte[] function = functionFor(session, space, owners, crowding, map.function());
         if (owners.size() == 1) {
             return Optional.of(new WaveOrder.Assign(current.epoch() + 1, owners, ShardMap.even(function, 1)));
         }
@@ -206,8 +207,8 @@ final class Balancer {
             return Optional.of(new WaveOrder.Assign(
                     current.epoch() + 1, owners, stretches.orElseThrow().deal(owners.size(), present, samples)));
         }
-        Division division = session.space()
-                .divide(Arrays.equals(function, map.function()) ? samples : List.of(), owners.size(), function);
+        Division division =
+                space.divide(Arrays.equals(function, map.function()) ? samples : List.of(), owners.size(), function);
         if (dealsEqually()) {
             int groupSize = division.groupSize() > 1 ? division.groupSize() : ShardMap.SHARDS;
             return Optional.of(new WaveOrder.Assign(

@@ -58,6 +58,7 @@ public final class Coordinator extends Actor {
     private final SearchTotals ledger = new SearchTotals();
     private final SearchControl handle;
     private final Scouting scouting;
+    private final EncodingContest contest;
     private final KeptStart kept;
     private final long startNanos;
     private long heardNanos;
@@ -118,6 +119,7 @@ public final class Coordinator extends Actor {
         spill = new SpillPolicy(session, assignment.maySpill());
         recovery = new CheckpointChooser(session, this, checkpoints, handle::members);
         scouting = new Scouting(session, ledger, handle);
+        contest = new EncodingContest(session, ledger, handle);
         kept = new KeptStart(session, waves, handle);
         startNanos = session.nanoTime();
         Runnable start = () -> recovery.findNewest(this::startFrom);
@@ -144,13 +146,24 @@ public final class Coordinator extends Actor {
         if (!searching) {
             return;
         }
+        if (options.method() == CheckOptions.Method.WORDS
+                && manifest.ranges().isEmpty()
+                && kept.graph().isEmpty()) {
+            byte[] words = session.space().withWords(manifest.encoding());
+            if (!Arrays.equals(words, manifest.encoding())) {
+                startFrom(Manifest.empty(words));
+                return;
+            }
+        }
         roster.equip(manifest.encoding(), spill.begin(handle.members()));
         ledger.continueFrom(manifest);
         scouting.allow(!spill.spilling(), !manifest.ranges().isEmpty());
+        contest.begin();
         Optional<Integer> planned = kept.graph()
                 .map(_ -> kept.owners())
                 .or(() -> session.space().stretches(manifest.encoding()).map(Stretches::usefulOwners));
-        int useful = planned.orElseGet(() -> session.space().usefulOwners(manifest.pendingWork()));
+        int useful = planned.orElseGet(
+                () -> session.space().under(manifest.encoding()).usefulOwners(manifest.pendingWork()));
         handle.show(ledger.progress(Progress.Phase.PREPARING, useful));
         restarting = false;
         SearchController.Parts parts =
@@ -161,7 +174,7 @@ public final class Coordinator extends Actor {
                         || crowding != Crowding.NONE
                         || (!manifest.ranges().isEmpty() && !oneOwner)
                 ? Integer.MAX_VALUE
-                : planned.orElse(1);
+                : planned.orElse(manifest.ranges().isEmpty() ? useful : 1);
         roster.enlist(handle.members(), workers, () -> {
             controller = new SearchController(session, options, parts, manifest, crowding);
             controller.start(manifest, recovery.patience());
@@ -172,6 +185,7 @@ public final class Coordinator extends Actor {
         heardNanos = session.nanoTime();
         ledger.record(status);
         checkpoints.record(status);
+        contest.record(status);
         if (afterCount != null) {
             afterCount.record(status);
         }
@@ -250,7 +264,9 @@ public final class Coordinator extends Actor {
         if (afterCount != null && afterCount.advance()) {
             return 0;
         }
-        if (scouting.advance()) {
+        boolean trying = contest.advance();
+        contest.newStart().ifPresent(start -> restartWith(() -> startFrom(start)));
+        if (trying || scouting.advance()) {
             return 0;
         }
         scouting.betterEncoding().ifPresent(this::changeTo);
@@ -309,6 +325,7 @@ public final class Coordinator extends Actor {
         restarting = true;
         judged = null;
         scouting.stop();
+        contest.stop();
         endAfterCount();
         checkpoints.abandonDraft();
         roster.dismissAll(() -> {
@@ -384,7 +401,7 @@ public final class Coordinator extends Actor {
 
     @Override
     protected void fail(SearchMessage.Failure failure) {
-        if (afterCount != null && afterCount.endsAt(failure)) {
+        if (startsLeaner(failure) || (afterCount != null && afterCount.endsAt(failure))) {
             return;
         }
         RuntimeException cause = failure.toException();
@@ -412,6 +429,21 @@ public final class Coordinator extends Actor {
                 witnesses -> giveUp(FailureWithWitnesses.of(explained, witnesses)));
     }
 
+    /** Starts again under a leaner encoding if a worker has run out of memory and there is one, and tells whether it does. */
+    private boolean startsLeaner(SearchMessage.Failure failure) {
+        if (!searching
+                || failure.reason() != NoVerdictException.Reason.OUT_OF_MEMORY
+                || failure.sender() == SearchParty.COORDINATOR) {
+            return false;
+        }
+        Optional<byte[]> leaner = session.space().leanerThan(ledger.encoding());
+        leaner.ifPresent(encoding -> {
+            failure.sightings().forEach(ledger::add);
+            restartWith(() -> startFrom(ledger.newStart(encoding)));
+        });
+        return leaner.isPresent();
+    }
+
     /** A worker has run out of memory. Returns whether the search should go back to its checkpoint, with more room. */
     private boolean findsMoreMemory() {
         if (scouting.yieldMemory() || kept.giveUp()) {
@@ -434,6 +466,7 @@ public final class Coordinator extends Actor {
     /** Waits briefly for the workers to leave, since those on this node hold the memory that the paths need. */
     private void trace(List<Sighting> goals, long mostVisits, Consumer<List<Witness>> then) {
         scouting.stop();
+        contest.stop();
         endAfterCount();
         handle.show(ledger.traced(0));
         Runnable begin = () -> {
@@ -470,6 +503,7 @@ public final class Coordinator extends Actor {
 
     private void leave() {
         scouting.stop();
+        contest.stop();
         endAfterCount();
         searching = false;
         roster.dismissAll(() -> {});

@@ -1,5 +1,6 @@
 package org.reachline.explore.coordinator;
 
+import org.reachline.explore.shard.StateSpace;
 import static com.google.common.base.Preconditions.checkState;
 
 import java.util.Arrays;
@@ -88,7 +89,13 @@ final class SearchController {
         this.crowding = crowding;
         Optional<Stretches> stretches = session.space().stretches(from.encoding());
         balancer = new Balancer(
-                session, parts.roster().ready(), firstMap(from, stretches), from.pendingWork(), stretches, crowding);
+                session,
+                session.space().under(from.encoding()),
+                parts.roster().ready(),
+                firstMap(from, stretches),
+                from.pendingWork(),
+                stretches,
+                crowding);
         team = new TeamPolicy(
                 session, balancer, parts.handle(), TeamPolicy.suits(session, options, from, crowding, parts.spill()));
         poller = new Poller(
@@ -110,10 +117,10 @@ final class SearchController {
             return ShardDealer.dealEqually(parts.roster().ready());
         }
         boolean weighed = from.ranges().isEmpty() || !from.weights().isEmpty();
-        byte[] function = Balancer.functionFor(session, parts.roster().ready(), crowding, from.shardFunction());
+        StateSpace space = session.space().under(from.encoding());
+        byte[] function = Balancer.functionFor(session, space, parts.roster().ready(), crowding, from.shardFunction());
         List<Sample> weights = Arrays.equals(function, from.shardFunction()) ? from.weights() : List.of();
-        Optional<Division> division =
-                weighed && owners > 1 ? session.space().divideByWeight(weights) : Optional.empty();
+        Optional<Division> division = weighed && owners > 1 ? space.divideByWeight(weights) : Optional.empty();
         return division.map(known -> new ShardMap(
                         function, ShardDealer.dealAnew(known, owners).owners()))
                 .orElseGet(() -> ShardMap.even(function, owners));

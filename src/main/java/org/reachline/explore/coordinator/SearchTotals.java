@@ -35,6 +35,7 @@ final class SearchTotals {
     private int scoutedCores;
     private int writers;
     private long writingNanos;
+    private int trialCores;
     private long sentBytes;
     private long receivedBytes;
     private long busyNanos;
@@ -170,8 +171,14 @@ final class SearchTotals {
         scoutedCores = cores;
     }
 
+    /** It could use so many under another encoding. */
+    void expectCoresForTrial(int cores) {
+        trialCores = cores;
+    }
+
     Progress progress(Progress.Phase phase, int usefulCores) {
-        return progress(phase, Math.max(usefulCores, scoutedCores), busyNanos, latest.memoryBytes());
+        return progress(
+                phase, Math.max(usefulCores, Math.max(scoutedCores, trialCores)), busyNanos, latest.memoryBytes());
     }
 
     /** Returns the progress of workers that have been in a phase for some time since they last answered. */
@@ -217,13 +224,18 @@ final class SearchTotals {
      * one. The planner would otherwise take it for a search that finds nothing, and pause it.
      */
     Manifest newStart(byte[] encoding) {
+        return newStart(encoding, 0);
+    }
+
+    /** Does the same for a search that will soon have this much pending work. */
+    Manifest newStart(byte[] encoding, long pendingWork) {
         return new Manifest(
                 List.of(),
                 List.of(),
                 encoding,
                 new byte[0],
                 latest.totalStates(),
-                0,
+                pendingWork,
                 List.of(),
                 0,
                 networkBytes,

@@ -1,6 +1,5 @@
 package org.reachline.explore.forward;
 
-import java.util.Arrays;
 import java.util.Deque;
 import java.util.Iterator;
 import java.util.List;
@@ -13,6 +12,7 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.reachline.explore.backward.BackwardClockSets;
 import org.reachline.explore.backward.BackwardTeam;
+import org.reachline.explore.backward.OwnerFinder;
 import org.reachline.explore.shard.BackwardShards;
 import org.reachline.explore.shard.BitCensus;
 import org.reachline.explore.shard.MemoryShards;
@@ -65,11 +65,10 @@ final class ClockSetShards implements MemoryShards {
     final MarkingStore store;
     private final List<State> seeds;
     private final WorkLimits portions;
-    private final MemoryAccount memory;
+    final MemoryAccount memory;
     private final ClockSets diagrams;
     private final Router router;
     private final Expander expander;
-    private final ThinSets thin;
     private final CountingPlan counting;
     private final SearchTeam team;
     private final ClockSets.DividedRoots roots;
@@ -81,6 +80,7 @@ final class ClockSetShards implements MemoryShards {
 
     private int threads = 1;
     private int countingThreads = 1;
+    private long untakenWork;
     private List<State> unsown = List.of();
     private @Nullable Deque<TableStretch> uncounted;
     private @Nullable MarkingLister lister;
@@ -103,8 +103,7 @@ final class ClockSetShards implements MemoryShards {
         counting = expander.counting;
         router = new Router(graph, store, counting, portions.batchBytes(), memory);
         route = router::route;
-        thin = new ThinSets(graph, store, router, memory, portions.work());
-        team = new SearchTeam(expander, store, thin, growth, portions, memory);
+        team = new SearchTeam(expander, store, growth, portions, memory);
         roots = (keep, part, parts) -> {
             store.updatePart(keep, part, parts);
             router.updatePart(keep, part, parts);
@@ -161,9 +160,7 @@ final class ClockSetShards implements MemoryShards {
 
     @Override
     public State unpack(long[] bits) {
-        int[] marking = new int[graph.codec().words()];
-        Arrays.setAll(marking, word -> (int) (bits[word / 2] >>> (word % 2 * Integer.SIZE)));
-        return graph.codec().unpack(marking, 0);
+        return MarkingBitSampler.unpack(graph.codec(), bits);
     }
 
     @Override
@@ -177,6 +174,13 @@ final class ClockSetShards implements MemoryShards {
             collectIfDue();
             graph.give(state, router::route);
         }
+    }
+
+    /** Takes a marking that it lacks, whoever owns that, with all its states. */
+    void restore(int[] marking, int states) {
+        int group = ShardFunction.groupOf(store.shardOf(marking));
+        store.restore(marking, 0, group, diagrams.intern(states));
+        collectIfDue();
     }
 
     @Override
@@ -200,19 +204,28 @@ final class ClockSetShards implements MemoryShards {
         unsown.forEach(this::sow);
         unsown = List.of();
         team.resize(threads);
-        if (team.hasHelpers() && !thin.isDue() && store.frontier.size() > 0) {
+        if (team.hasHelpers() && store.frontier.size() > 0) {
             collectIfDue();
-            team.search();
+            untakenWork += team.search();
             return true;
         }
         store.frontier.gather();
         boolean any = store.frontier.hasNext();
         int portion = store.grouping.isByHomes() ? Math.ceilDiv(portions.work(), LOOKS_PER_PORTION) : portions.work();
-        for (long work = 0; work < portion && store.frontier.hasNext(); ) {
+        long work = 0;
+        while (work < portion && store.frontier.hasNext()) {
             collectIfDue();
-            work += thin.isDue() ? thin.search(this::visitSome) : visitSome();
+            work += visitSome();
         }
+        untakenWork += work;
         return any;
+    }
+
+    @Override
+    public long takeWork() {
+        long work = untakenWork;
+        untakenWork = 0;
+        return work;
     }
 
     @Override
@@ -242,14 +255,8 @@ final class ClockSetShards implements MemoryShards {
         int count = store.frontier.prepare(expander.atOnce);
         store.visits.visit(count);
         expander.findMoves();
-        boolean asSets = !thin.expand(expander.sources);
-        if (asSets) {
-            expander.expand(route);
-        }
+        expander.expand(route);
         long work = expander.finish(count, before);
-        if (asSets) {
-            thin.record(expander.states(), work);
-        }
         store.frontier.recordWork(work, count, store.visits.firstVisits.size());
         return work;
     }
@@ -321,13 +328,19 @@ final class ClockSetShards implements MemoryShards {
         team.resize(BackwardTeam.hasRoom(graph, store, memory) ? countingThreads : 1);
         return team.hasHelpers()
                 ? new BackwardTeam(this, team.graphs(), store, memory, portions)
-                : new BackwardClockSets(this, graph, store, memory, map, self, portions);
+                : turnBackward(map, self, (_, shard) -> map.owners()[shard]);
+    }
+
+    BackwardShards turnBackward(ShardMap map, int self, OwnerFinder finder) {
+        return new BackwardClockSets(this, graph, store, memory, map, finder, self, portions);
     }
 
     @Override
     public void listWhileCounting(long mostMarkings, int mostBytes) {
         long cost = store.size() * (graph.codec().hasRegions() ? LISTING_COST_IN_REGIONS : 1);
-        lister = cost > mostMarkings ? null : new MarkingLister(graph, store, mostBytes, memory);
+        lister = cost > mostMarkings
+                ? null
+                : new MarkingLister(graph.codec(), MarkingLister.feedOf(graph, store), mostBytes, memory);
     }
 
     @Override

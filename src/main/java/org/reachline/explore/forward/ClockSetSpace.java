@@ -3,8 +3,10 @@ package org.reachline.explore.forward;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.reachline.explore.shard.Division;
+import org.reachline.explore.shard.EncodingTrial;
 import org.reachline.explore.shard.MemoryShards;
 import org.reachline.explore.shard.PathSearch;
 import org.reachline.explore.shard.Sample;
@@ -23,7 +25,7 @@ import org.reachline.semantics.step.Nets;
 import org.reachline.states.encoding.Unboundedness;
 import org.reachline.states.symbolic.marking.MarkingCodec;
 
-/** A task's states as markings with sets of clock values. It suits every task. Thread-safe. */
+/** A task's states as markings with sets of clock values, or with words where a {@link WordTrial} finds those faster. It suits every task. Thread-safe. */
 public final class ClockSetSpace implements StateSpace {
     /**
      * A round is shared less evenly the more owners it has, so n of them need this much work in it times n squared. The
@@ -66,13 +68,20 @@ public final class ClockSetSpace implements StateSpace {
     public byte[] widen(byte[] encoding, State source) {
         Unboundedness.check(nets, List.of(source));
         SetEncoding old = SetEncoding.of(encoding);
-        return new SetEncoding(codecOf(old).nextGenerosity(), old.seeding()).toBytes();
+        return new SetEncoding(codecOf(old).nextGenerosity(), old.seeding(), old.turns()).toBytes();
     }
 
     @Override
     public MemoryShards newShards(byte[] encoding, MemoryPool pool, long seed) {
         SetEncoding parts = SetEncoding.of(encoding);
-        return newTables(codecOf(parts), parts.seeds(), pool, seed);
+        return parts.ofWords()
+                ? newWords(codecOf(parts), pool, seed)
+                : newTables(codecOf(parts), parts.seeds(), pool, seed);
+    }
+
+    private WordShards newWords(MarkingCodec codec, MemoryPool pool, long seed) {
+        Supplier<ClockSetShards> sets = () -> newTables(codec, List.of(), pool, seed);
+        return withAccount(pool, memory -> new WordShards(codec, growth, pool, memory, seed, portions, sets));
     }
 
     private ClockSetShards newTables(MarkingCodec codec, List<State> seeds, MemoryPool pool, long seed) {
@@ -82,10 +91,40 @@ public final class ClockSetSpace implements StateSpace {
     @Override
     public Optional<Scout> scout(byte[] encoding, MemoryPool pool) {
         MarkingCodec codec = codecOf(SetEncoding.of(encoding));
-        return codec.hasRegions()
+        return codec.hasRegions() || SetEncoding.of(encoding).turns() > 0
                 ? Optional.empty()
                 : Optional.of(new DepthScout(
                         codec, portions.work(), new MemoryAccount(pool), () -> newTables(codec, List.of(), pool, 0)));
+    }
+
+    @Override
+    public byte[] withWords(byte[] encoding) {
+        return SetEncoding.of(encoding).turns() == 0 ? SetEncoding.of(encoding).turned() : encoding;
+    }
+
+    @Override
+    public Optional<EncodingTrial> trial(byte[] encoding, MemoryPool pool) {
+        SetEncoding present = SetEncoding.of(encoding);
+        if (present.ofWords()) {
+            return Optional.empty();
+        }
+        return Optional.of(new WordTrial(
+                present,
+                () -> newWords(codecOf(SetEncoding.of(present.turned())), pool, 0),
+                portions.work(),
+                pool.surelyGrantedBytes()));
+    }
+
+    @Override
+    public Optional<byte[]> leanerThan(byte[] encoding) {
+        return Optional.of(SetEncoding.of(encoding))
+                .filter(present -> present.ofWords() && present.turns() < SetEncoding.MOST_TURNS)
+                .map(SetEncoding::turned);
+    }
+
+    @Override
+    public StateSpace under(byte[] encoding) {
+        return SetEncoding.of(encoding).ofWords() ? new WordSpace(this) : this;
     }
 
     @Override

@@ -113,7 +113,7 @@ final class DepthScout implements Scout {
             walkOneLeg((_, _) -> {});
             return true;
         }
-        encoding = plan(trial).map(seeding -> new SetEncoding(codec.generosity(), seeding).toBytes());
+        encoding = plan(trial).map(seeding -> new SetEncoding(codec.generosity(), seeding, 0).toBytes());
         return false;
     }
 

@@ -78,15 +78,6 @@ final class Expander {
         return work;
     }
 
-    /** Returns how many states the sources have. */
-    double states() {
-        double states = 0;
-        for (int source = 0; source < sources.size; source++) {
-            states += diagrams.size(sources.sets[source]);
-        }
-        return states;
-    }
-
     /** After the search, counts a few markings of some stretches. Returns the work, or 0 if none was left. If they are {@code unseen}, it seeks all goals among them. */
     long countSome(Deque<TableStretch> stretches, @Nullable MarkingLister lister, boolean unseen) {
         sources.size = 0;

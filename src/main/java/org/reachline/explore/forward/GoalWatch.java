@@ -40,12 +40,16 @@ final class GoalWatch {
     /** The sources' moves have been found. */
     void seekDeadlocks() {
         for (int source = 0; source < states.size; source++) {
-            int configuration = states.configuration(source);
-            if (!deadlocked[configuration] && graph.anyDeadlock(states, source, states.sets[source])) {
-                deadlocked[configuration] = true;
-                sight(new Goal(Goal.Kind.DEADLOCK, configuration, 0), source);
+            if (!deadlocked[states.configuration(source)] && graph.anyDeadlock(states, source, states.sets[source])) {
+                seeDeadlock(source);
             }
         }
+    }
+
+    /** A source, whose moves have been found, has a state that no edge leaves. */
+    void seeDeadlock(int source) {
+        deadlocked[states.configuration(source)] = true;
+        sight(new Goal(Goal.Kind.DEADLOCK, states.configuration(source), 0), source);
     }
 
     /** Looks for both kinds of goals in all the sources, whose moves have been found. */

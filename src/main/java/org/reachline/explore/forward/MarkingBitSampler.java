@@ -2,14 +2,19 @@ package org.reachline.explore.forward;
 
 import static org.reachline.states.clocks.Sets.EMPTY;
 
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 import org.reachline.explore.shard.BitCensus;
 import org.reachline.explore.tables.MarkingStore;
 import org.reachline.explore.tables.StoreCursor;
+import org.reachline.explore.words.WordStore;
+import org.reachline.model.State;
 import org.reachline.states.graph.OutgrownException;
 import org.reachline.states.symbolic.Moves;
 import org.reachline.states.symbolic.SetGraph;
 import org.reachline.states.symbolic.StateSets;
+import org.reachline.states.symbolic.marking.MarkingCodec;
+import org.reachline.states.words.WordGraph;
 
 /** Takes a {@link BitCensus} of a store's markings and their steps. */
 final class MarkingBitSampler {
@@ -35,6 +40,29 @@ final class MarkingBitSampler {
         return census;
     }
 
+    /** Does the same for words. It follows all steps that the markings allow, if it is to follow any. */
+    static BitCensus sample(WordGraph graph, WordStore store, boolean withSteps) {
+        BitCensus census = BitCensus.empty(graph.sources.words * Integer.SIZE);
+        int stride = store.size() / census.sampleSize() + 1;
+        for (int number = store.after(0); number != 0; number = store.after(number + stride - 1)) {
+            census.markings().add(bitsOf(store.markingOf(number)));
+            if (withSteps) {
+                graph.clear();
+                graph.addSource(store.markingOf(number), 0);
+                graph.findTargets();
+                addChanges(graph.sources, graph.moves, census);
+            }
+        }
+        return census;
+    }
+
+    /** Returns a marking of a census, with all clocks at 0. */
+    static State unpack(MarkingCodec codec, long[] bits) {
+        int[] marking = new int[codec.words()];
+        Arrays.setAll(marking, word -> (int) (bits[word / 2] >>> (word % 2 * Integer.SIZE)));
+        return codec.unpack(marking, 0);
+    }
+
     private static long[] bitsOf(int[] marking) {
         long[] bits = new long[Math.ceilDiv(marking.length, 2)];
         for (int word = 0; word < marking.length; word++) {
@@ -51,6 +79,10 @@ final class MarkingBitSampler {
             // The search will find that too, when it expands the marking.
             moves.size = 0;
         }
+        addChanges(source, moves, census);
+    }
+
+    private static void addChanges(StateSets source, Moves moves, BitCensus census) {
         for (int word = 0; word < source.words; word++) {
             for (int move = 0; move < moves.size; move++) {
                 int changed = source.markings[word] ^ moves.targets[move * source.words + word];

@@ -22,19 +22,40 @@ final class MarkingLister implements AutoCloseable {
     /** Markings come group by group, so a part of them already shares most of what there is to share. */
     private static final int MARKINGS_AT_ONCE = 1 << 20;
 
-    private final SetGraph graph;
     private final MarkingCodec codec;
-    private final StoreCursor cursor;
+    private final Feed feed;
     private final MarkingCollector collector;
     private final long[] marking;
 
-    MarkingLister(SetGraph graph, MarkingStore store, int mostBytes, MemoryAccount memory) {
-        this.graph = graph;
-        codec = graph.codec();
-        cursor = new StoreCursor(store);
+    /** Gives an owner's markings, each once. */
+    @FunctionalInterface
+    interface Feed {
+        /** Calls {@link #add(int[], int, long)} for one more, or returns false if it has given all. */
+        boolean giveNext(MarkingLister lister);
+    }
+
+    MarkingLister(MarkingCodec codec, Feed feed, int mostBytes, MemoryAccount memory) {
+        this.codec = codec;
+        this.feed = feed;
         marking = new long[Math.ceilDiv(codec.words(), 2)];
         collector = new MarkingCollector(
                 codec.nets().size(), this::fieldsOf, marking.length, mostBytes, memory.newAccount());
+    }
+
+    static Feed feedOf(SetGraph graph, MarkingStore store) {
+        StoreCursor cursor = new StoreCursor(store);
+        return lister -> {
+            boolean any = cursor.advance();
+            if (any) {
+                lister.add(cursor.markings, cursor.at, graph.sets().diagrams().size(cursor.visited));
+            }
+            return any;
+        };
+    }
+
+    /** Takes the marking that begins at {@code at}, which has so many states. */
+    void add(int[] markings, int at, long states) {
+        add(Kind.ALL, markings, at, states);
     }
 
     /** Takes all the states of a source, whose moves have been found. Every source with a state at rest must come here. Several threads may call this, each with its own graph. */
@@ -51,8 +72,8 @@ final class MarkingLister implements AutoCloseable {
     /** Returns whether more markings are left. */
     boolean listSome() {
         int listed = 0;
-        for (; listed < MARKINGS_AT_ONCE && !collector.gaveUp() && cursor.advance(); listed++) {
-            add(Kind.ALL, cursor.markings, cursor.at, graph.sets().diagrams().size(cursor.visited));
+        while (listed < MARKINGS_AT_ONCE && !collector.gaveUp() && feed.giveNext(this)) {
+            listed++;
         }
         collector.flush();
         return listed == MARKINGS_AT_ONCE;

@@ -41,7 +41,6 @@ final class SearchTeam {
 
     private final Expander owner;
     private final MarkingStore store;
-    private final ThinSets thin;
     private final GrowthWatch growth;
     private final WorkLimits portions;
     private final MemoryAccount memory;
@@ -53,16 +52,9 @@ final class SearchTeam {
     private int affordable = MOST_THREADS;
     private long idleNanos;
 
-    SearchTeam(
-            Expander owner,
-            MarkingStore store,
-            ThinSets thin,
-            GrowthWatch growth,
-            WorkLimits portions,
-            MemoryAccount memory) {
+    SearchTeam(Expander owner, MarkingStore store, GrowthWatch growth, WorkLimits portions, MemoryAccount memory) {
         this.owner = owner;
         this.store = store;
-        this.thin = thin;
         this.growth = growth;
         this.portions = portions;
         this.memory = memory;
@@ -109,9 +101,9 @@ final class SearchTeam {
         }
     }
 
-    /** Expands pending states for one burst. It has helpers. */
+    /** Expands pending states for one burst, and returns the work. It has helpers. */
     @SuppressWarnings("ReferenceEquality") // The offers belong to that frontier's ports.
-    void search() {
+    long search() {
         SharedFrontier frontier = store.share(members.size());
         if (frontier != offersFrontier) {
             offersFrontier = frontier;
@@ -126,15 +118,12 @@ final class SearchTeam {
         store.growFullTables(crew);
         offers.forEach(SharedOffers::addPostponed);
         RoundWork work = RoundWork.NONE;
-        double states = 0;
         for (int index = 0; index < members.size(); index++) {
             work = work.plus(members.get(index).work);
-            states += members.get(index).states;
             idleNanos += frontier.port(index).takeIdleNanos();
         }
         store.frontier.recordBurst(work);
-        // Single states are searched by one thread, so they must beat the whole team.
-        thin.record(states, (work.first() + work.repeated()) / members.size());
+        return work.first() + work.repeated();
     }
 
     /** Counts the markings of some stretches for one burst. It has helpers. */

@@ -6,19 +6,32 @@ import org.reachline.model.State;
 import org.reachline.platform.store.Cbor;
 
 /**
- * What all owners of a search must agree on. Without a seeding, it is written as a 0 for each degree of generosity.
+ * What all owners of a search must agree on. Without a seeding or a turn, it is written as a 0 for each degree of generosity.
  *
  * @param generosity see {@link org.reachline.states.symbolic.marking.MarkingCodec}
+ * @param turns how often the search has changed between sets and words
  */
-record SetEncoding(int generosity, @Nullable Seeding seeding) {
+record SetEncoding(int generosity, @Nullable Seeding seeding, int turns) {
+    /** A search may turn to words, back to sets if those fill the memory, and once more to words, which then go to disk. */
+    static final int MOST_TURNS = 3;
+
     static SetEncoding of(byte[] bytes) {
         return bytes.length == 0 || bytes[0] == 0
-                ? new SetEncoding(bytes.length, null)
+                ? new SetEncoding(bytes.length, null, 0)
                 : Cbor.read(bytes, SetEncoding.class);
     }
 
     byte[] toBytes() {
-        return seeding == null ? new byte[generosity] : Cbor.write(this);
+        return seeding == null && turns == 0 ? new byte[generosity] : Cbor.write(this);
+    }
+
+    boolean ofWords() {
+        return turns % 2 == 1;
+    }
+
+    /** Returns the encoding after one more turn. */
+    byte[] turned() {
+        return new SetEncoding(generosity, null, turns + 1).toBytes();
     }
 
     List<State> seeds() {

@@ -14,9 +14,8 @@ final class TeamMember {
     final Expander expander;
     final MemoryAccount memory;
 
-    // What it did in the last burst.
+    /** What it did in the last burst. */
     RoundWork work = RoundWork.NONE;
-    double states;
 
     /** Closing the account frees all that only this member uses. */
     TeamMember(Expander expander, MemoryAccount memory) {
@@ -29,7 +28,6 @@ final class TeamMember {
         BiConsumer<StateSets, Moves> takeImages = offers::offer;
         long allWork = 0;
         long firstWork = 0;
-        states = 0;
         port.enter();
         try {
             for (int count; (count = port.take(expander.atOnce)) > 0; ) {
@@ -40,7 +38,6 @@ final class TeamMember {
                 long done = expander.finish(count, before);
                 allWork += done;
                 firstWork += done * expander.visits.firstVisits.size() / count;
-                states += expander.states();
                 if (shouldEnd.getAsBoolean() || offers.lacksRoom()) {
                     frontier.stop();
                 }

@@ -19,6 +19,10 @@ final class WorkMeter {
         }
     }
 
+    void record(int shard, long done) {
+        work[shard] += done;
+    }
+
     /** Adds another's work, which then begins anew. */
     void takeAll(WorkMeter other) {
         Arrays.setAll(work, shard -> work[shard] + other.work[shard]);

@@ -14,6 +14,7 @@ import org.reachline.explore.shard.SightingLog;
  * @param unsettled how many of them have states to send, or files to read or write
  * @param states the visited states of each configuration; empty if none of them has tables
  * @param time how they spent the time since then
+ * @param work what they did since then, as {@link org.reachline.explore.shard.Shards#takeWork} counts it
  * @param networkBytes what they put on the network since then
  */
 public record WaveReport(
@@ -25,9 +26,11 @@ public record WaveReport(
         long[] states,
         long memoryBytes,
         TimeAccount time,
+        long work,
         long networkBytes,
         List<Note> notes) {
-    public static final WaveReport NONE = new WaveReport(0, 0, 0, 0, 0, new long[0], 0, TimeAccount.NONE, 0, List.of());
+    public static final WaveReport NONE =
+            new WaveReport(0, 0, 0, 0, 0, new long[0], 0, TimeAccount.NONE, 0, 0, List.of());
 
     public WaveReport plus(WaveReport other) {
         long[] allStates = Arrays.copyOf(states, Math.max(states.length, other.states.length));
@@ -43,6 +46,7 @@ public record WaveReport(
                 allStates,
                 memoryBytes + other.memoryBytes,
                 time.plus(other.time),
+                work + other.work,
                 networkBytes + other.networkBytes,
                 other.notes.isEmpty() ? notes : joined(notes, other.notes));
     }

@@ -52,6 +52,11 @@ public interface Shards extends AutoCloseable {
         return 0;
     }
 
+    /** Returns the work of expanding since the last call, for an {@link EncodingTrial}. A unit takes about 60 ns. */
+    default long takeWork() {
+        return 0;
+    }
+
     /** Whether its tables near a size that one owner cannot address, whatever the memory. */
     default boolean outgrowsOneOwner() {
         return false;

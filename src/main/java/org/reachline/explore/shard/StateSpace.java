@@ -60,6 +60,26 @@ public interface StateSpace {
         return Optional.empty();
     }
 
+    /** Returns an encoding of words in place of one that a search would begin with, if it has any and has not yet tried them. */
+    default byte[] withWords(byte[] encoding) {
+        return encoding;
+    }
+
+    /** Begins a trial of another encoding than that of a search, unless there is none. */
+    default Optional<EncodingTrial> trial(byte[] encoding, MemoryPool memory) {
+        return Optional.empty();
+    }
+
+    /** Returns the encoding with which a search that has run out of memory starts again, before it turns to the disk. */
+    default Optional<byte[]> leanerThan(byte[] encoding) {
+        return Optional.empty();
+    }
+
+    /** Returns the space that tells how to spread a search under an encoding: over how many owners or threads, by which division, and whether in rounds. */
+    default StateSpace under(byte[] encoding) {
+        return this;
+    }
+
     /** Returns how to divide the markings, if the encoding settles that. */
     default Optional<Stretches> stretches(byte[] encoding) {
         return Optional.empty();

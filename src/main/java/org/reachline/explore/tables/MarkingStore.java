@@ -199,19 +199,6 @@ public final class MarkingStore implements ClockSets.DividedRoots {
         return Math.max(EMPTY, table.value(table.find(marking, 0, codec.hash(marking, 0))));
     }
 
-    /** Adds expanded states to the {@link #visited} set of a marking, which is not empty. */
-    public void addVisited(int[] marking, int expanded) {
-        KeyTable table = tableOf(shardOf(marking));
-        int slot = table.find(marking, 0, codec.hash(marking, 0));
-        long added = sets.addUnshared(table.value(slot), expanded);
-        table.setValue(slot, ClockSets.unionOf(added));
-        count(
-                marking,
-                0,
-                ShardFunction.groupOf(shardOf(marking)),
-                sets.diagrams().size(ClockSets.newOf(added)));
-    }
-
     public int shardOf(int[] marking) {
         return ShardFunction.shardOf(grouping.hashOf(marking), codec.hash(marking, 0));
     }

@@ -5,6 +5,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.BiConsumer;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.reachline.explore.group.Actor;
 import org.reachline.explore.group.CopyTargets;
@@ -32,7 +33,7 @@ final class ShardOwner implements AutoCloseable {
     private final SearchParty seat;
     private final BiConsumer<SearchParty, SearchMessage> network;
     private final FileSeries log;
-    private final boolean needsRounds;
+    private final boolean setsNeedRounds;
     private final List<Note> notes = new ArrayList<>();
 
     /** Bundles of an epoch that this worker has not yet been told of. */
@@ -51,6 +52,7 @@ final class ShardOwner implements AutoCloseable {
     private List<Tally> tallies = List.of();
 
     private WaveOrder.Phase phase = WaveOrder.Phase.HOLD;
+    private boolean needsRounds;
     private boolean owning;
     private boolean keepsParts;
     private boolean counted;
@@ -69,12 +71,13 @@ final class ShardOwner implements AutoCloseable {
         this.seat = seat;
         this.network = network;
         shards = Tables.open(session, seat, join);
-        needsRounds = session.space().needsRounds()
+        setsNeedRounds = session.space().needsRounds()
                 && join.spill() == null
                 && session.space().stretches(join.encoding()).isEmpty();
+        needsRounds = setsNeedRounds && session.space().under(join.encoding()).needsRounds();
         time = new Timekeeper(session.nanoTime());
         scout = new IdleScout(session, seat.number());
-        if (!session.space().gainsByScouts()
+        if (!session.space().under(join.encoding()).gainsByScouts()
                 || join.spill() != null
                 || session.space().stretches(join.encoding()).isPresent()) {
             scout.close();
@@ -124,6 +127,7 @@ final class ShardOwner implements AutoCloseable {
                         ? shards.turnBackward(
                                 assignment.map(), assignment.owners().indexOf(seat))
                         : shards;
+                needsRounds = setsNeedRounds;
                 assign(assignment);
             }
             case WaveOrder.OnSets(List<SetOrder> orders) -> take(orders);
@@ -223,7 +227,7 @@ final class ShardOwner implements AutoCloseable {
             return reader.advance();
         }
         return switch (phase) {
-            case HOLD -> shards.settle();
+            case HOLD -> unlessOutgrown(shards::settle);
             case EXPAND -> rounds == null && expand();
             case COUNT -> !counted && owning && count();
         };
@@ -231,8 +235,12 @@ final class ShardOwner implements AutoCloseable {
 
     private boolean expand() {
         spend(Activity.SEARCHING);
+        return !outgrown && unlessOutgrown(shards::expand);
+    }
+
+    private boolean unlessOutgrown(BooleanSupplier work) {
         try {
-            return !outgrown && shards.expand();
+            return work.getAsBoolean();
         } catch (OutgrownException e) {
             notes.add(new Note.Outgrown(e.source()));
             outgrown = true;
@@ -302,6 +310,7 @@ final class ShardOwner implements AutoCloseable {
                 shards.states(),
                 shards.memoryBytes(),
                 time.takeAccount(),
+                shards.takeWork(),
                 networkBytes,
                 List.copyOf(notes));
         notes.clear();

@@ -87,6 +87,9 @@ public record CheckOptions(
     public enum Method {
         AUTO,
         COMPOSE,
-        EXPLORE
+        EXPLORE,
+
+        /** Explores a timed task as words from the start, where {@link #EXPLORE} turns to those only if they gain. */
+        WORDS
     }
 }

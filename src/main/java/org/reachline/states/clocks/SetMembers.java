@@ -106,6 +106,32 @@ public final class SetMembers {
         return build(table, order, 0, count, 0, levels);
     }
 
+    /**
+     * Returns the set of the first {@code count} members of an array, at least one, which it sorts. Each has its values in fields, that of
+     * the top level highest, below the sign.
+     *
+     * @param shifts where the field of each level begins. The last is 0.
+     */
+    public int setOfPacked(long[] members, int count, int[] shifts) {
+        Arrays.sort(members, 0, count);
+        return shifts.length == 0 ? UNIT : buildPacked(members, 0, count, shifts, 0);
+    }
+
+    private int buildPacked(long[] members, int from, int to, int[] shifts, int level) {
+        int base = stack.top;
+        int shift = shifts[level];
+        long field = level == 0 ? -1 : (1L << (shifts[level - 1] - shift)) - 1;
+        for (int start = from, next = from; start < to; start = next) {
+            long prefix = members[start] >>> shift;
+            while (next < to && members[next] >>> shift == prefix) {
+                next++;
+            }
+            int below = shift == 0 ? UNIT : buildPacked(members, start, next, shifts, level + 1);
+            stack.put(base, prefix & field, (prefix & field) + 1, below);
+        }
+        return store.make(stack, base);
+    }
+
     /** The members that a part of the order lists agree on the levels above. It sorts them by this level. */
     private int build(Table table, long[] order, int from, int to, int level, int levels) {
         if (level == levels) {

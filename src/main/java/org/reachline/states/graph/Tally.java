@@ -3,6 +3,8 @@ package org.reachline.states.graph;
 import java.math.BigInteger;
 import java.util.BitSet;
 import org.reachline.model.task.Share;
+import org.reachline.platform.store.NumberReader;
+import org.reachline.platform.store.NumberWriter;
 
 /**
  * What was counted of one configuration's expanded states.
@@ -11,6 +13,18 @@ import org.reachline.model.task.Share;
  * @param switchOnly whether a state had edges, and all of them were switches
  */
 public record Tally(long states, long edges, long[] fired, boolean switchOnly) {
+    public static Tally read(NumberReader in) {
+        return new Tally(
+                in.readLong(), in.readLong(), BitSet.valueOf(in.readBytes()).toLongArray(), in.readFlag());
+    }
+
+    public void write(NumberWriter out) {
+        out.write(states)
+                .write(edges)
+                .writeBytes(BitSet.valueOf(fired).toByteArray())
+                .write(switchOnly);
+    }
+
     public Tally plus(Tally other) {
         BitSet union = BitSet.valueOf(fired);
         union.or(BitSet.valueOf(other.fired));

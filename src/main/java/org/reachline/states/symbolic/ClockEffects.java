@@ -51,9 +51,6 @@ final class ClockEffects {
     private final KeySearches searches = new KeySearches(KEY_WORDS);
     private final Prefetch prefetch = new Prefetch();
 
-    /** The clocks of a move's target: the stop of each, and the place whose clock it goes on from or {@link ClockAction#RESET}. */
-    record Targets(long[] stops, int[] places) {}
-
     /** One of those, whose source is a place or a level. */
     private record Clock(long stop, int source) {}
 
@@ -197,7 +194,7 @@ final class ClockEffects {
 
     /** A switch that keeps no running clock leads to the same state at every moment, so it needs no wait. */
     private int ofSwitch(Timing own, TimingShape shape, Effect effect) {
-        Targets targets = targetsOf(shape, effect);
+        TargetClocks targets = targetsOf(shape, effect);
         boolean keeps = Arrays.stream(targets.places()).anyMatch(place -> place != ClockAction.RESET);
         Timing timing = keeps ? own : instant(own.layout);
         beginAction(timing, Effect.Kind.SWITCH, 0);
@@ -209,11 +206,11 @@ final class ClockEffects {
         return internAction(timing);
     }
 
-    Targets targetsOf(TimingShape shape, Effect effect) {
+    TargetClocks targetsOf(TimingShape shape, Effect effect) {
         List<Clock> clocks = effect.kind() == Effect.Kind.SWITCH
                 ? clocksAfterSwitch(shape, codec.nets().switchAt(effect.switchIndex()))
                 : clocksAfterStep(shape, effect);
-        return new Targets(
+        return new TargetClocks(
                 clocks.stream().mapToLong(Clock::stop).toArray(),
                 clocks.stream().mapToInt(Clock::source).toArray());
     }

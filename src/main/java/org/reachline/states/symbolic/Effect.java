@@ -8,9 +8,9 @@ import org.reachline.states.clocks.Interval;
  * @param switchIndex that of a {@link Kind#SWITCH}
  * @param resets for a step, the timed places that it takes from or puts into, in the order of their clocks
  */
-record Effect(int id, Kind kind, int switchIndex, Window[] guard, Reset[] resets) {
+public record Effect(int id, Kind kind, int switchIndex, Window[] guard, Reset[] resets) {
     @SuppressWarnings("EnumOrdinal") // A code stands only in keys that never leave the process.
-    enum Kind {
+    public enum Kind {
         STEP,
         SWITCH,
 
@@ -26,7 +26,7 @@ record Effect(int id, Kind kind, int switchIndex, Window[] guard, Reset[] resets
         }
     }
 
-    record Window(int place, Interval interval) {}
+    public record Window(int place, Interval interval) {}
 
-    record Reset(int place, boolean marked) {}
+    public record Reset(int place, boolean marked) {}
 }

@@ -20,12 +20,8 @@ final class FewStates {
     private final IndexedNet net;
     private final List<Member> members = new ArrayList<>();
 
-    /**
-     * @param clocks by places
-     * @param horizon the wait after which a transition is due
-     * @param lastWait the last at which a step may fire
-     */
-    private record Member(long[] clocks, long horizon, long lastWait, boolean stuck) {}
+    /** Its clocks are by places. */
+    private record Member(long[] clocks, StateWaits waits) {}
 
     FewStates(SingleStates singles, int set, TimingShape shape, IndexedNet net) {
         this.shape = shape;
@@ -35,34 +31,20 @@ final class FewStates {
 
     private Member memberOf(long[] values) {
         long[] clocks = new long[net.placeCount()];
-        long untilStopped = 0;
         for (int clock = 0; clock < values.length; clock++) {
             clocks[shape.clocks[clock]] = values[clock];
-            untilStopped = Math.max(untilStopped, net.stop(shape.clocks[clock]) - values[clock]);
         }
-        long horizon = shape.instant ? 0 : WaitRange.FOREVER;
-        boolean stuck = !shape.instant;
-        for (int starter : shape.starters) {
-            long opening = WaitRange.opening(net.timedTakes(starter), clocks);
-            long closing = WaitRange.closing(net.timedTakes(starter), clocks);
-            if (opening <= closing) {
-                horizon = Math.min(horizon, WaitRange.due(net, starter, opening, closing));
-                stuck = false;
-            }
-        }
-        return new Member(clocks, horizon, horizon == WaitRange.FOREVER ? untilStopped : horizon, stuck);
+        return new Member(clocks, StateWaits.of(shape, net, clocks));
     }
 
     /** See {@link Timing#countStuck}. */
     long countStuck() {
-        return members.stream().filter(Member::stuck).count();
+        return members.stream().filter(member -> member.waits().stuck()).count();
     }
 
     /** See {@link Timing#countAtRest}. */
     long countAtRest() {
-        return members.stream()
-                .filter(member -> member.horizon() == WaitRange.FOREVER)
-                .count();
+        return members.stream().filter(member -> member.waits().atRest()).count();
     }
 
     /** Returns how many edges with an effect leave the states. */
@@ -79,7 +61,7 @@ final class FewStates {
      * is at least one edge.
      */
     int image(Effect effect, ClockEffects effects, SingleStates singles, LongPredicate affordable) {
-        ClockEffects.Targets targets = effects.targetsOf(shape, effect);
+        TargetClocks targets = effects.targetsOf(shape, effect);
         List<Interval> distinct = new ArrayList<>();
         long successors = 0;
         for (Member member : members) {
@@ -113,10 +95,11 @@ final class FewStates {
 
     private Interval waitsOf(Member member, Effect effect, ClockEffects effects) {
         if (effect.kind() == Effect.Kind.SWITCH) {
-            return new Interval(0, Math.min(member.horizon(), untilStopped(member, effects.targetsOf(shape, effect))));
+            return new Interval(
+                    0, Math.min(member.waits().horizon(), untilStopped(member, effects.targetsOf(shape, effect))));
         }
         long shortest = 0;
-        long longest = member.lastWait();
+        long longest = member.waits().lastWait();
         for (Effect.Window window : effect.guard()) {
             long clock = member.clocks()[window.place()];
             Interval values = window.interval();
@@ -126,7 +109,7 @@ final class FewStates {
         return new Interval(shortest, longest);
     }
 
-    private static long untilStopped(Member member, ClockEffects.Targets targets) {
+    private static long untilStopped(Member member, TargetClocks targets) {
         long longest = 0;
         for (int clock = 0; clock < targets.places().length; clock++) {
             if (targets.places()[clock] != ClockAction.RESET) {

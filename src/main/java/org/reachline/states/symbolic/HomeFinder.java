@@ -34,6 +34,15 @@ public final class HomeFinder {
      * which are reachable. Moves that the graph has found stay valid.
      */
     public void find(int[] markings, int count, int[] clockHashes) {
+        find(markings, count, clockHashes, false);
+    }
+
+    /** Does the same with the high half of each home's whole {@link org.reachline.states.symbolic.marking.MarkingCodec#hash}. */
+    public void findWhole(int[] markings, int count, int[] hashes) {
+        find(markings, count, hashes, true);
+    }
+
+    private void find(int[] markings, int count, int[] hashes, boolean whole) {
         for (int next = 0; next < count; ) {
             for (open.size = 0; open.size < open.capacity() && next < count; next++) {
                 origins[open.size] = next;
@@ -42,7 +51,7 @@ public final class HomeFinder {
             for (int steps = 0; steps < MOST_STEPS && open.size > 0; steps++) {
                 graph.findSingleSteps(open, moves);
                 for (int index = 0; index < open.size; index++) {
-                    clockHashes[origins[index]] = open.clockHash(index);
+                    hashes[origins[index]] = whole ? (int) (graph.codec().hash(open.markings, index * open.words) >>> Integer.SIZE) : open.clockHash(index);
                 }
                 chooseSteps();
                 takeChosenSteps();

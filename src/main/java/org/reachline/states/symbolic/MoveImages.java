@@ -116,6 +116,9 @@ final class MoveImages {
 
     /** Whether a source passes a moment in the guard of an effect that is a test. */
     boolean passes(StateSets from, int source, int test) {
+        if (from.guardTest != null) {
+            return from.guardTest.passes(source, test);
+        }
         if (!remembers(from, source)) {
             return computeImage(from, source, test) != EMPTY;
         }
@@ -128,7 +131,7 @@ final class MoveImages {
 
     /** Whether answers about a source are remembered. */
     boolean remembers(StateSets from, int source) {
-        return ClockSets.isInterned(from.sets[source]) && policy.remembers();
+        return from.guardTest == null && ClockSets.isInterned(from.sets[source]) && policy.remembers();
     }
 
     /** Returns the number that {@link #rememberStarts} was given for a source's set and shape, or {@link ShapeMemo#UNKNOWN}. */

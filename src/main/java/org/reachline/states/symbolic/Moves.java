@@ -36,7 +36,8 @@ public final class Moves {
     /** How many edges each stands for, once they have been counted. */
     public long[] edges = {};
 
-    int[] effects = {};
+    /** See {@link SetGraph#effect}. */
+    public int[] effects = {};
 
     /** For each, its step among the {@link #stepCells}, or the complement of its switch's index. */
     int[] changes = {};
@@ -85,7 +86,8 @@ public final class Moves {
         size = kept;
     }
 
-    void writeTargets(StateSets from) {
+    /** Writes the targets, whose counters may have overflowed. */
+    public void writeTargets(StateSets from) {
         int[] cells = stepCells;
         int[] markings = from.markings;
         for (int move = 0; move < size; move++) {

@@ -7,6 +7,7 @@ import java.util.Arrays;
 import java.util.Objects;
 import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.reachline.model.State;
 import org.reachline.platform.memory.MemoryAccount;
@@ -182,12 +183,7 @@ public final class SetGraph {
         boolean overflows = hasCounters && codec.anyOverflows(moves.targets, moves.size);
         for (int move = 0; overflows && move < moves.size; move++) {
             int source = moves.sources[move];
-            MarkingField full = codec.overflowing(moves.targets, move * from.words);
-            if (full != null) {
-                throw full.mask == Integer.MAX_VALUE
-                        ? codec.nets().get(from.configuration(source)).overflow(full.places[0])
-                        : new OutgrownException(pick(from, source, from.sets[source], _ -> true));
-            }
+            requireFit(from, moves, move, () -> pick(from, source, from.sets[source], _ -> true));
         }
     }
 
@@ -205,6 +201,24 @@ public final class SetGraph {
     /** Does the same after their images have been found, for the moves that are left. */
     public void countEdgesOfImages(StateSets from, Moves moves) {
         images.completeEdges(from, moves);
+    }
+
+    /** Throws {@link OutgrownException}, with a state of the source, if the target of a move that is taken does not fit the codec. */
+    public void requireFit(StateSets from, Moves moves, int move, Supplier<State> source) {
+        MarkingField full = codec.overflowing(moves.targets, move * from.words);
+        if (full != null) {
+            throw full.mask == Integer.MAX_VALUE
+                    ? codec.nets().get(from.configuration(moves.sources[move])).overflow(full.places[0])
+                    : new OutgrownException(source.get());
+        }
+    }
+
+    public Effect effect(int id) {
+        return effects.get(id);
+    }
+
+    public TargetClocks targetsOf(TimingShape shape, Effect effect) {
+        return sets.actions.targetsOf(shape, effect);
     }
 
     /** Callers do not change the array. */
@@ -274,7 +288,8 @@ public final class SetGraph {
         return diagrams.label(member, diagrams.labelOf(set));
     }
 
-    int[] clockPlaces(State state) {
+    /** Returns the marked timed places, in the order of their clocks. */
+    public int[] clockPlaces(State state) {
         IndexedNet net = codec.nets().get(state.configuration());
         return Arrays.stream(codec.order().places(state.configuration()))
                 .filter(place -> net.stop(place) > 0 && state.marking()[place] > 0)

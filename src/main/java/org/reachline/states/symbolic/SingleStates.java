@@ -6,6 +6,7 @@ import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
+import java.util.function.ToIntFunction;
 import java.util.stream.IntStream;
 import org.reachline.platform.concurrent.Interruption;
 import org.reachline.states.clocks.ClockSets;
@@ -59,6 +60,19 @@ public final class SingleStates {
 
     /** Returns the set of some states, at least one, in a layout with as few levels as they seem to allow. */
     int setOf(long[] stops, SetMembers.Table states, int count) {
+        return setOf(
+                stops,
+                states,
+                count,
+                columns -> members.setOf((state, level) -> states.value(state, columns[level]), count, columns.length));
+    }
+
+    /**
+     * Does the same with a layout that suits some states.
+     *
+     * @param build makes a set without a label, given the clock that each of its levels shows
+     */
+    public int setOf(long[] stops, SetMembers.Table states, int count, ToIntFunction<int[]> build) {
         int[] leaders = findLeaders(stops, states, count);
         int[] levelOfLeader = new int[stops.length];
         int[] levels = new int[stops.length];
@@ -71,8 +85,7 @@ public final class SingleStates {
             }
             levels[clock] = leader == NO_LEADER ? ClockLayout.ZERO : levelOfLeader[leader];
         }
-        int[] columns = leaderOfLevel.toIntArray();
-        int set = members.setOf((state, level) -> states.value(state, columns[level]), count, columns.length);
+        int set = build.applyAsInt(leaderOfLevel.toIntArray());
         return diagrams.label(set, sets.layouts().of(stops, levels).id);
     }
 

@@ -1,6 +1,7 @@
 package org.reachline.states.symbolic;
 
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 import org.reachline.states.clocks.Prefetch;
 import org.reachline.states.clocks.Sets;
 import org.reachline.states.symbolic.marking.PackedWords;
@@ -37,6 +38,15 @@ public final class StateSets {
     /** See {@link ShapeMemo}. They are known while their images are found. */
     final int[] records;
 
+    /** Stands in for the sets, if the states are held in another way. Only their moves can then be found. */
+    public @Nullable GuardTest guardTest;
+
+    /** Tells whether a state of a source, whose shape is known, passes a moment in the guard of an effect. */
+    @FunctionalInterface
+    public interface GuardTest {
+        boolean passes(int source, int effect);
+    }
+
     public StateSets(int words, int capacity) {
         this.words = words;
         markings = new int[capacity * words];
@@ -67,6 +77,11 @@ public final class StateSets {
         Arrays.fill(counted, 0, size, false);
         Arrays.fill(exits, 0, size, 0);
         Arrays.fill(moments, 0, size, Sets.EMPTY);
+    }
+
+    /** Its moves have been found. */
+    public TimingShape shape(int index) {
+        return shapes[index];
     }
 
     /** Its moves have been found. */

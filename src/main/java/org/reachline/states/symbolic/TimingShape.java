@@ -5,21 +5,21 @@ import org.reachline.model.Transition.Take;
 import org.reachline.semantics.step.IndexedNet;
 
 /** All that the passing of time depends on in a marking. Millions of markings share a few. Immutable. */
-final class TimingShape {
-    final int id;
-    final int configuration;
+public final class TimingShape {
+    public final int id;
+    public final int configuration;
 
     /** Whether no time passes, because a transition without a window is enabled or an urgent switch is open. */
-    final boolean instant;
+    public final boolean instant;
 
     /** Whether an open switch keeps a running clock, and so leads elsewhere at each moment. */
     final boolean everyMoment;
 
     /** The marked timed places, in the order of their clocks. */
-    final int[] clocks;
+    public final int[] clocks;
 
     /** The enabled spontaneous transitions. Under single firing, an instant shape lists none. */
-    final int[] starters;
+    public final int[] starters;
 
     /** See {@link org.reachline.states.symbolic.marking.MarkingCodec#clockHash}. */
     final int clockHash;

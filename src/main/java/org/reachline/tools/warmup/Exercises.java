@@ -15,7 +15,7 @@ import org.reachline.tools.generate.night.NightManifest;
  * starts again when one is, so many models of all kinds serve better than one large one.
  *
  * <p>A group keeps its owners only on a wide search, and tables grow and are collected only in a long one. So some lines
- * are too large to finish. The allowances add up to 38 s.
+ * are too large to finish. The allowances add up to 45 s.
  */
 final class Exercises {
     /** The fewest nodes whose batches take more than one hop. */
@@ -34,6 +34,9 @@ final class Exercises {
                 exercise(Exercises::night, CheckOptions.DEFAULT, 8),
                 exercise(line(Family.PLC, 1e8, 1), explored(2), 6),
                 exercise(line(Family.TRANSFER, 3e6, 1), explored(RELAYING_NODES), 3),
+                exercise(line(Family.SAFETY, 1e7, 2), asWords(), 3),
+                exercise(line(Family.TRANSFER, 1e8, 1), asWords(), 2),
+                exercise(line(Family.PLC, 1e8, 1), asWords(), 2),
                 exercise(line(Family.PALLETS, 1e7, 1), explored(2), 3),
                 exercise(line(Family.ROTARY, 1e8, 1), composed(), 2),
                 exercise(line(Family.PRESS, 1e7, 1), explored(1), 2),
@@ -46,6 +49,10 @@ final class Exercises {
 
     static CheckOptions explored(int nodes) {
         return new CheckOptions(true, Method.AUTO, nodes, CheckOptions.DEFAULT.maxStates(), false, CHECKPOINT_MILLIS);
+    }
+
+    private static CheckOptions asWords() {
+        return new CheckOptions(true, Method.WORDS, 2, CheckOptions.DEFAULT.maxStates(), false, CHECKPOINT_MILLIS);
     }
 
     private static CheckOptions composed() {

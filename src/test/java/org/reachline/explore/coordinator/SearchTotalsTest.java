@@ -29,6 +29,7 @@ final class SearchTotalsTest {
                 1 << 30,
                 new TimeAccount(SECOND_NANOS * 3 / 4, SECOND_NANOS / 4, SECOND_NANOS / 2),
                 0,
+                0,
                 List.of());
         ledger.record(searched);
         ledger.recordWhole(searched);
@@ -62,6 +63,6 @@ final class SearchTotalsTest {
 
     private static WaveReport counted(long states) {
         Note counted = new Note.Counted(List.of(new Tally(states, 0, new long[0], false)));
-        return new WaveReport(0, 0, 0, 0, 0, new long[] {states}, 0, TimeAccount.NONE, 0, List.of(counted));
+        return new WaveReport(0, 0, 0, 0, 0, new long[] {states}, 0, TimeAccount.NONE, 0, 0, List.of(counted));
     }
 }

@@ -11,6 +11,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.reachline.explore.shard.EncodingTrial;
 import org.reachline.explore.shard.ShardMap;
 import org.reachline.explore.shard.Shards;
 import org.reachline.explore.shard.Sighting;
@@ -186,16 +187,31 @@ class ThinSetsTest {
     }
 
     private static Answer answer(Task task) {
-        ClockSetSpace space = new ClockSetSpace(task);
-        try (Shards shards = space.newShards(new byte[MarkingCodec.WIDEST], new MemoryPool(96 << 20), 1)) {
-            return search(shards);
-        }
+        return answer(new ClockSetSpace(task), new byte[MarkingCodec.WIDEST]);
     }
 
-    private static Answer search(Shards shards) {
-        shards.assign(ShardMap.even(new byte[0], 1), 0);
-        shards.addEntries();
-        while (shards.expand()) {}
+    /** Searches on one core, and starts again if a trial says so, as a coordinator does. */
+    private static Answer answer(ClockSetSpace space, byte[] encoding) {
+        MemoryPool memory = new MemoryPool(96 << 20);
+        Optional<EncodingTrial> trial = space.trial(encoding, memory);
+        try (Shards shards = space.newShards(encoding, memory, 1)) {
+            shards.assign(ShardMap.even(new byte[0], 1), 0);
+            shards.addEntries();
+            for (long work = 0; trial.isEmpty() || !trial.get().wins(1, 1); work += shards.takeWork()) {
+                if (!shards.expand()) {
+                    return count(shards);
+                }
+                while (trial.isPresent()
+                        && trial.get()
+                                .advance(work, LongStream.of(shards.states()).sum())) {}
+            }
+        } finally {
+            trial.ifPresent(EncodingTrial::close);
+        }
+        return answer(space, trial.get().encoding());
+    }
+
+    private static Answer count(Shards shards) {
         Optional<List<Tally>> tallies;
         do {
             tallies = shards.countSome();

@@ -14,6 +14,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.stream.IntStream;
 import org.reachline.explore.forward.ClockSetSpace;
+import org.reachline.explore.forward.WordEncodings;
 import org.reachline.explore.message.Batch;
 import org.reachline.explore.message.Envelope;
 import org.reachline.explore.message.Note;
@@ -43,6 +44,13 @@ final class Coverage {
         MOVED_STRETCHES,
         RESUMED_STRETCHES,
         SPILLED_STRETCHES,
+        TURNED_TO_WORDS,
+        TURNED_BACK_TO_SETS,
+        MOVED_WORDS,
+        RESUMED_WORDS,
+        SPILLED_WORDS,
+        SCOUTED_FOR_WORDS,
+        JUDGED_WORDS,
         USED_GRID,
         WITHHELD_CREDIT,
         LOST_A_FILE,
@@ -74,6 +82,7 @@ final class Coverage {
     private final Set<Long> spilling = new HashSet<>();
     private final Set<Long> inRounds = new HashSet<>();
     private final Set<Long> inStretches = new HashSet<>();
+    private final Map<Long, Integer> turns = new HashMap<>();
     private final Set<Long> judging = new HashSet<>();
     private final Map<Long, WaveOrder.Assign> assignments = new HashMap<>();
 
@@ -109,6 +118,22 @@ final class Coverage {
                     bundle.batches().stream().map(Batch::owner).distinct().count() > 1);
         } else if (envelope.message() instanceof SearchMessage.Wave wave) {
             see(envelope, wave.order());
+            seeWords(envelope.attempt(), wave.order());
+        }
+    }
+
+    private void seeWords(long attempt, WaveOrder order) {
+        if (order instanceof WaveOrder.Join join && isTimed()) {
+            int now = WordEncodings.turnsOf(join.encoding());
+            note(Feature.TURNED_TO_WORDS, now == 1 && WordEncodings.turnsOf(world.space.chooseEncoding()) == 0);
+            note(Feature.TURNED_BACK_TO_SETS, now == 2);
+            note(Feature.SPILLED_WORDS, now % 2 == 1 && join.spill() != null);
+            turns.put(attempt, now);
+        } else if (turns.getOrDefault(attempt, 0) % 2 == 1) {
+            note(Feature.MOVED_WORDS, order instanceof WaveOrder.Assign assign && assign.epoch() > 1);
+            note(Feature.RESUMED_WORDS, order instanceof WaveOrder.Load);
+            note(Feature.SCOUTED_FOR_WORDS, order instanceof WaveOrder.Poll poll && poll.starved());
+            note(Feature.JUDGED_WORDS, order instanceof WaveOrder.TurnBackward);
         }
     }
 

@@ -12,6 +12,7 @@ import java.util.function.Supplier;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.reachline.explore.forward.ClockSetSpace;
+import org.reachline.explore.forward.WordEncodings;
 import org.reachline.model.task.Task;
 import org.reachline.testing.CyclingLines;
 import org.reachline.testing.DenseModels;
@@ -230,6 +231,41 @@ class SimulationTest {
                 line.model(), line.entries(), false, line.claims().reversed().subList(0, 2));
     }
 
+    /** A third of the runs begin with sets. Where memory is short, words give way to sets, or go to disk. */
+    @Test
+    void everyAnswerOfWordsIsRightWhateverFails() {
+        Multiset<Coverage.Feature> reached = ConcurrentHashMultiset.create();
+        int seeds = SEEDS / 3;
+
+        assertThat(LongStream.range(FIRST_SEED, FIRST_SEED + seeds)
+                        .parallel()
+                        .mapToObj(seed -> failureOf(seed, () -> simulateWords(seed), reached))
+                        .flatMap(Optional::stream))
+                .isEmpty();
+        assertThat(List.of(
+                        Coverage.Feature.TURNED_TO_WORDS,
+                        Coverage.Feature.TURNED_BACK_TO_SETS,
+                        Coverage.Feature.MOVED_WORDS,
+                        Coverage.Feature.RESUMED_WORDS,
+                        Coverage.Feature.SPILLED_WORDS,
+                        Coverage.Feature.SCOUTED_FOR_WORDS,
+                        Coverage.Feature.JUDGED_WORDS))
+                .allMatch(feature -> reached.count(feature) >= seeds / 100, reached.toString());
+    }
+
+    private static Simulation simulateWords(long seed) {
+        Task task = seed % 5 == 2 ? withClaims(seed) : taskOf(seed);
+        long bytesPerState = seed % 5 == 4 ? bytesPerState(task, 3 + seed / 5 % 5) : 0;
+        Simulation simulation = new Simulation(seed, task, bytesPerState, 1 + (int) (seed % 7));
+        if (simulation.space.real() instanceof ClockSetSpace) {
+            simulation.space = simulation.space.beginningWith(
+                    List.of(new byte[0], WordEncodings.first(), WordEncodings.last())
+                            .get((int) (seed % 3)));
+        }
+        simulation.run();
+        return simulation;
+    }
+
     @Test
     void aSeedReplaysExactly() {
         for (long seed = 1; seed <= 5; seed++) {
@@ -240,12 +276,16 @@ class SimulationTest {
         }
     }
 
-    private static Simulation simulate(long seed) {
-        Task task = switch ((int) (seed % 5)) {
+    private static Task taskOf(long seed) {
+        return switch ((int) (seed % 5)) {
             case 0 -> DenseModels.sample(seed).task();
             case 1, 2 -> RandomModels.task(seed);
             default -> SmallLines.task(seed);
         };
+    }
+
+    private static Simulation simulate(long seed) {
+        Task task = taskOf(seed);
         // Only lines have so many markings that no shard is too large by itself.
         return simulate(seed, task, seed % 5 == 4 ? bytesPerState(task, 3 + seed / 5 % 6) : 0);
     }

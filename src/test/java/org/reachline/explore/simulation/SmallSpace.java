@@ -8,6 +8,7 @@ import java.util.function.BiFunction;
 import java.util.function.Function;
 import org.reachline.explore.forward.ClockSetSpace;
 import org.reachline.explore.shard.Division;
+import org.reachline.explore.shard.EncodingTrial;
 import org.reachline.explore.shard.MemoryShards;
 import org.reachline.explore.shard.PathSearch;
 import org.reachline.explore.shard.Sample;
@@ -31,8 +32,18 @@ record SmallSpace(
         int markingsPerOwner,
         long bytesPerState,
         boolean inRounds,
-        BiFunction<byte[], MemoryPool, Optional<Scout>> scouts)
+        BiFunction<byte[], MemoryPool, Optional<Scout>> scouts,
+        Optional<byte[]> firstOfWords)
         implements StateSpace {
+    SmallSpace(
+            StateSpace real,
+            int markingsPerOwner,
+            long bytesPerState,
+            boolean inRounds,
+            BiFunction<byte[], MemoryPool, Optional<Scout>> scouts) {
+        this(real, markingsPerOwner, bytesPerState, inRounds, scouts, Optional.empty());
+    }
+
     /** A third of the spaces are packed, where the task allows it. Their task is the given one without its windows. */
     static SmallSpace of(Task task, long bytesPerState, boolean scouts, SplittableRandom random) {
         WorkLimits portions = new WorkLimits(2 << random.nextInt(7), 32 << random.nextInt(8));
@@ -55,12 +66,23 @@ record SmallSpace(
                 // Smaller portions would make its walks too short to tell anything.
                 scouts && real instanceof ClockSetSpace
                         ? new ClockSetSpace(task, new WorkLimits(128, 128))::scout
-                        : (_, _) -> Optional.empty());
+                        : (_, _) -> Optional.empty(),
+                Optional.empty());
     }
 
     SmallSpace scoutingBy(Function<MemoryPool, Scout> scout) {
         return new SmallSpace(
-                real, markingsPerOwner, bytesPerState, inRounds, (_, memory) -> Optional.of(scout.apply(memory)));
+                real,
+                markingsPerOwner,
+                bytesPerState,
+                inRounds,
+                (_, memory) -> Optional.of(scout.apply(memory)),
+                firstOfWords);
+    }
+
+    /** Returns a space of clocks that begins with an encoding, and may turn between sets and words. */
+    SmallSpace beginningWith(byte[] first) {
+        return new SmallSpace(real, markingsPerOwner, bytesPerState, inRounds, scouts, Optional.of(first));
     }
 
     SmallSpace around(StateSpace other) {
@@ -78,7 +100,31 @@ record SmallSpace(
 
     @Override
     public byte[] chooseEncoding() {
-        return real.chooseEncoding();
+        return firstOfWords.orElseGet(real::chooseEncoding);
+    }
+
+    @Override
+    public Optional<EncodingTrial> trial(byte[] encoding, MemoryPool memory) {
+        return firstOfWords.flatMap(_ -> real.trial(encoding, memory)).map(trial -> new EagerTrial(trial, encoding));
+    }
+
+    @Override
+    public Optional<byte[]> leanerThan(byte[] encoding) {
+        return real.leanerThan(encoding);
+    }
+
+    @Override
+    public StateSpace under(byte[] encoding) {
+        StateSpace other = real.under(encoding);
+        // Words count about ten times as much pending work for a marking.
+        return other.equals(real)
+                ? this
+                : new SmallSpace(other, 10 * markingsPerOwner, bytesPerState, false, scouts, firstOfWords);
+    }
+
+    @Override
+    public boolean gainsByScouts() {
+        return real.gainsByScouts();
     }
 
     @Override

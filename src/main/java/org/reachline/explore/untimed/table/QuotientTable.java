@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkState;
 
 import java.lang.foreign.Arena;
 import org.reachline.platform.memory.MemoryPool;
+import org.reachline.platform.memory.RawMemory;
 
 /**
  * An exact set of well-mixed keys that stores only the bits that a key's slot does not imply. Used by one thread.

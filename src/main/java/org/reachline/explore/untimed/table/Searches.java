@@ -1,5 +1,7 @@
 package org.reachline.explore.untimed.table;
 
+import org.reachline.platform.memory.RawMemory;
+
 /**
  * The searches for a block of keys, which advance together: each loop does one small thing for all of them, so that
  * cache misses overlap and no branch hangs on what a slot holds. Used by one thread.

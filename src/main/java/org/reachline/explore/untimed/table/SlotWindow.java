@@ -1,5 +1,7 @@
 package org.reachline.explore.untimed.table;
 
+import org.reachline.platform.memory.RawMemory;
+
 /**
  * Moves on as many of a {@link QuotientTable}'s slots as one long holds in one go, where slots have no tails. A loop
  * over single slots would mostly end at a branch that cannot be predicted. Immutable.

@@ -3,6 +3,7 @@ package org.reachline.explore.untimed.table;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
+import org.reachline.platform.memory.RawMemory;
 
 /** Writes packed states as their significant bytes only, and reads them back. */
 public final class StateBytes {

@@ -7,6 +7,7 @@ import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.reachline.platform.memory.MemoryPool;
+import org.reachline.platform.memory.RawMemory;
 
 /**
  * The states that one owner has seen, without their hints. Used by the thread that made it.

@@ -1,0 +1,152 @@
+package org.reachline.explore.forward;
+
+import java.util.Arrays;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.reachline.explore.shard.EncodingTrial;
+import org.reachline.explore.shard.ShardMap;
+import org.reachline.states.graph.OutgrownException;
+
+/**
+ * Tells whether a search of sets should start again as words. A state costs words about the same all through a search, so a short one
+ * shows what they would have needed for all that the sets have found. They win if that is much less, or if they have the cores to make up
+ * for it, since they gain more from each. The figures are in {@code journal/words.md}.
+ */
+final class WordTrial implements EncodingTrial {
+    /** The trial does at most this part of the search's work. */
+    private static final int SEARCH_PER_TRIAL = 16;
+
+    // In portions: the most work of the trial, and what the sets must have done to lose on one core or on many.
+    private static final int MOST_WORK = 40;
+    private static final int LEAST_WORK_IF_THIN = 64;
+    private static final int LEAST_WORK_TO_SPREAD = 512;
+
+    /** No measured line was cheaper as words. */
+    private static final double LEAST_WORK_PER_STATE = 0.7;
+
+    // The work of words against that of sets, below which they win on one core, on the threads of a node, and on many
+    // nodes.
+    private static final double RATIO_IF_THIN = 1.0 / 3;
+    private static final double RATIO_ON_THREADS = 1;
+    private static final double RATIO_ON_NODES = 3;
+
+    /** Measured lines took 1.5 to 7. */
+    private static final int BYTES_PER_WORK = 4;
+
+    private static final int FEWEST_THREADS = 8;
+    private static final int FEWEST_NODES = 16;
+
+    /** A search that is worth spreading still has most of its states to find, and its frontier still grows. */
+    private static final int GROWTH_OF_STATES = 8;
+
+    private static final int GROWTH_OF_FRONTIER = 2;
+
+    private final SetEncoding present;
+    private final Supplier<WordShards> newShards;
+    private final long portion;
+
+    /** Whether words have run out of memory before. They then win only against thin sets. */
+    private final boolean secondTurn;
+
+    private final long bytesPerNode;
+
+    private @Nullable WordShards shards;
+    private boolean over;
+
+    private long setWork;
+    private long setStates;
+
+    private long work;
+    private long states;
+    private long mostPendingWork;
+
+    WordTrial(SetEncoding present, Supplier<WordShards> newShards, int portion, long bytesPerNode) {
+        this.present = present;
+        this.newShards = newShards;
+        this.portion = portion;
+        secondTurn = present.turns() > 0;
+        this.bytesPerNode = bytesPerNode;
+    }
+
+    @Override
+    public boolean advance(long searchWork, long searchStates) {
+        setWork = searchWork;
+        setStates = searchStates;
+        boolean mayWin = isThin(LEAST_WORK_PER_STATE) || winsAt(RATIO_ON_NODES, LEAST_WORK_PER_STATE);
+        if (over || !mayWin || work * SEARCH_PER_TRIAL >= setWork) {
+            return false;
+        }
+        if (shards == null) {
+            shards = newShards.get();
+            shards.assign(ShardMap.even(new byte[0], 1), 0);
+            shards.addEntries();
+        }
+        try {
+            shards.expand();
+        } catch (OutgrownException _) {
+            // The search will find that too, and start again with a new trial.
+            close();
+            return false;
+        }
+        work += shards.takeWork();
+        states = Arrays.stream(shards.states()).sum();
+        mostPendingWork = Math.max(mostPendingWork, shards.pendingWork());
+        if (shards.pendingMarkings() == 0
+                || work > MOST_WORK * portion
+                || (work > portion && isThin(2.0 * work / states))) {
+            close();
+        }
+        return true;
+    }
+
+    @Override
+    public int wantedCores() {
+        int useful = WordSpace.ownersFor(pendingWork());
+        return wins(useful, useful) ? useful : 0;
+    }
+
+    @Override
+    public boolean wins(int threads, int nodes) {
+        if (states == 0) {
+            return false;
+        }
+        double workPerState = (double) work / states;
+        int useful = Math.min(threads, WordSpace.ownersFor(pendingWork()));
+        double ratio = Math.min(useful, nodes) >= FEWEST_NODES ? RATIO_ON_NODES : RATIO_ON_THREADS;
+        boolean fits = BYTES_PER_WORK * workPerState * setStates * GROWTH_OF_STATES < (double) nodes * bytesPerNode;
+        return isThin(workPerState) || (useful >= FEWEST_THREADS && fits && winsAt(ratio, workPerState));
+    }
+
+    @Override
+    public byte[] encoding() {
+        return present.turned();
+    }
+
+    @Override
+    public long pendingWork() {
+        return GROWTH_OF_FRONTIER * mostPendingWork;
+    }
+
+    @Override
+    public void close() {
+        over = true;
+        if (shards != null) {
+            shards.close();
+            shards = null;
+        }
+    }
+
+    @Override
+    public String toString() {
+        return "words, at %d work for %d states, where sets took %d work for %d"
+                .formatted(work, states, setWork, setStates);
+    }
+
+    private boolean isThin(double workPerState) {
+        return setWork >= LEAST_WORK_IF_THIN * portion && workPerState * setStates < RATIO_IF_THIN * setWork;
+    }
+
+    private boolean winsAt(double ratio, double workPerState) {
+        return !secondTurn && setWork >= LEAST_WORK_TO_SPREAD * portion && workPerState * setStates < ratio * setWork;
+    }
+}

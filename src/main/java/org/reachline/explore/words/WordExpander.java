@@ -1,0 +1,212 @@
+package org.reachline.explore.words;
+
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import org.jspecify.annotations.Nullable;
+import org.reachline.explore.shard.Lending;
+import org.reachline.model.State;
+import org.reachline.states.symbolic.Moves;
+import org.reachline.states.symbolic.StateSets;
+import org.reachline.states.symbolic.marking.MarkingCodec;
+import org.reachline.states.words.ClockFields;
+import org.reachline.states.words.WordGraph;
+import org.reachline.states.words.WordList;
+
+/** Visits a few markings of a {@link WordStore} at a time. It expands and counts their new words, and posts the successors. One thread uses it. */
+public final class WordExpander implements WordGraph.Visitor {
+    /** Work is counted in words that are read or written. A visit and a letter cost about this much besides. */
+    public static final int WORK_PER_VISIT = 8;
+
+    private static final int WORK_PER_LETTER = 2;
+
+    /** So many words stay in the processor's cache while they are expanded. */
+    private static final int WORDS_AT_ONCE = 1 << 11;
+
+    // Lending costs bytes, so an owner lends only from a backlog of so many portions, and no fewer words than these.
+    private static final int PORTIONS_TO_LEND = 2;
+    private static final int FEWEST_LENT = 8;
+
+    public final WordGraph graph;
+
+    private final MarkingCodec codec;
+    private final WordStore store;
+    private final WordPost post;
+    private final WordCensus census;
+    private final Watch watch;
+    private final StateSets sources;
+    private final IntArrayList firstVisits = new IntArrayList();
+    private final int[] taken = new int[StateSets.CAPACITY];
+
+    // These are by source.
+    private final int[] keyBytes = new int[StateSets.CAPACITY];
+    private final int[] depths = new int[StateSets.CAPACITY];
+
+    private final LetterReader loan;
+
+    private @Nullable Lending lending;
+    private int atOnce = 1;
+    private long work;
+
+    /** Is shown the {@link WordGraph#sources}. */
+    public interface Watch {
+        /** Some, at least one, were never visited before. */
+        void seeMarkings(IntArrayList sources);
+
+        /** One has a state that no edge leaves. */
+        void seeDeadlock(int source);
+
+        void recordWork(int shard, long work);
+    }
+
+    public WordExpander(
+            WordGraph graph, MarkingCodec codec, WordStore store, WordPost post, WordCensus census, Watch watch) {
+        this.graph = graph;
+        this.codec = codec;
+        this.store = store;
+        this.post = post;
+        this.census = census;
+        this.watch = watch;
+        sources = graph.sources;
+        loan = new LetterReader(sources.words, sources.capacity());
+    }
+
+    /** See {@link org.reachline.explore.shard.Shards#lendThrough}. */
+    public void lendThrough(Lending helpers) {
+        lending = helpers;
+    }
+
+    /** Returns the words that wait here. */
+    public long backlog() {
+        return store.unreadWords() + post.loanedWords;
+    }
+
+    public boolean hasLoans() {
+        return !post.loans.isEmpty();
+    }
+
+    /** Adds a state at the present depth. It is reachable, and fits the codec. */
+    public void offer(State state) {
+        post.send(
+                LetterKind.OFFER,
+                codec.pack(state),
+                0,
+                depths[0],
+                graph.wordOf(state),
+                graph.fieldsOf(state).keyBytes());
+        post.deliver();
+    }
+
+    /** Visits some markings, with at most about so many words, and returns the work. */
+    public long visitSome(int mostWords) {
+        begin();
+        int count = store.takeTurns(taken, atOnce);
+        int done = 0;
+        while (done < count && work <= Math.min(mostWords, WORDS_AT_ONCE)) {
+            visit(taken[done++], mostWords);
+        }
+        atOnce = done < count ? done : Math.min(2 * atOnce, sources.capacity());
+        while (count > done) {
+            store.putBack(taken[--count]);
+        }
+        if (!firstVisits.isEmpty()) {
+            watch.seeMarkings(firstVisits);
+        }
+        return expand();
+    }
+
+    /** Expands some words that another owner has lent this one, and returns the work. It {@link #hasLoans}. */
+    public long expandLoan() {
+        begin();
+        byte[] batch = post.loans.remove();
+        loan.open(batch, batch.length);
+        loan.readSome();
+        for (int letter = 0; letter < loan.size; letter++) {
+            store.read(loan, letter, graph.words);
+            addSource(loan.markings, letter * sources.words, loan.depth(letter), loan.keyBytes(letter));
+        }
+        post.loanedWords -= graph.words.size;
+        return expand();
+    }
+
+    private void begin() {
+        graph.clear();
+        firstVisits.clear();
+        work = 1;
+    }
+
+    private void visit(int number, int mostWords) {
+        WordList words = graph.words;
+        int before = words.size;
+        boolean first = store.statesOf(number) == 0;
+        int read = store.visit(number, mostWords, words);
+        int fresh = words.size - before;
+        work += WORK_PER_VISIT + read;
+        watch.recordWork(store.shardOf(number), WORK_PER_VISIT + read + 2L * fresh);
+        boolean mayLend = !first
+                && fresh >= Math.min(FEWEST_LENT, 1 + mostWords / 64)
+                && backlog() > (long) PORTIONS_TO_LEND * mostWords;
+        int helper = mayLend && lending != null ? lending.helperFor(backlog(), fresh) : Lending.NOBODY;
+        if (helper != Lending.NOBODY) {
+            long heading = LetterWriter.heading(LetterKind.LOAN, 0, store.depthOf(number), store.keyBytesOf(number));
+            post.sendTo(helper, heading, store.markingOf(number), 0, words, before, words.size);
+            words.size = before;
+        } else if (fresh > 0) {
+            if (first) {
+                firstVisits.add(sources.size);
+            }
+            addSource(store.markingOf(number), 0, store.depthOf(number), store.keyBytesOf(number));
+        }
+    }
+
+    private void addSource(int[] markings, int at, int depth, int bytes) {
+        depths[sources.size] = depth;
+        keyBytes[sources.size] = bytes;
+        graph.addSource(markings, at);
+    }
+
+    private long expand() {
+        long imageWork = graph.expand(this);
+        for (int source = 0; source < sources.size; source++) {
+            census.addStates(sources.configuration(source), graph.statesOf(source), sources.exits(source));
+            if (sources.shape(source).instant && hasOpenSwitch(source) && isUrgent(source)) {
+                flag(source);
+            }
+        }
+        post.deliver();
+        return work + imageWork;
+    }
+
+    @Override
+    public void rests(int source, boolean stuck) {
+        flag(source);
+        if (stuck && hasOpenSwitch(source)) {
+            census.noteSwitchOnly(sources.configuration(source));
+        } else if (stuck) {
+            watch.seeDeadlock(source);
+        }
+    }
+
+    @Override
+    public void moves(int move, int steps, long edges, WordList image, ClockFields fields) {
+        Moves moves = graph.moves;
+        int source = moves.sources[move];
+        census.addEdges(sources.configuration(source), moves.step(move), edges);
+        int at = move * sources.words;
+        int depth = depths[source] + steps;
+        post.send(LetterKind.OFFER, moves.targets, at, depth, image, fields.keyBytes());
+        work += WORK_PER_LETTER;
+    }
+
+    private boolean hasOpenSwitch(int source) {
+        return sources.exits(source) > 0 || sources.switchesInside(source);
+    }
+
+    private boolean isUrgent(int source) {
+        int configuration = sources.configuration(source);
+        return codec.nets().hasUrgentSwitch(configuration)
+                && codec.nets().isUrgent(configuration, codec.unpackTokens(sources.markings, source * sources.words));
+    }
+
+    private void flag(int source) {
+        post.send(LetterKind.FLAG, sources.markings, source * sources.words, 0, graph.words, keyBytes[source]);
+    }
+}

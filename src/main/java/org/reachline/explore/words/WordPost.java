@@ -1,0 +1,286 @@
+package org.reachline.explore.words;
+
+import com.google.common.collect.AbstractIterator;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.ArrayDeque;
+import java.util.Arrays;
+import java.util.Deque;
+import java.util.Iterator;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import org.reachline.explore.shard.ShardMap;
+import org.reachline.explore.shard.Shards;
+import org.reachline.explore.shard.SliceTree;
+import org.reachline.platform.memory.MemoryAccount;
+import org.reachline.states.words.WordList;
+
+/**
+ * Takes letters to their owners: into this one's {@link WordStore}, or into a batch. They may have successors, come in a batch, or hold
+ * the markings of a shard that this owner has lost. One thread uses it.
+ */
+public final class WordPost {
+    /** So many full batches are worth sending at once. */
+    private static final int LARGE_BATCHES = 2;
+
+    private final WordStore store;
+    private final WordCensus census;
+    private final int markingWords;
+    private final int batchBytes;
+    private final MemoryAccount memory;
+    private final LetterReader letters;
+    private final int[] numbers;
+    private final HomeShards homes;
+    private final WordList list;
+    private final LetterWriter own;
+
+    /** The words that other owners have lent this one, a few letters in each batch. */
+    final Deque<byte[]> loans = new ArrayDeque<>();
+
+    long loanedWords;
+
+    private final LetterWriter loan;
+    private final Deque<Map.Entry<Integer, byte[]>> fullBatches = new ArrayDeque<>();
+
+    /** The owners whose writers may have letters. */
+    private final IntArrayList addressed = new IntArrayList();
+
+    private LetterWriter[] writers = {};
+    private long outgoingBytes;
+
+    private short[] owners = {};
+    private int self = -1;
+    private @Nullable SliceTree slices;
+
+    /** The next marking that may have to be handed over, or 0. */
+    private int leaving;
+
+    /** @param atOnce how many markings are worked on together */
+    public WordPost(
+            WordStore store,
+            WordCensus census,
+            HomeShards homes,
+            int markingWords,
+            int atOnce,
+            int batchBytes,
+            MemoryAccount memory) {
+        this.store = store;
+        this.census = census;
+        this.markingWords = markingWords;
+        this.batchBytes = batchBytes;
+        this.memory = memory;
+        letters = new LetterReader(markingWords, atOnce);
+        this.homes = homes;
+        numbers = new int[atOnce];
+        list = new WordList(memory);
+        own = new LetterWriter(markingWords, memory);
+        loan = new LetterWriter(markingWords, memory);
+    }
+
+    /** See {@link Shards#assign}. */
+    public void assign(ShardMap map, int index) {
+        owners = map.owners();
+        self = index;
+        leaving = store.after(0);
+    }
+
+    /** See {@link org.reachline.explore.shard.MemoryShards#confine}. */
+    public void confine(SliceTree tree) {
+        slices = tree;
+    }
+
+    /** Writes a letter for the marking that begins at {@code at}. It sets out with the next {@link #deliver}. */
+    void send(LetterKind kind, int[] markings, int at, int depth, WordList words, int keyBytes) {
+        int count = kind == LetterKind.FLAG ? 0 : words.size;
+        own.add(LetterWriter.heading(kind, 0, depth, keyBytes), markings, at, words, 0, count);
+    }
+
+    /** Writes a stretch of a list to another owner. */
+    void sendTo(int owner, long heading, int[] markings, int at, WordList words, int from, int to) {
+        int next = from;
+        do {
+            LetterWriter writer = writerFor(owner);
+            int before = writer.size;
+            next = writer.addSome(heading, markings, at, words, next, to);
+            noteWritten(owner, writer.size - before);
+        } while (next < to);
+    }
+
+    void deliver() {
+        sort(own.bytes, own.size, false);
+        own.size = 0;
+    }
+
+    public void absorb(byte[] batch) {
+        if (LetterReader.hasLetters(batch)) {
+            sort(batch, batch.length, true);
+        } else {
+            census.absorb(batch);
+        }
+    }
+
+    public boolean hasOutgoing() {
+        return outgoingBytes > 0 || leaving != 0 || (self < 0 && !census.isEmpty());
+    }
+
+    public boolean outgoingIsLarge() {
+        return outgoingBytes >= (long) LARGE_BATCHES * batchBytes || leaving != 0;
+    }
+
+    /** See {@link Shards#drain}. */
+    public void drain(Shards.Outlet outlet) {
+        if (leaving != 0) {
+            handOverSome();
+        }
+        for (int sent = 0; sent <= LARGE_BATCHES && !fullBatches.isEmpty(); sent++) {
+            Map.Entry<Integer, byte[]> full = fullBatches.remove();
+            outgoingBytes -= full.getValue().length;
+            outlet.send(full.getKey(), full.getValue());
+        }
+        while (!addressed.isEmpty()) {
+            int owner = addressed.popInt();
+            if (writers[owner].size > 0) {
+                outgoingBytes -= writers[owner].size;
+                outlet.send(owner, writers[owner].take());
+            }
+            if ((long) writers[owner].bytes.length * writers.length > 4L * LARGE_BATCHES * batchBytes) {
+                writers[owner].shrink();
+            }
+        }
+        if (self < 0 && !census.isEmpty()) {
+            outlet.send(owners[0], census.toBatch());
+            census.clear();
+        }
+    }
+
+    /** See {@link Shards#snapshot}. */
+    public Iterator<byte[]> snapshot() {
+        Deque<byte[]> ready = new ArrayDeque<>();
+        ready.add(census.toBatch());
+        return new AbstractIterator<>() {
+            private int number = store.after(0);
+
+            @Override
+            protected byte @Nullable [] computeNext() {
+                for (; number != 0 && ready.isEmpty(); number = store.after(number)) {
+                    write(number, (heading, marking) -> {
+                        int next = 0;
+                        do {
+                            next = own.addSome(heading, marking, 0, list, next, list.size);
+                            if (own.size >= batchBytes) {
+                                ready.add(own.take());
+                            }
+                        } while (next < list.size);
+                    });
+                }
+                return !ready.isEmpty() ? ready.remove() : own.size > 0 ? own.take() : endOfData();
+            }
+        };
+    }
+
+    /** Takes a letter whose words are in the {@link #list}. */
+    private interface LetterSink {
+        void accept(long heading, int[] marking);
+    }
+
+    /** Gives all that is known of a marking. */
+    private void write(int number, LetterSink sink) {
+        for (LetterKind kind : LetterKind.values()) {
+            list.size = 0;
+            if (kind == LetterKind.OFFER) {
+                store.readLetters(number, list);
+            } else if (kind == LetterKind.VISITED) {
+                store.readVisited(number, list);
+            }
+            if (list.size > 0 || (kind == LetterKind.FLAG && store.isFlagged(number))) {
+                sink.accept(
+                        LetterWriter.heading(
+                                kind, store.shardOf(number), store.depthOf(number), store.keyBytesOf(number)),
+                        store.markingOf(number));
+            }
+        }
+    }
+
+    private void handOverSome() {
+        for (; leaving != 0 && outgoingBytes < (long) LARGE_BATCHES * batchBytes; leaving = store.after(leaving)) {
+            int owner = owners[store.shardOf(leaving)];
+            if (owner != self) {
+                write(leaving, (heading, marking) -> sendTo(owner, heading, marking, 0, list, 0, list.size));
+                store.remove(leaving, list);
+            }
+        }
+        if (leaving == 0) {
+            store.endRemoving();
+        }
+    }
+
+    private void sort(byte[] bytes, int length, boolean haveShards) {
+        letters.open(bytes, length);
+        while (letters.readSome()) {
+            store.find(letters, numbers);
+            if (!haveShards) {
+                findShards();
+            }
+            for (int letter = 0; letter < letters.size; letter++) {
+                sort(letter, !haveShards && numbers[letter] != 0);
+            }
+            if (loan.size > 0) {
+                loans.add(loan.take());
+            }
+        }
+    }
+
+    /** Nothing is expanded while shards move, so a marking that is here stays here, and needs no shard. */
+    private void findShards() {
+        for (int letter = 0; letter < letters.size; letter++) {
+            if (numbers[letter] == 0) {
+                homes.ask(letters.markings, letter * markingWords);
+            }
+        }
+        int[] shards = homes.findAll();
+        for (int letter = 0, asked = 0; letter < letters.size; letter++) {
+            if (numbers[letter] == 0) {
+                letters.setShard(letter, shards[asked++]);
+            }
+        }
+    }
+
+    private void sort(int letter, boolean isOwn) {
+        int owner = isOwn ? self : ownerOf(letters.markings, letter * markingWords, letters.shard(letter));
+        if (letters.kind(letter) == LetterKind.LOAN) {
+            letters.copy(letter, loan);
+            loanedWords += letters.count(letter);
+        } else if (owner == self) {
+            store.receive(letters, letter, numbers[letter], list);
+        } else {
+            LetterWriter writer = writerFor(owner);
+            int before = writer.size;
+            letters.copy(letter, writer);
+            noteWritten(owner, writer.size - before);
+        }
+    }
+
+    private void noteWritten(int owner, int bytes) {
+        outgoingBytes += bytes;
+        if (writers[owner].size >= batchBytes) {
+            fullBatches.add(Map.entry(owner, writers[owner].take()));
+        }
+    }
+
+    private int ownerOf(int[] markings, int at, int shard) {
+        return slices == null || owners[shard] != self ? owners[shard] : slices.ownerOf(markings, at);
+    }
+
+    private LetterWriter writerFor(int owner) {
+        if (owner >= writers.length) {
+            int known = writers.length;
+            writers = Arrays.copyOf(writers, owner + 1);
+            for (int index = known; index <= owner; index++) {
+                writers[index] = new LetterWriter(markingWords, memory);
+            }
+        }
+        if (writers[owner].size == 0) {
+            addressed.add(owner);
+        }
+        return writers[owner];
+    }
+}

@@ -1,6 +1,5 @@
 package org.reachline.explore.coordinator;
 
-import org.reachline.explore.shard.StateSpace;
 import static com.google.common.base.Preconditions.checkState;
 
 import java.util.Arrays;
@@ -22,6 +21,7 @@ import org.reachline.explore.message.WaveReport;
 import org.reachline.explore.shard.Division;
 import org.reachline.explore.shard.Sample;
 import org.reachline.explore.shard.ShardMap;
+import org.reachline.explore.shard.StateSpace;
 import org.reachline.explore.shard.Stretches;
 import org.reachline.model.task.CheckOptions;
 import org.reachline.model.task.Progress;

@@ -51,7 +51,9 @@ public final class HomeFinder {
             for (int steps = 0; steps < MOST_STEPS && open.size > 0; steps++) {
                 graph.findSingleSteps(open, moves);
                 for (int index = 0; index < open.size; index++) {
-                    hashes[origins[index]] = whole ? (int) (graph.codec().hash(open.markings, index * open.words) >>> Integer.SIZE) : open.clockHash(index);
+                    hashes[origins[index]] = whole
+                            ? (int) (graph.codec().hash(open.markings, index * open.words) >>> Integer.SIZE)
+                            : open.clockHash(index);
                 }
                 chooseSteps();
                 takeChosenSteps();

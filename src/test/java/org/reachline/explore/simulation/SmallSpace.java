@@ -123,11 +123,6 @@ record SmallSpace(
     }
 
     @Override
-    public boolean gainsByScouts() {
-        return real.gainsByScouts();
-    }
-
-    @Override
     public byte[] widen(byte[] encoding, State source) {
         return real.widen(encoding, source);
     }
@@ -164,7 +159,7 @@ record SmallSpace(
 
     @Override
     public boolean gainsByScouts() {
-        return real.gainsByScouts() && markingsPerOwner == 1;
+        return real.gainsByScouts() && (markingsPerOwner == 1 || !real.needsRounds());
     }
 
     @Override

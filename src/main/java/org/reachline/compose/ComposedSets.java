@@ -49,6 +49,7 @@ final class ComposedSets implements ForwardSets {
     private final Forest forest;
     private final Map<Integer, TaskSet> sets = new HashMap<>();
 
+    private final RememberedSearches searches;
     private final Supplier<StrandedStates> stranded;
     private final Supplier<TaskSet> resting;
     private final Supplier<Boolean> waitsTakeTime;
@@ -60,6 +61,7 @@ final class ComposedSets implements ForwardSets {
         long begun = forest.meter.work();
         preimages = new EdgePreimages(task, reachability);
         paths = new SetPaths(task, reachability, preimages, tuning);
+        searches = new RememberedSearches(task, tuning.nearWitnessWork());
         sets.put(ALL, preimages.states);
         // A search backwards costs about as much as the count, which may have been spared by reuse.
         long countWork = Math.max(forest.meter.work(), IMAGES_PER_COUNT * (forest.meter.work() - begun));
@@ -89,9 +91,9 @@ final class ComposedSets implements ForwardSets {
                         new TaskSet(task, mode -> frozen(mode, get(among).in(mode)));
                     case SetOperation.EndlessSteps(int within) -> preimages.endlessSteps(get(within));
                     case SetOperation.SomePath(int through, int goal, MoveFilter moves) ->
-                        taking(moves, taken -> taken.somePath(get(through), get(goal)));
+                        searches.find(List.of(operation.getClass(), moves), get(through), get(goal), () -> taking(moves, taken -> taken.somePath(get(through), get(goal))));
                     case SetOperation.EveryPath(int through, int goal, MoveFilter moves) ->
-                        taking(moves, taken -> taken.everyPath(get(through), get(goal)));
+                        searches.find(List.of(operation.getClass(), moves), get(through), get(goal), () -> taking(moves, taken -> taken.everyPath(get(through), get(goal))));
                 });
         forest.tidy();
     }
@@ -137,10 +139,16 @@ final class ComposedSets implements ForwardSets {
         if (!canGoForwards(waiting)) {
             return Optional.empty();
         }
-        TaskSet begun = beginning == null
+        try (TaskSet begun = beginning == null
                 ? new TaskSet(task, get(starts)::in)
-                : taking(beginning, taken -> taken.stepTargets(get(starts)));
-        return Optional.of(new WaitLayers(this, begun, waiting, moves));
+                : taking(beginning, taken -> taken.stepTargets(get(starts)))) {
+            return Optional.of(new ComposedWaits(this, begun, waiting, moves));
+        }
+    }
+
+    @Override
+    public void computeEndlessSwitches(int set, int within, MoveFilter moves) {
+        put(set, taking(moves, taken -> taken.endlessSwitches(get(within))));
     }
 
     @Override
@@ -172,7 +180,7 @@ final class ComposedSets implements ForwardSets {
 
     @Override
     public Stays shortestStays(int set, MoveFilter moves) {
-        return new ShortestLayers(this, get(set), moves);
+        return new ShortestLayers(this, get(set), preimages.states, moves);
     }
 
     /** Returns a witness for each of some configurations that has a time lock. {@code known} gets them first, without paths. */

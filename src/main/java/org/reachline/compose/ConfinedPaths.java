@@ -37,11 +37,11 @@ final class ConfinedPaths {
         try (BestFirstSearch search = new BestFirstSearch(
                 task,
                 List.of(new Visit(first, start, null, 0, Visit.NO_SWITCH)),
-                visit -> visit.moves < Witness.MAX_MOVES && forest.contains(through.in(visit.mode), visit.state)
+                visit -> visit.moves < Witness.MAX_MOVES && through.contains(visit)
                         ? ComposedWitnessSearch.rank(visit, distance, novelty, meter)
                         : NOT_EXPANDED,
                 (visit, _) -> {
-                    if (forest.contains(goal.in(visit.mode), visit.state)) {
+                    if (goal.contains(visit)) {
                         ends.add(visit);
                     }
                 })) {

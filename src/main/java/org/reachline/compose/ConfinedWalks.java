@@ -40,8 +40,8 @@ final class ConfinedWalks {
         long end = forest.meter.work() + work;
         Visit here = start;
         Set<Visit> passed = new LinkedHashSet<>(List.of(here));
-        for (Visit before = start; !forest.contains(leading.in(here.mode), here.state); ) {
-            if (!forest.contains(through.in(here.mode), here.state)) {
+        for (Visit before = start; !leading.contains(here); ) {
+            if (!through.contains(here)) {
                 return before;
             }
             List<Visit> next = next(here, here.mode.dynamics().step(), MoveFilter.ALL);
@@ -64,10 +64,10 @@ final class ConfinedWalks {
         List<Visit> next = List.of(start);
         for (int moves = 0; moves < TRIAL_MOVES && !next.isEmpty(); moves++) {
             Visit here = next.get(random.nextInt(next.size()));
-            if (forest.contains(goal.in(here.mode), here.state)) {
+            if (goal.contains(here)) {
                 return 0;
             }
-            if (!forest.contains(through.in(here.mode), here.state)) {
+            if (!through.contains(here)) {
                 return Integer.MAX_VALUE;
             }
             fewest = Math.min(fewest, here.state.length);

@@ -87,6 +87,11 @@ final class EdgePreimages implements AutoCloseable {
         return forest.union(steppingInto(mode, among, targets), switchingInto(mode, among, targets));
     }
 
+    /** Returns those of some moments that have an action into the targets, or a step that the filter avoids. */
+    int ending(SymbolicConfiguration mode, int among, TaskSet targets) {
+        return forest.union(actingInto(mode, among, targets), firing(mode, among, actions.filter.avoidedIn(mode.index())));
+    }
+
     boolean anyActsInto(TaskSet among, TaskSet targets) {
         return task.modes.stream().anyMatch(mode -> actingInto(mode, among.in(mode), targets) != Forest.EMPTY);
     }
@@ -185,6 +190,17 @@ final class EdgePreimages implements AutoCloseable {
                 int stepping = steppingInto(mode, left.in(mode), left);
                 shrank = stepping != left.in(mode);
                 left.root(mode).set(stepping);
+            }
+        }
+        return left;
+    }
+
+    /** Does the same for switches. */
+    TaskSet endlessSwitches(TaskSet within) {
+        TaskSet left = new TaskSet(task, within::in);
+        for (boolean shrank = true; shrank; forest.tidy()) {
+            try (TaskSet switching = new TaskSet(task, mode -> switchingInto(mode, left.in(mode), left))) {
+                shrank = left.retainAll(switching);
             }
         }
         return left;

@@ -117,7 +117,7 @@ final class Funnel implements AutoCloseable {
         long most = workLeft() / LONGEST_TURNS_IN_WORK;
         for (long turn = Math.min(FIRST_TURN_WORK, most); turn > 0 && turn <= most; turn *= 2) {
             Visit far = walks.towards(leading, start, turn);
-            if (forest.contains(leading.in(far.mode), far.state)
+            if (leading.contains(far)
                     || futureLeads(far, all, 2 * turn)
                     || (trapped.isEmpty()
                             && ConfinedPaths.find(task, start.mode, start.state, through, goal, turn / 2)

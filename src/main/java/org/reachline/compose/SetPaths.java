@@ -72,11 +72,15 @@ final class SetPaths {
                         : Forest.EMPTY);
     }
 
+    /** Returns a moment of a set that is not empty, and one of the first that the count found if that is known. */
+    Visit easiestOf(TaskSet set) {
+        return reachability.history.canGuide() ? reachability.history.oldest(task, set::in) : set.typical();
+    }
+
     /** Narrows a set that is not empty to a moment that the count found first, if a path to that is easy to find. */
     void keepEasiest(TaskSet set) {
         if (tuning.tracesOnSets() && reachability.history.canGuide()) {
-            Visit oldest = reachability.history.oldest(task, set::in);
-            try (TaskSet own = TaskSet.of(task, oldest)) {
+            try (TaskSet own = TaskSet.of(task, easiestOf(set))) {
                 task.modes.forEach(mode -> set.root(mode).set(own.in(mode)));
             }
         }
@@ -215,7 +219,7 @@ final class SetPaths {
     private Optional<Visit> nearestIn(TaskSet set) {
         List<Visit> ends = new ArrayList<>();
         try (BestFirstSearch near = new BestFirstSearch(task, visit -> new long[] {visit.moves}, (visit, _) -> {
-            if (forest.contains(set.in(visit.mode), visit.state)) {
+            if (set.contains(visit)) {
                 ends.add(visit);
             }
         })) {

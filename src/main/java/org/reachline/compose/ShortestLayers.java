@@ -28,20 +28,17 @@ final class ShortestLayers implements ReachableSets.Stays {
     private final List<TaskSet> layers = new ArrayList<>();
     private boolean complete;
 
-    ShortestLayers(ComposedSets sets, TaskSet states, MoveFilter moves) {
+    /** Only a move into {@code ends} counts as leaving the set. */
+    ShortestLayers(ComposedSets sets, TaskSet states, TaskSet ends, MoveFilter moves) {
         this.sets = sets;
-        this.states = states;
+        this.states = new TaskSet(sets.task, states::in);
         this.moves = moves;
         task = sets.task;
         forest = task.forest;
         preimages = sets.preimages.taking(moves);
         inside = preimages.waitingFrom(states);
-        outside = new TaskSet(task, mode -> forest.difference(preimages.states.in(mode), states.in(mode)));
-        add(new TaskSet(
-                task,
-                mode -> forest.union(
-                        preimages.actingInto(mode, inside.in(mode), outside),
-                        preimages.firing(mode, inside.in(mode), moves.avoidedIn(mode.index())))));
+        outside = new TaskSet(task, mode -> forest.difference(ends.in(mode), states.in(mode)));
+        add(new TaskSet(task, mode -> preimages.ending(mode, inside.in(mode), outside)));
     }
 
     private void add(TaskSet layer) {
@@ -71,7 +68,7 @@ final class ShortestLayers implements ReachableSets.Stays {
     @Override
     public long[] from(List<State> asked) {
         return asked.stream()
-                .mapToLong(state -> states.contains(state) ? from(state) : 0)
+                .mapToLong(state -> states.contains(state) ? from(state) : outside.contains(state) ? 0 : TOO_LONG)
                 .toArray();
     }
 
@@ -101,6 +98,7 @@ final class ShortestLayers implements ReachableSets.Stays {
     @Override
     public void close() {
         layers.forEach(TaskSet::close);
+        states.close();
         inside.close();
         outside.close();
         preimages.close();

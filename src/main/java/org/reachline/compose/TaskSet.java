@@ -51,6 +51,17 @@ final class TaskSet implements AutoCloseable {
         return in(mode) != before;
     }
 
+    /** Returns whether it shrank. */
+    boolean retainAll(TaskSet other) {
+        boolean shrank = false;
+        for (SymbolicConfiguration mode : task.modes) {
+            int kept = task.forest.intersection(in(mode), other.in(mode));
+            shrank |= kept != in(mode);
+            root(mode).set(kept);
+        }
+        return shrank;
+    }
+
     void removeAll(TaskSet other) {
         task.modes.forEach(mode -> root(mode).set(task.forest.difference(in(mode), other.in(mode))));
     }
@@ -76,6 +87,10 @@ final class TaskSet implements AutoCloseable {
 
     boolean meets(TaskSet other) {
         return task.modes.stream().anyMatch(mode -> task.forest.intersection(in(mode), other.in(mode)) != Forest.EMPTY);
+    }
+
+    boolean contains(Visit moment) {
+        return task.forest.contains(in(moment.mode), moment.state);
     }
 
     boolean contains(State state) {

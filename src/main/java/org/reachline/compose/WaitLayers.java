@@ -11,7 +11,7 @@ import org.reachline.property.MoveFilter;
  * Some waits, followed forwards. The layer at index k holds the waiting moments that they reach in exactly k units of time.
  * The layers end with the last that is not empty, or as soon as they show that a wait can last.
  */
-final class WaitLayers implements ForwardSets.Waits {
+final class WaitLayers implements AutoCloseable {
     /** Most waits end sooner, and so are spared the search for a cycle. */
     private static final int FIRST_ANCHOR = 16;
 
@@ -22,31 +22,29 @@ final class WaitLayers implements ForwardSets.Waits {
     private final SymbolicTask task;
     private final Forest forest;
     private final TaskSet starts;
-    private final List<Formula> waiting;
-    private final MoveFilter moves;
+    private final WaitingMoves going;
+    private final EdgePreimages preimages;
     private final List<TaskSet> layers = new ArrayList<>();
     private boolean rests;
 
     /** The index of a layer whose moments all come again in later ones, so that each lies on or after a cycle. */
     private int recurring = -1;
 
-    /** It takes {@code starts} over. {@code waiting} has the markings that lack the response. */
-    WaitLayers(ComposedSets sets, TaskSet starts, List<Formula> waiting, MoveFilter moves) {
+    /** {@code going} and {@code preimages} take the moves that continue a wait. */
+    WaitLayers(ComposedSets sets, TaskSet starts, WaitingMoves going, EdgePreimages preimages) {
         this.sets = sets;
         this.starts = starts;
-        this.waiting = waiting;
-        this.moves = moves;
+        this.going = going;
+        this.preimages = preimages;
         task = sets.task;
         forest = task.forest;
         int anchor = 0;
-        try (WaitingMoves going = new WaitingMoves(task, sets.preimages.moments, waiting, moves);
-                TaskSet unseen = new TaskSet(task, _ -> Forest.EMPTY)) {
-            task.modes.forEach(mode -> starts.root(mode).set(going.waiting(mode, starts.in(mode))));
+        try (TaskSet unseen = new TaskSet(task, _ -> Forest.EMPTY)) {
             layers.add(going.atOnce(starts));
             while (!layers.getLast().isEmpty() && !mayLast()) {
                 TaskSet last = layers.getLast();
                 int index = layers.size() - 1;
-                task.modes.forEach(mode -> unseen.root(mode).set(forest.difference(unseen.in(mode), last.in(mode))));
+                unseen.removeAll(last);
                 rests = last.meets(sets.resting());
                 if (anchor > 0 && unseen.isEmpty()) {
                     recurring = anchor;
@@ -64,42 +62,28 @@ final class WaitLayers implements ForwardSets.Waits {
         }
     }
 
-    @Override
-    public boolean mayLast() {
+    boolean mayLast() {
         return rests || recurring >= 0;
     }
 
-    @Override
-    public long longest() {
+    long longest() {
         return Math.max(0, layers.size() - 1);
     }
 
-    @Override
-    public void computeAll(int set) {
-        TaskSet all = new TaskSet(task, _ -> Forest.EMPTY);
-        for (TaskSet layer : layers) {
-            task.modes.forEach(mode -> all.add(mode, layer.in(mode)));
-            forest.tidy();
-        }
-        putStates(set, all);
-    }
-
     /**
-     * A trace must get to where the wait begins, and a path to just any state can cost far more than the count. So it first seeks
+     * Returns the moments of one wait that lasts, or else takes the longest time. A trace must get to where it begins. So it first seeks
      * a path to any of the starts that lead to the last layer, and follows the waits of that one.
      */
-    @Override
-    public void computeWorst(int set) {
+    TaskSet worst() {
         try (TaskSet lasting = startsLeadingToEnds();
                 TaskSet near = sets.paths.nearestOf(lasting);
-                WaitLayers own = new WaitLayers(sets, new TaskSet(task, near::in), waiting, moves)) {
-            putStates(set, (own.mayLast() == mayLast() && !near.isEmpty() ? own : this).retraced());
+                WaitLayers own = new WaitLayers(sets, near, going, preimages)) {
+            return (own.mayLast() == mayLast() && !near.isEmpty() ? own : this).retraced();
         }
     }
 
     private TaskSet startsLeadingToEnds() {
-        try (EdgePreimages preimages = sets.preimages.taking(moves);
-                TaskSet leading = new TaskSet(task, this::ends)) {
+        try (TaskSet leading = new TaskSet(task, this::ends)) {
             long end = forest.meter.work() + WORK_FOR_ALL_STARTS;
             for (int index = layers.size() - 1; index > 0; index--) {
                 if (forest.meter.work() > end) {
@@ -122,28 +106,19 @@ final class WaitLayers implements ForwardSets.Waits {
 
     private TaskSet retraced() {
         TaskSet passed = new TaskSet(task, _ -> Forest.EMPTY);
-        try (EdgePreimages preimages = sets.preimages.taking(moves)) {
-            WaitRetracer retracer = new WaitRetracer(task, preimages, starts, layers, passed);
-            if (recurring >= 0) {
-                retracer.retraceCycle(recurring);
-            } else {
-                retracer.retraceLast(this::ends);
+        WaitRetracer retracer = new WaitRetracer(task, preimages, starts, layers, passed);
+        if (recurring >= 0) {
+            retracer.retrace(retracer.retraceCycle(recurring), recurring);
+        } else {
+            try (TaskSet last = new TaskSet(task, this::ends)) {
+                retracer.retrace(sets.paths.easiestOf(last), layers.size() - 1);
             }
         }
         return passed;
     }
 
-    private void putStates(int set, TaskSet moments) {
-        try (moments) {
-            sets.put(
-                    set,
-                    new TaskSet(task, mode -> forest.intersection(moments.in(mode), sets.preimages.states.in(mode))));
-        }
-    }
-
     @Override
     public void close() {
-        starts.close();
         layers.forEach(TaskSet::close);
     }
 }

@@ -13,46 +13,35 @@ import org.reachline.compose.diagram.Forest;
  * keeps to a single moment at each unit of time, so the set stays small.
  */
 record WaitRetracer(SymbolicTask task, EdgePreimages preimages, TaskSet starts, List<TaskSet> layers, TaskSet passed) {
-    private record Moment(int configuration, List<Integer> vector) {}
-
-    /** Begins at one of some moments of the last layer. */
-    void retraceLast(ToIntFunction<SymbolicConfiguration> ends) {
-        retrace(any(ends).orElseThrow(), layers.size() - 1);
-    }
-
-    /** Goes round a cycle first. Each moment of the layer at {@code index} is in a later one too. */
-    void retraceCycle(int index) {
-        Set<Moment> seen = new HashSet<>();
-        Moment moment = any(layers.get(index)::in).orElseThrow();
+    /** Goes back round a cycle, and returns one of its moments in the layer at {@code index}. Each of that layer's is in a later one too. */
+    Visit retraceCycle(int index) {
+        Set<Visit> seen = new HashSet<>();
+        Visit moment = any(layers.get(index)::in).orElseThrow();
         while (seen.add(moment)) {
             int later = index + 1;
-            while (!task.forest.contains(layers.get(later).in(moment.configuration), Ints.toArray(moment.vector))) {
+            while (!layers.get(later).contains(moment)) {
                 later++;
             }
             for (; later > index; later--) {
                 moment = unitBefore(moment, later);
             }
         }
-        retrace(moment, index);
+        return moment;
     }
 
-    private void retrace(Moment last, int layer) {
-        Moment moment = last;
+    void retrace(Visit last, int layer) {
+        Visit moment = last;
         for (int index = layer; index >= 0; index--) {
             moment = unitBefore(moment, index);
         }
     }
 
     /** Returns a moment of the layer before that leads to one of this layer. For the first layer, it returns a start. */
-    private Moment unitBefore(Moment moment, int layer) {
+    private Visit unitBefore(Visit moment, int layer) {
         Forest forest = task.forest;
-        try (TaskSet leading = new TaskSet(
-                task,
-                mode -> mode.index() == moment.configuration
-                        ? forest.singleton(Ints.toArray(moment.vector))
-                        : Forest.EMPTY)) {
+        try (TaskSet leading = TaskSet.of(task, moment)) {
             while (true) {
-                Optional<Moment> earlier = any(mode -> layer == 0
+                Optional<Visit> earlier = any(mode -> layer == 0
                         ? forest.intersection(leading.in(mode), starts.in(mode))
                         : preimages.unitBefore(mode, layers.get(layer - 1).in(mode), leading.in(mode)));
                 if (earlier.isPresent()) {
@@ -66,11 +55,11 @@ record WaitRetracer(SymbolicTask task, EdgePreimages preimages, TaskSet starts, 
         }
     }
 
-    private Optional<Moment> any(ToIntFunction<SymbolicConfiguration> moments) {
+    private Optional<Visit> any(ToIntFunction<SymbolicConfiguration> moments) {
         for (SymbolicConfiguration mode : task.modes) {
             int set = moments.applyAsInt(mode);
             if (set != Forest.EMPTY) {
-                return Optional.of(new Moment(mode.index(), Ints.asList(task.forest.first(set))));
+                return Optional.of(Visit.at(mode, task.forest.first(set)));
             }
         }
         return Optional.empty();

@@ -39,20 +39,22 @@ public final class CtlCheck {
                         && until.through().equals(StateFormula.truth())
                 ? until.goal()
                 : null;
-        int broken = formulas.satisfying(forbidden == null ? StateFormula.not(formula) : forbidden);
-        if (formulas.isEmpty(broken)) {
+        StateFormula broken = forbidden == null ? StateFormula.not(formula) : forbidden;
+        int anywhere = forbidden == null ? formulas.satisfying(broken) : formulas.someSatisfying(ReachableSets.ALL, broken, algebra);
+        if (formulas.isEmpty(anywhere)) {
             return new Verdict(true, null, null);
         }
         try (SetAlgebra own = algebra.scratch()) {
-            int failing = own.intersection(broken, formulas.judged(scope, own));
             if (forbidden != null) {
-                return own.isEmpty(failing)
+                int some = formulas.someSatisfying(formulas.judged(scope, own), forbidden, own);
+                return own.isEmpty(some)
                         ? new Verdict(true, null, null)
                         : failure(() -> {
-                            trace.reach(failing);
+                            trace.reach(some);
                             show(forbidden, true);
                         });
             }
+            int failing = own.intersection(anywhere, formulas.judged(scope, own));
             if (trace.beginIn(failing)) {
                 return failure(() -> show(formula, false));
             }
@@ -81,7 +83,7 @@ public final class CtlCheck {
             case StateFormula.Not not -> !holds(not.operand());
             case StateFormula.And and -> and.operands().stream().allMatch(this::holds);
             case StateFormula.ExistsUntil until
-            when reachesAll(until) -> !algebra.isEmpty(formulas.someSatisfying(until.goal()));
+            when reachesAll(until) -> !algebra.isEmpty(formulas.someSatisfying(ReachableSets.ALL, until.goal(), algebra));
             default -> trace.endsIn(formulas.satisfying(formula));
         };
     }
@@ -108,7 +110,7 @@ public final class CtlCheck {
             }
             case StateFormula.ExistsUntil until -> {
                 int goal =
-                        reachesAll(until) ? formulas.someSatisfying(until.goal()) : formulas.satisfying(until.goal());
+                        reachesAll(until) ? formulas.someSatisfying(ReachableSets.ALL, until.goal(), algebra) : formulas.satisfying(until.goal());
                 trace.goTo(formulas.satisfying(until.through()), goal, formulas.moves);
                 show(until.goal(), true);
             }
@@ -119,7 +121,7 @@ public final class CtlCheck {
 
     /** The goal does not come before a state outside {@code through} or one where the path may end, or never comes. */
     private void showFailure(StateFormula.AllUntil until) {
-        int failing = formulas.complement(formulas.satisfying(until));
+        int failing = formulas.failingFrom(trace, until);
         int ends = algebra.intersection(failing, formulas.endsOf(until));
         if (trace.endsIn(algebra.somePath(failing, ends, formulas.moves))) {
             trace.goTo(failing, ends, formulas.moves);

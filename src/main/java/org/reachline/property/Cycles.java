@@ -37,11 +37,7 @@ final class Cycles {
         this.moves = moves;
         this.delay = delay;
         fair = scope.fair();
-        MoveFilter left = moves;
-        for (StateFormula.Fires steps : scope.rare()) {
-            left = left.avoiding(steps);
-        }
-        repeated = left;
+        repeated = moves.withoutRare(scope);
     }
 
     /** Returns the states of a set from which a path leads within it to one of some ends, or to such a cycle. */

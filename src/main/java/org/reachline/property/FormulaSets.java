@@ -1,5 +1,6 @@
 package org.reachline.property;
 
+import java.util.OptionalInt;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.List;
@@ -24,6 +25,7 @@ final class FormulaSets {
     /** What the paths of a formula take. */
     final MoveFilter moves;
 
+    private final ForwardUntils forward = new ForwardUntils(this);
     private final IdentityHashMap<StateFormula, Integer> satisfying = new IdentityHashMap<>();
     private final Map<Integer, Boolean> empty = new HashMap<>();
 
@@ -47,17 +49,24 @@ final class FormulaSets {
         return known;
     }
 
-    /** Returns some of the states that satisfy a formula, if any do. One state that has no path to a goal is found sooner than all. */
-    int someSatisfying(StateFormula formula) {
-        List<StateFormula> parts =
-                formula instanceof StateFormula.And and && and.operands().size() == 2
-                        ? and.operands()
-                        : List.of(formula);
-        if (!scope.isLocal() && parts.getLast() instanceof StateFormula.Not(StateFormula.ExistsUntil until)) {
-            int asked = parts.size() == 1 ? states : satisfying(parts.getFirst());
-            return algebra.someStranded(asked, until.through(), until.goal()).orElseGet(() -> satisfying(formula));
+    /** Returns some of a set's states that satisfy a formula, if any do. One state in which a formula about paths fails is found sooner than all. */
+    int someSatisfying(int among, StateFormula formula, SetAlgebra maker) {
+        List<StateFormula> parts = formula instanceof StateFormula.And and && and.operands().size() == 2 ? and.operands() : List.of(formula);
+        OptionalInt some = OptionalInt.empty();
+        if (parts.getLast() instanceof StateFormula.Not(StateFormula denied) && !satisfying.containsKey(formula) && algebra.sets instanceof ForwardSets) {
+            int asked = maker.intersection(among, parts.size() == 1 ? states : satisfying(parts.getFirst()));
+            if (denied instanceof StateFormula.ExistsUntil until && !scope.isLocal()) {
+                some = algebra.someStranded(asked, until.through(), until.goal());
+            } else if (denied instanceof StateFormula.AllUntil until) {
+                some = forward.someFailing(asked, until);
+            }
         }
-        return satisfying(formula);
+        return some.orElseGet(() -> isEmpty(satisfying(formula)) ? satisfying(formula) : maker.intersection(among, satisfying(formula)));
+    }
+
+    /** Returns states without an until, within which a path fails it from the end of a trace, where it does not hold. */
+    int failingFrom(TraceBuilder trace, StateFormula.AllUntil until) {
+        return forward.knownFailing(until).stream().filter(trace::endsIn).findAny().orElseGet(() -> complement(satisfying(until)));
     }
 
     private int evaluate(StateFormula formula) {
@@ -79,7 +88,7 @@ final class FormulaSets {
             case StateFormula.ExistsUntil until when holdsByExits(until) -> states;
             case StateFormula.ExistsUntil until ->
                 algebra.somePath(satisfying(until.through()), satisfying(until.goal()), moves);
-            case StateFormula.AllUntil until -> allUntil(until);
+            case StateFormula.AllUntil until -> allUntil(until, satisfying(until.goal()));
         };
     }
 
@@ -95,6 +104,9 @@ final class FormulaSets {
 
     /** Returns a set that has the same of some states as the formula's. A search with a guard needs only the cone of those. */
     private int satisfyingAmong(int asked, StateFormula formula) {
+        if (formula instanceof StateFormula.AllUntil all && forward.someFailing(asked, all).stream().anyMatch(this::isEmpty)) {
+            return asked;
+        }
         if (asked == states
                 || !(formula instanceof StateFormula.ExistsUntil until)
                 || until.through().equals(StateFormula.truth())) {
@@ -110,9 +122,9 @@ final class FormulaSets {
     }
 
     /** Fairness only leaves paths out, so it is looked at only where some path fails. */
-    private int allUntil(StateFormula.AllUntil until) {
+    int allUntil(StateFormula.AllUntil until, int goal) {
         int going = algebra.difference(satisfying(until.through()), withoutNeedToMove());
-        int sure = algebra.everyPath(going, satisfying(until.goal()), moves);
+        int sure = algebra.everyPath(going, goal, moves);
         if (!scope.hasFairness()) {
             return sure;
         }

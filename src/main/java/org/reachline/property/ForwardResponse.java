@@ -1,5 +1,6 @@
 package org.reachline.property;
 
+import static org.reachline.property.ReachableSets.Stays.TOO_LONG;
 import static com.google.common.base.Preconditions.checkState;
 
 import java.math.BigInteger;
@@ -12,66 +13,75 @@ import org.reachline.model.StateFormula;
 import org.reachline.model.task.Verdict;
 
 /**
- * Follows the waits of a {@code leads to} forwards. That settles a claim that holds. For any other it tells a {@link
- * ResponseCheck} which states matter, and these are often very few.
+ * Judges one claim of a {@code leads to} by following its waits forwards. For the trace of a failure, it gives a {@link
+ * ResponseCheck} the few states of one wait that fails.
  */
-final class ForwardResponse implements AutoCloseable {
-    private final FormulaSets formulas;
-    private final ReachableSets sets;
-    private final Claim.LeadsTo shared;
-    private final ForwardSets.Waits waits;
-
-    private ForwardResponse(FormulaSets formulas, ReachableSets sets, Claim.LeadsTo shared, ForwardSets.Waits waits) {
-        this.formulas = formulas;
-        this.sets = sets;
-        this.shared = shared;
-        this.waits = waits;
-    }
-
-    /** Returns nothing if the sets cannot follow these waits. */
-    static Optional<ForwardResponse> of(FormulaSets formulas, ReachableSets sets, Claim.LeadsTo shared) {
-        boolean awaitsStep = shared.response() instanceof StateFormula.Fires;
-        if (!(sets instanceof ForwardSets forward)
-                || !(awaitsStep || shared.response() instanceof StateFormula.Marking)) {
+record ForwardResponse(FormulaSets formulas, ReachableSets sets, Claim.LeadsTo claim, Trigger trigger, ForwardSets.Waits waits) {
+    /** Returns nothing if the sets cannot follow these waits, or cannot tell whether fairness ends them. */
+    static Optional<Verdict> judge(FormulaSets formulas, ReachableSets sets, Claim.LeadsTo claim, TraceBuilder trace) {
+        boolean awaitsStep = claim.response() instanceof StateFormula.Fires;
+        if (!(sets instanceof ForwardSets forward) || !(awaitsStep || claim.response() instanceof StateFormula.Marking)) {
             return Optional.empty();
         }
         List<Formula> waiting = awaitsStep
                 ? Collections.nCopies(formulas.model.configurations().size(), Formula.always())
-                : ((StateFormula.Marking) StateFormula.not(shared.response())).formulas();
-        WaitMoves wait = WaitMoves.of(formulas.model, shared);
-        int starts = wait.beginning() == null ? formulas.satisfying(shared.trigger()) : formulas.states;
-        return forward.follow(starts, wait.beginning(), waiting, wait.moves())
-                .map(waits -> new ForwardResponse(formulas, sets, shared, waits));
+                : ((StateFormula.Marking) StateFormula.not(claim.response())).formulas();
+        try (Trigger trigger = new Trigger(formulas, claim);
+                ForwardSets.Waits waits = trigger.follow(forward, waiting).orElse(null)) {
+            return waits == null ? Optional.empty() : new ForwardResponse(formulas, sets, claim, trigger, waits).judge(trace);
+        }
     }
 
-    /** Returns the verdict on a claim of this property, unless it asks for more than the worst of all waits. */
-    Optional<Verdict> judge(Claim.LeadsTo claim, TraceBuilder trace) {
-        if (claim.least() != Claim.LeadsTo.NO_LEAST
-                || !claim.scope().equals(shared.scope())
-                || (waits.mayLast() && formulas.scope.hasFairness())) {
-            return Optional.empty();
-        }
-        if (!waits.mayLast() && waits.longest() <= claim.limit()) {
-            return Optional.of(new Verdict(true, BigInteger.valueOf(waits.longest()), null));
-        }
-        Verdict failure = new Verdict(false, waits.mayLast() ? null : BigInteger.valueOf(waits.longest()), null);
-        return Optional.of(trace.showing(failure, () -> {
-            int worst = formulas.algebra.define(waits::computeWorst);
-            try (ResponseCheck check = new ResponseCheck(formulas, sets, shared, worst, !waits.mayLast())) {
-                checkState(!check.judge(claim, trace).holds(), "the worst wait does not fail");
+    private Optional<Verdict> judge(TraceBuilder trace) {
+        long least = claim.least() == Claim.LeadsTo.NO_LEAST ? TOO_LONG : trigger.isAnsweredAtOnce() ? 0 : waits.shortest();
+        BigInteger shortest = least == TOO_LONG ? null : BigInteger.valueOf(least);
+        BigInteger longest = waits.mayLast() ? null : BigInteger.valueOf(waits.longest());
+        Verdict failure = new Verdict(false, longest, shortest, null);
+        boolean late = waits.mayLast() || waits.longest() > claim.limit();
+        if (waits.mayLast() && formulas.scope.hasFairness()) {
+            late = claim.limit() != Claim.LeadsTo.NO_LIMIT;
+            int ends = formulas.withoutFairSteps(formulas.algebra.atRest());
+            int lasting = formulas.algebra.define(set -> waits.computeLasting(set, ends, formulas.scope));
+            if (!sets.isEmpty(lasting)) {
+                try (ResponseCheck check = checkAmong(lasting)) {
+                    if (check.mayGoUnanswered(trigger)) {
+                        return Optional.of(trace.showing(failure, () -> showLate(check, trace)));
+                    }
+                }
+                if (!late) {
+                    return Optional.empty();
+                }
             }
-        }));
+        }
+        if (late) {
+            return Optional.of(trace.showing(failure, () -> {
+                try (ResponseCheck check = checkAmong(formulas.algebra.define(waits::computeWorst))) {
+                    showLate(check, trace);
+                }
+            }));
+        }
+        return Optional.of(least < claim.least() ? trace.showing(failure, () -> showEarly(least, trace)) : new Verdict(true, longest, shortest, null));
     }
 
-    /** Returns a check for any claim of this property. */
-    ResponseCheck checkOfAll() {
-        return waits.mayLast()
-                ? new ResponseCheck(formulas, sets, shared)
-                : new ResponseCheck(formulas, sets, shared, formulas.algebra.define(waits::computeAll), true);
+    private ResponseCheck checkAmong(int states) {
+        return new ResponseCheck(formulas, sets, claim, states, !waits.mayLast());
     }
 
-    @Override
-    public void close() {
-        waits.close();
+    private void showLate(ResponseCheck check, TraceBuilder trace) {
+        Claim.LeadsTo limited = new Claim.LeadsTo(claim.trigger(), claim.response(), Claim.LeadsTo.NO_LEAST, claim.limit(), claim.scope());
+        checkState(!check.judge(limited, trace).holds(), "the worst wait does not fail");
+    }
+
+    private void showEarly(long time, TraceBuilder trace) {
+        if (trigger.isAnsweredAtOnce()) {
+            trigger.showAnswerAtOnce(trace);
+            return;
+        }
+        int waiting = claim.response() instanceof StateFormula.Fires ? formulas.states : formulas.complement(formulas.satisfying(claim.response()));
+        try (ReachableSets.Stays stays = waits.quickest()) {
+            WaitTimes times = new WaitTimes(sets, stays, false, waiting, WaitMoves.of(formulas.model, claim).moves());
+            trigger.show(times.meeting(time, formulas.algebra), trace);
+            times.show(time, trace);
+        }
     }
 }

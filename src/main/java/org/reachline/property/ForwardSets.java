@@ -1,5 +1,6 @@
 package org.reachline.property;
 
+import org.reachline.model.ClaimScope;
 import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -26,7 +27,10 @@ public interface ForwardSets extends ReachableSets {
      */
     boolean tryStranded(int set, int starts, List<Formula> through, List<Formula> unmet, int goal);
 
-    /** What became of some waits. Fairness is left aside. */
+    /** Makes the largest part of a set in which each state has one of some switches, with no wait, to one of that part. */
+    void computeEndlessSwitches(int set, int within, MoveFilter moves);
+
+    /** What becomes of some waits. Fairness is left aside, unless it is given. */
     interface Waits extends AutoCloseable {
         /** Whether one of them can come to rest, or take time without end. */
         boolean mayLast();
@@ -37,8 +41,17 @@ public interface ForwardSets extends ReachableSets {
         /** Makes a small set of waiting states, within which one wait lasts, or else takes the longest time, which is above 0. */
         void computeWorst(int set);
 
-        /** Makes a set of waiting states that has all those of the waits, if none may last. */
-        void computeAll(int set);
+        /**
+         * Makes a small set of waiting states, within which one wait gets to one of some ends, with the ends that switches lead to from there.
+         * If none can, one wait goes round a cycle within it that takes time and is likely to be fair. It is empty only if there is no fair one.
+         */
+        void computeLasting(int set, int ends, ClaimScope scope);
+
+        /** Returns the shortest time of any response, or {@link Stays#TOO_LONG}. */
+        long shortest();
+
+        /** Returns shortest stays that know only one wait with that time, and the states with the response. */
+        Stays quickest();
 
         @Override
         void close();

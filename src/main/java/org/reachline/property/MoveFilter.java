@@ -1,5 +1,6 @@
 package org.reachline.property;
 
+import org.reachline.model.ClaimScope;
 import com.google.common.collect.Streams;
 import java.util.Collections;
 import java.util.List;
@@ -95,6 +96,15 @@ public record MoveFilter(
                                         .toList())
                         .toList();
         return unwanted.isEmpty() ? this : new MoveFilter(fired, all, steps, barredSwitches, delay);
+    }
+
+    /** Takes what a path may repeat for ever. */
+    public MoveFilter withoutRare(ClaimScope scope) {
+        MoveFilter left = this;
+        for (Fires steps : scope.rare()) {
+            left = left.avoiding(steps);
+        }
+        return left;
     }
 
     MoveFilter with(Delay other) {

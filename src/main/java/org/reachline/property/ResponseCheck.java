@@ -114,6 +114,11 @@ final class ResponseCheck implements AutoCloseable {
         }
     }
 
+    /** Whether some wait can last for ever, on a path that counts. */
+    boolean mayGoUnanswered(Trigger trigger) {
+        return anyMayAvoid && trigger.beginsIn(avoidance.onCountingPath());
+    }
+
     private Cycles delayingCycles() {
         return new Cycles(
                 algebra, avoidance.cone, moves, MoveFilter.Delay.BEFORE_ALL, formulas.scope.withoutFairness());

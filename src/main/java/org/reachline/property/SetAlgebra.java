@@ -15,7 +15,8 @@ import org.reachline.model.StateFormula;
 
 /** Makes the set of each operation once, and releases all that it has made when it is closed. */
 final class SetAlgebra implements AutoCloseable {
-    private final ReachableSets sets;
+    final ReachableSets sets;
+
     private final Map<SetOperation, Integer> made = new HashMap<>();
     private final Map<List<?>, OptionalInt> stranded = new HashMap<>();
     private final Set<Integer> live = new HashSet<>();

@@ -78,16 +78,12 @@ final class SharedCheck implements AutoCloseable {
             Claim.LeadsTo asked =
                     new Claim.LeadsTo(sides.trigger(), sides.response(), own.least(), own.limit(), own.scope());
             if (responses == null) {
-                try (ForwardResponse forward =
-                        ForwardResponse.of(formulas(), sets, sides).orElse(null)) {
-                    Optional<Verdict> verdict = forward == null ? Optional.empty() : forward.judge(asked, trace);
-                    if (verdict.isPresent()) {
-                        return verdict.orElseThrow();
-                    }
-                    Claim.LeadsTo limited = new Claim.LeadsTo(
-                            sides.trigger(), sides.response(), sides.least(), own.limit(), sides.scope());
-                    responses = forward == null ? new ResponseCheck(formulas(), sets, limited) : forward.checkOfAll();
+                Optional<Verdict> verdict = ForwardResponse.judge(formulas(), sets, asked, trace);
+                if (verdict.isPresent()) {
+                    return verdict.orElseThrow();
                 }
+                Claim.LeadsTo limited = new Claim.LeadsTo(sides.trigger(), sides.response(), sides.least(), own.limit(), sides.scope());
+                responses = new ResponseCheck(formulas(), sets, limited);
             }
             return responses.judge(asked, trace);
         }

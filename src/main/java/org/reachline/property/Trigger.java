@@ -1,5 +1,8 @@
 package org.reachline.property;
 
+import org.reachline.model.Formula;
+import java.util.List;
+import java.util.Optional;
 import static java.util.Objects.requireNonNull;
 
 import org.reachline.model.Claim;
@@ -41,6 +44,11 @@ final class Trigger implements AutoCloseable {
     int cone(int waiting) {
         return formulas.algebra.intersection(
                 formulas.states, formulas.algebra.cone(states, wait.beginning(), waiting, wait.moves()));
+    }
+
+    /** See {@link ForwardSets#follow}. */
+    Optional<ForwardSets.Waits> follow(ForwardSets sets, List<Formula> waiting) {
+        return sets.follow(states, wait.beginning(), waiting, wait.moves());
     }
 
     /** Begins a trace with a path on which a wait {@link #beginsIn} a set. */

@@ -1,0 +1,69 @@
+package org.reachline.compose;
+
+import java.util.List;
+import java.util.Optional;
+import org.reachline.compose.diagram.Forest;
+import org.reachline.model.ClaimScope;
+import org.reachline.model.Formula;
+import org.reachline.model.StateFormula.Fires;
+import org.reachline.property.MoveFilter;
+
+/**
+ * Shrinks a set of waiting moments, going forwards only, and loses no cycle that takes time and that fairness leaves. Each moment of such a
+ * cycle comes a unit of time after another one. If a {@code fair} transition can fire there, it also comes after a step that fires it.
+ */
+final class FairCore implements AutoCloseable {
+    private final ComposedSets sets;
+    private final SymbolicTask task;
+    private final Forest forest;
+    private final List<Fires> fair;
+    private final MoveFilter repeated;
+    private final WaitingMoves going;
+    private final TaskSet core;
+
+    FairCore(ComposedSets sets, TaskSet moments, List<Formula> waiting, MoveFilter moves, ClaimScope scope) {
+        this.sets = sets;
+        task = sets.task;
+        forest = task.forest;
+        fair = scope.fair();
+        repeated = moves.withoutRare(scope);
+        going = new WaitingMoves(task, sets.preimages.moments, waiting, repeated);
+        core = new TaskSet(task, moments::in);
+    }
+
+    /** Adds the moments of a cycle to a set and returns one, unless no cycle is left. It has no rare step, but may be unfair. */
+    Optional<Visit> addCycle(TaskSet passed) {
+        while (!core.isEmpty()) {
+            try (TaskSet ticking = new TaskSet(task, mode -> forest.difference(core.in(mode), sets.resting().in(mode)));
+                    TaskSet later = going.afterOneUnit(ticking)) {
+                if (!core.retainAll(later) && fair.stream().noneMatch(this::dropIgnoring)) {
+                    try (EdgePreimages preimages = sets.preimages.taking(repeated)) {
+                        return Optional.of(new WaitRetracer(task, preimages, ticking, List.of(ticking, later), passed).retraceCycle(0));
+                    }
+                }
+            }
+        }
+        return Optional.empty();
+    }
+
+    /** Returns whether some moments could take one of these steps, and come after none. */
+    private boolean dropIgnoring(Fires steps) {
+        try (EdgePreimages firing = sets.preimages.taking(repeated.firing(steps));
+                TaskSet targets = firing.stepTargets(core);
+                TaskSet within = new TaskSet(task, mode -> forest.intersection(targets.in(mode), core.in(mode)));
+                WaitCone after = new WaitCone(task, going, within);
+                TaskSet ignoring = sets.preimages.waitingInto(mode -> sets.preimages.firing(
+                        mode, sets.preimages.moments.in(mode), steps.transitions().get(mode.index())))) {
+            ignoring.removeAll(after.whole());
+            boolean any = core.meets(ignoring);
+            core.removeAll(ignoring);
+            return any;
+        }
+    }
+
+    @Override
+    public void close() {
+        going.close();
+        core.close();
+    }
+}

@@ -39,6 +39,7 @@ final class ComposedWitnessSearch {
     /** Paths of a goal's own tend to be shorter. They are sought this long for one goal, and ten times as long for all. */
     private static final long FRESH_START_WORK = 2_000_000;
 
+    private static final long BRANCH_WORK = 100_000;
     private static final int MOST_FRESH_MISSES = 4;
     /** Thousands of goals may lie on one long path, so no more states than this are looked at to cut it short. */
     private static final long MOST_LOOKS_BACK = 20_000_000;
@@ -162,13 +163,14 @@ final class ComposedWitnessSearch {
                 task.trace(() -> seekLastStep(target, freshStart, done));
             }
             freshMisses = done.getAsBoolean() ? 0 : Math.min(freshMisses + 1, MOST_FRESH_MISSES);
-            if (onSets && !done.getAsBoolean()) {
-                retrace(target, moments, work);
-            }
             for (Visit end : List.copyOf(guidedEnds)) {
                 for (Visit visit = end; visit != null && !done.getAsBoolean(); visit = visit.parent) {
                     search.reach(visit);
                 }
+            }
+            search.run(guidedEnds.isEmpty() ? 0 : Math.min(work, BRANCH_WORK), done);
+            if (onSets && !done.getAsBoolean()) {
+                retrace(target, moments, work);
             }
             for (long turn = work; !done.getAsBoolean(); turn = LongMath.saturatedMultiply(turn + 1, TURN_GROWTH)) {
                 search.run(onSets ? turn : LongMath.saturatedMultiply(turn, SOLE_TURN_FACTOR), done);
@@ -190,6 +192,7 @@ final class ComposedWitnessSearch {
                 mode -> mode.index() == last ? moments.get() : Forest.EMPTY,
                 false,
                 work / retraceThrift);
+        end.ifPresent(guidedEnds::add);
         end.ifPresentOrElse(
                 visit -> settle(target, visit.witnessOf(target.goal())),
                 () -> retraceThrift = LongMath.saturatedMultiply(retraceThrift, 2));

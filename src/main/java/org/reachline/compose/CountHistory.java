@@ -43,15 +43,23 @@ final class CountHistory {
         return index == own.size() ? NEVER : own.get(index).number;
     }
 
-    /** Returns one of the first found of some reachable moments. */
+    /** Returns one of the first found of some reachable moments. A turn can take in many at once, so it prefers one that comes by a switch from an early one. */
     Visit oldest(SymbolicTask task, ToIntFunction<SymbolicConfiguration> set) {
         ToIntFunction<SymbolicConfiguration> firstMet =
                 mode -> firstTurn(mode, known -> forest.intersection(set.applyAsInt(mode), known) != Forest.EMPTY);
-        SymbolicConfiguration mode =
-                task.modes.stream().min(Comparator.comparingInt(firstMet)).orElseThrow();
-        return Visit.at(
-                mode,
-                forest.first(forest.intersection(set.applyAsInt(mode), knownAfter(firstMet.applyAsInt(mode), mode))));
+        SymbolicConfiguration mode = Collections.min(task.modes, Comparator.comparingInt(firstMet));
+        int turn = firstMet.applyAsInt(mode);
+        int early = forest.intersection(set.applyAsInt(mode), knownAfter(turn, mode));
+        int best = early;
+        for (SymbolicSwitch passage : task.passages) {
+            SymbolicConfiguration source = task.modes.get(passage.source());
+            IntPredicate leadsThere = known -> task.uncross(passage, known, early) != Forest.EMPTY;
+            if (passage.target() == mode.index() && leadsThere.test(knownAfter(turn - 1, source))) {
+                turn = firstTurn(source, leadsThere);
+                best = task.cross(passage, task.uncross(passage, knownAfter(turn, source), early));
+            }
+        }
+        return Visit.at(mode, forest.first(best));
     }
 
     int knownAfter(int number, SymbolicConfiguration mode) {

@@ -1,5 +1,6 @@
 package org.reachline.compose;
 
+import java.util.function.ToIntBiFunction;
 import java.util.List;
 import java.util.Optional;
 import org.reachline.compose.diagram.Forest;
@@ -36,7 +37,7 @@ final class FairCore implements AutoCloseable {
         while (!core.isEmpty()) {
             try (TaskSet ticking = new TaskSet(task, mode -> forest.difference(core.in(mode), sets.resting().in(mode)));
                     TaskSet later = going.afterOneUnit(ticking)) {
-                if (!core.retainAll(later) && fair.stream().noneMatch(this::dropIgnoring)) {
+                if (!core.retainAll(later) && fair.stream().noneMatch(this::dropIgnoring) && (fair.isEmpty() || !dropDetours(ticking))) {
                     try (EdgePreimages preimages = sets.preimages.taking(repeated)) {
                         return Optional.of(new WaitRetracer(task, preimages, ticking, List.of(ticking, later), passed).retraceCycle(0));
                     }
@@ -58,6 +59,21 @@ final class FairCore implements AutoCloseable {
             boolean any = core.meets(ignoring);
             core.removeAll(ignoring);
             return any;
+        }
+    }
+
+    /** Saturation passes through the moments that were dropped. This goes action by action, and returns whether some had no other way. */
+    private boolean dropDetours(TaskSet ticking) {
+        try (FilteredActions actions = new FilteredActions(task, repeated);
+                TaskSet later = new TaskSet(task, _ -> Forest.EMPTY)) {
+            ToIntBiFunction<SymbolicConfiguration, Integer> stepping = (mode, first) -> task.closure(
+                    forest.intersection(first, core.in(mode)),
+                    latest -> forest.intersection(task.images.image(latest, actions.step(mode)), core.in(mode)));
+            for (SymbolicConfiguration mode : task.modes) {
+                later.add(mode, stepping.applyAsInt(mode, task.images.image(ticking.in(mode), mode.dynamics().tick())));
+            }
+            task.spread(later, repeated, stepping);
+            return core.retainAll(later);
         }
     }
 

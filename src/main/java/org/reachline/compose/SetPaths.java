@@ -27,16 +27,16 @@ import org.reachline.semantics.interpreter.Interpreter;
 final class SetPaths {
     private static final int RING_WORK_FACTOR = 50;
 
-    /** A task whose rings were too large for one goal gets this many times less work for the next one's. */
-    private static final int RING_THRIFT = 8;
-
     private final SymbolicTask task;
     private final Forest forest;
     private final Reachability reachability;
     private final EdgePreimages preimages;
     private final CompositionTuning tuning;
     private final Interpreter interpreter;
+
+    /** What is left for the rings of all paths. Each may take half. */
     private long ringWork;
+
     private @Nullable Path nearest;
 
     private record Path(List<Move> moves, State end) {}
@@ -96,11 +96,12 @@ final class SetPaths {
         }
         List<TaskSet> rings = new ArrayList<>(List.of(new TaskSet(task, goal::in)));
         try {
-            widen(rings, start, through, moves, ringWork);
+            long begun = forest.meter.work();
+            widen(rings, start, through, moves, Math.max(tuning.nearWitnessWork(), ringWork / 2));
+            ringWork -= forest.meter.work() - begun;
             if (rings.getLast().contains(start)) {
                 return Optional.of(throughRings(start, rings, moves));
             }
-            ringWork = Math.max(tuning.nearWitnessWork(), ringWork / RING_THRIFT);
             if (guided) {
                 return Optional.of(fromAnEntry(goal, new Goal(Goal.Kind.INVARIANT, start.configuration(), 0)))
                         .filter(found -> !found.traceLeftOut())

@@ -183,7 +183,7 @@ final class SymbolicTask {
     /**
      * Adds to a set what the switches of a filter lead to, until it grows no more. It may tidy the forest.
      *
-     * @param arriving gives what to add for some states by which a configuration is entered, and must not tidy the forest
+     * @param arriving gives what to add for some states by which a configuration is entered
      */
     void spread(TaskSet set, MoveFilter moves, ToIntBiFunction<SymbolicConfiguration, Integer> arriving) {
         BitSet begun = new BitSet();

@@ -1,5 +1,6 @@
 package org.reachline.property;
 
+import java.util.function.IntSupplier;
 import static org.reachline.property.ReachableSets.Stays.TOO_LONG;
 import static com.google.common.base.Preconditions.checkState;
 
@@ -48,19 +49,22 @@ record ForwardResponse(FormulaSets formulas, ReachableSets sets, Claim.LeadsTo c
                         return Optional.of(trace.showing(failure, () -> showLate(check, trace)));
                     }
                 }
-                if (!late) {
-                    return Optional.empty();
-                }
+                // A trace shows a fair path if there is one.
+                return late ? Optional.of(showingLate(failure, () -> ReachableSets.ALL, trace)) : Optional.empty();
             }
         }
         if (late) {
-            return Optional.of(trace.showing(failure, () -> {
-                try (ResponseCheck check = checkAmong(formulas.algebra.define(waits::computeWorst))) {
-                    showLate(check, trace);
-                }
-            }));
+            return Optional.of(showingLate(failure, () -> formulas.algebra.define(waits::computeWorst), trace));
         }
         return Optional.of(least < claim.least() ? trace.showing(failure, () -> showEarly(least, trace)) : new Verdict(true, longest, shortest, null));
+    }
+
+    private Verdict showingLate(Verdict failure, IntSupplier states, TraceBuilder trace) {
+        return trace.showing(failure, () -> {
+            try (ResponseCheck check = checkAmong(states.getAsInt())) {
+                showLate(check, trace);
+            }
+        });
     }
 
     private ResponseCheck checkAmong(int states) {

@@ -1,5 +1,9 @@
 package org.reachline.compose;
 
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Streams;
+import java.util.SplittableRandom;
+import org.reachline.model.Model;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Suppliers;
@@ -39,7 +43,8 @@ final class ComposedSets implements ForwardSets {
     /** The filter for a formula can need a relation for each mix of its comparisons' values. */
     private static final int MOST_PLACES_IN_A_FILTER = 64;
 
-    private static final int IMAGES_PER_COUNT = 40;
+    private static final int PASSES_PER_COUNT = 10;
+    private static final int INTERPRETED_WORK_PER_UNIT = 8;
 
     final SymbolicTask task;
     final EdgePreimages preimages;
@@ -54,20 +59,27 @@ final class ComposedSets implements ForwardSets {
     private final Supplier<TaskSet> resting;
     private final Supplier<Boolean> waitsTakeTime;
 
+    /** What it took to rule out {@link InstantLoops}, which is about the work of following one property's waits. */
+    private long passWork;
+
     ComposedSets(SymbolicTask task, Reachability reachability, CompositionTuning tuning) {
         this.task = task;
         this.tuning = tuning;
         forest = task.forest;
-        long begun = forest.meter.work();
         preimages = new EdgePreimages(task, reachability);
         paths = new SetPaths(task, reachability, preimages, tuning);
         searches = new RememberedSearches(task, tuning.nearWitnessWork());
         sets.put(ALL, preimages.states);
         // A search backwards costs about as much as the count, which may have been spared by reuse.
-        long countWork = Math.max(forest.meter.work(), IMAGES_PER_COUNT * (forest.meter.work() - begun));
-        stranded = Suppliers.memoize(() -> new StrandedStates(this, countWork));
+        long countWork = forest.meter.work();
+        stranded = Suppliers.memoize(() -> new StrandedStates(this, Math.max(countWork, PASSES_PER_COUNT * passWork)));
         resting = Suppliers.memoize(() -> new TaskSet(task, this::resting));
-        waitsTakeTime = Suppliers.memoize(() -> InstantLoops.areHarmless(task, preimages, resting()));
+        waitsTakeTime = Suppliers.memoize(() -> {
+            long begun = forest.meter.work();
+            boolean harmless = InstantLoops.areHarmless(task, preimages, resting());
+            passWork = forest.meter.work() - begun;
+            return harmless;
+        });
     }
 
     @Override
@@ -161,6 +173,26 @@ final class ComposedSets implements ForwardSets {
             found.ifPresent(states -> put(set, states));
             return found.isPresent();
         }
+    }
+
+    @Override
+    public boolean timeGoesOn(Model model) {
+        return waitsTakeTime.get();
+    }
+
+    @Override
+    public List<State> sample(int set, int most) {
+        List<SymbolicConfiguration> modes = task.modes.stream().filter(mode -> get(set).in(mode) != Forest.EMPTY).toList();
+        SplittableRandom random = new SplittableRandom(0);
+        return Streams.stream(Iterables.cycle(modes))
+                .limit(most)
+                .map(mode -> mode.stateOf(forest.choose(get(set).in(mode), width -> random.nextInt(1 + random.nextInt(width)))))
+                .toList();
+    }
+
+    @Override
+    public BigInteger smallWork() {
+        return BigInteger.valueOf(waitsTakeTime.get() ? INTERPRETED_WORK_PER_UNIT * passWork : 0);
     }
 
     private boolean canGoForwards(List<Formula> waiting) {

@@ -39,7 +39,9 @@ final class ComposedWitnessSearch {
     /** Paths of a goal's own tend to be shorter. They are sought this long for one goal, and ten times as long for all. */
     private static final long FRESH_START_WORK = 2_000_000;
 
-    private static final long BRANCH_WORK = 100_000;
+    /** A retraced path takes detours, so a shorter one is sought for this long. */
+    private static final long SHORTCUT_WORK = 200_000;
+
     private static final int MOST_FRESH_MISSES = 4;
     /** Thousands of goals may lie on one long path, so no more states than this are looked at to cut it short. */
     private static final long MOST_LOOKS_BACK = 20_000_000;
@@ -163,14 +165,21 @@ final class ComposedWitnessSearch {
                 task.trace(() -> seekLastStep(target, freshStart, done));
             }
             freshMisses = done.getAsBoolean() ? 0 : Math.min(freshMisses + 1, MOST_FRESH_MISSES);
+            Optional<Visit> retraced = onSets && !done.getAsBoolean() ? retrace(target, moments, work) : Optional.empty();
+            int latestBranch = retraced.map(end -> end.moves / 2).orElse(Integer.MAX_VALUE);
+            retraced.ifPresent(guidedEnds::add);
             for (Visit end : List.copyOf(guidedEnds)) {
                 for (Visit visit = end; visit != null && !done.getAsBoolean(); visit = visit.parent) {
-                    search.reach(visit);
+                    if (visit.moves <= latestBranch) {
+                        search.reach(visit);
+                    }
                 }
             }
-            search.run(guidedEnds.isEmpty() ? 0 : Math.min(work, BRANCH_WORK), done);
-            if (onSets && !done.getAsBoolean()) {
-                retrace(target, moments, work);
+            if (retraced.isPresent()) {
+                search.run(Math.min(work, SHORTCUT_WORK), done);
+                if (!done.getAsBoolean()) {
+                    settle(target, retraced.orElseThrow().witnessOf(target.goal()));
+                }
             }
             for (long turn = work; !done.getAsBoolean(); turn = LongMath.saturatedMultiply(turn + 1, TURN_GROWTH)) {
                 search.run(onSets ? turn : LongMath.saturatedMultiply(turn, SOLE_TURN_FACTOR), done);
@@ -184,7 +193,7 @@ final class ComposedWitnessSearch {
         meter.free(StateNovelty.BYTES);
     }
 
-    private void retrace(Target target, Forest.Root moments, long work) {
+    private Optional<Visit> retrace(Target target, Forest.Root moments, long work) {
         int last = target.goal().configuration();
         Optional<Visit> end = CountRetracer.find(
                 task,
@@ -192,10 +201,8 @@ final class ComposedWitnessSearch {
                 mode -> mode.index() == last ? moments.get() : Forest.EMPTY,
                 false,
                 work / retraceThrift);
-        end.ifPresent(guidedEnds::add);
-        end.ifPresentOrElse(
-                visit -> settle(target, visit.witnessOf(target.goal())),
-                () -> retraceThrift = LongMath.saturatedMultiply(retraceThrift, 2));
+        retraceThrift = end.isPresent() ? retraceThrift : LongMath.saturatedMultiply(retraceThrift, 2);
+        return end;
     }
 
     private void seekOnSets(long work) {

@@ -1,5 +1,6 @@
 package org.reachline.compose;
 
+import java.util.function.IntUnaryOperator;
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Lists;

@@ -28,7 +28,7 @@ final class CountRetracer {
 
     private static final int MOVES_PER_TOKEN = 16;
     private static final int MOVES_PER_RARITY = 32;
-    private static final int WORK_PER_VALUE = 16;
+    private static final int WORK_PER_VALUE = 4;
     private static final int BYTES_PER_LINK = 200;
 
     private final SymbolicTask task;

@@ -1,5 +1,6 @@
 package org.reachline.compose;
 
+import java.util.SplittableRandom;
 import java.util.List;
 import org.reachline.compose.diagram.Forest;
 import org.reachline.model.Formula;
@@ -39,6 +40,7 @@ final class Funnel implements AutoCloseable {
     private final TaskSet through;
     private final List<Formula> unmet;
     private final TaskSet goal;
+    private final SplittableRandom random = new SplittableRandom(0);
     private final long workLimit;
 
     enum End {
@@ -113,7 +115,7 @@ final class Funnel implements AutoCloseable {
 
     /** Seeks a path to the goal from one of the moments left. Others that run into that path then need none. */
     private boolean leadOne(TaskSet left, WaitingMoves all) {
-        Visit start = left.typical();
+        Visit start = left.typical(random::nextInt);
         long most = workLeft() / LONGEST_TURNS_IN_WORK;
         for (long turn = Math.min(FIRST_TURN_WORK, most); turn > 0 && turn <= most; turn *= 2) {
             Visit far = walks.towards(leading, start, turn);

@@ -74,7 +74,7 @@ final class SetPaths {
 
     /** Returns a moment of a set that is not empty, and one of the first that the count found if that is known. */
     Visit easiestOf(TaskSet set) {
-        return reachability.history.canGuide() ? reachability.history.oldest(task, set::in) : set.typical();
+        return reachability.history.canGuide() ? reachability.history.oldest(task, set::in) : set.typical(_ -> 0);
     }
 
     /** Narrows a set that is not empty to a moment that the count found first, if a path to that is easy to find. */

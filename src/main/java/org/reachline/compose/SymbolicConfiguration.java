@@ -36,6 +36,20 @@ record SymbolicConfiguration(
                 .toArray();
     }
 
+    State stateOf(int[] vector) {
+        int size = configuration.places().size();
+        State whole = new State(index, new int[size], new long[size]);
+        for (int level = 0; level < vector.length; level++) {
+            List<Integer> places = layout.levels().get(level).places();
+            State local = layout.levels().get(level).state(vector[level]);
+            for (int place = 0; place < places.size(); place++) {
+                whole.marking()[places.get(place)] = local.marking()[place];
+                whole.clocks()[places.get(place)] = local.clocks()[place];
+            }
+        }
+        return whole;
+    }
+
     int[] declared() {
         return new int[layout.levels().size()];
     }

@@ -1,5 +1,6 @@
 package org.reachline.compose;
 
+import java.util.function.IntUnaryOperator;
 import java.math.BigInteger;
 import java.util.Collections;
 import java.util.Comparator;
@@ -67,10 +68,10 @@ final class TaskSet implements AutoCloseable {
     }
 
     /** Returns a moment of the configuration that has the most. The set must not be empty. */
-    Visit typical() {
+    Visit typical(IntUnaryOperator choice) {
         SymbolicConfiguration largest =
                 Collections.max(task.modes, Comparator.comparing(mode -> task.counter.size(in(mode))));
-        return Visit.at(largest, task.forest.first(in(largest)));
+        return Visit.at(largest, task.forest.choose(in(largest), choice));
     }
 
     boolean containsAll(TaskSet other) {

@@ -1,11 +1,12 @@
 package org.reachline.property;
 
+import org.reachline.model.Model;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.reachline.model.State;
 
 /** Sets that list the moves between their markings, and so have some quicker searches. */
-public interface ExploredSets extends ReachableSets {
+public interface ExploredSets extends SampledSets {
     /**
      * Makes a <i>cone</i>: a set that holds {@code from}, and each state that one of some moves leads to from a state that is both
      * in the cone and in {@code through}. It is found without clocks, so it is cheap, and may be larger than it need be.
@@ -20,8 +21,10 @@ public interface ExploredSets extends ReachableSets {
      */
     boolean mayStepForEver(int within, MoveFilter moves);
 
-    /** Returns about so many states of a set, or fewer. They have different markings, and their clocks are low. */
-    List<State> sample(int set, int most);
+    @Override
+    default boolean timeGoesOn(Model model) {
+        return !mayStepForEver(ALL, MoveFilter.ALL.inNoTime(model));
+    }
 
     /**
      * Makes the largest part of a set in which each state leads, by at most {@code row} switches within it, to one of the

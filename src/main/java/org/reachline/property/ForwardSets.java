@@ -7,7 +7,7 @@ import org.jspecify.annotations.Nullable;
 import org.reachline.model.Formula;
 
 /** Sets that can follow moves forwards, and so touch only the states that a question is about. */
-public interface ForwardSets extends ReachableSets {
+public interface ForwardSets extends SampledSets {
     /**
      * Follows all waits that begin in some states. Returns nothing if they are better judged backwards, as they must be where
      * steps can go round in no time, or a line can do nothing but switch.

@@ -62,11 +62,11 @@ final class ModuleProofs {
 
     Prover proverOf(Claim shared) {
         if (shared instanceof Claim.LeadsTo claim
-                && sets instanceof ExploredSets explored
+                && sets instanceof SampledSets sampled
                 && claim.trigger() instanceof StateFormula.Marking trigger
                 && claim.response() instanceof StateFormula.Marking response) {
             return new Proof(
-                    explored,
+                    sampled,
                     trigger,
                     response,
                     WaitMoves.of(task.model(), claim).moves());
@@ -76,7 +76,7 @@ final class ModuleProofs {
 
     /** The claims of one property share a slice. It costs at most a unit of work for each state, far less than a search. */
     private final class Proof implements Prover {
-        private final ExploredSets explored;
+        private final SampledSets sampled;
         private final StateFormula.Marking trigger;
         private final StateFormula.Marking response;
         private final MoveFilter continuing;
@@ -85,16 +85,16 @@ final class ModuleProofs {
         private boolean failed = Boolean.FALSE.equals(timeGoesOn);
 
         Proof(
-                ExploredSets explored,
+                SampledSets sampled,
                 StateFormula.Marking trigger,
                 StateFormula.Marking response,
                 MoveFilter continuing) {
-            this.explored = explored;
+            this.sampled = sampled;
             this.trigger = trigger;
             this.response = response;
             this.continuing = continuing;
             if (work == null) {
-                work = sets.count(ReachableSets.ALL)
+                work = sampled.smallWork()
                         .min(BigInteger.valueOf(MOST_WORK))
                         .longValue();
             }
@@ -141,7 +141,7 @@ final class ModuleProofs {
         private Optional<Long> attempt(Claim.LeadsTo claim, SetAlgebra algebra) {
             Optional<Long> time = failed || claim.least() != Claim.LeadsTo.NO_LEAST
                     ? Optional.empty()
-                    : withinBudget(() -> longestTime(claim, algebra)).filter(_ -> timeGoesOn(explored));
+                    : withinBudget(() -> longestTime(claim, algebra)).filter(_ -> timeGoesOn(sampled));
             failed = time.isEmpty();
             return time;
         }
@@ -165,7 +165,7 @@ final class ModuleProofs {
             try (SetAlgebra scratch = algebra.scratch()) {
                 return known.longest(scope::judges) == 0
                         || witness(known, scope)
-                                .from(explored.sample(scratch.where(known.worstStarts(scope::judges)), SAMPLES))
+                                .from(sampled.sample(scratch.where(known.worstStarts(scope::judges)), SAMPLES))
                                 .isPresent();
             }
         }
@@ -193,9 +193,9 @@ final class ModuleProofs {
     }
 
     /** Whether no path takes steps or urgent switches for ever in no time. Other switches cannot keep time from passing. */
-    private boolean timeGoesOn(ExploredSets explored) {
+    private boolean timeGoesOn(SampledSets sampled) {
         if (timeGoesOn == null) {
-            timeGoesOn = !explored.mayStepForEver(ReachableSets.ALL, MoveFilter.ALL.inNoTime(task.model()));
+            timeGoesOn = sampled.timeGoesOn(task.model());
         }
         return timeGoesOn;
     }

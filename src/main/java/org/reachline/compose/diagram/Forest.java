@@ -1,5 +1,6 @@
 package org.reachline.compose.diagram;
 
+import java.util.function.IntUnaryOperator;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.math.LongMath;
@@ -94,10 +95,17 @@ public final class Forest {
 
     /** Returns the least vector of a set that is not empty. */
     public int[] first(int set) {
+        return choose(set, _ -> 0);
+    }
+
+    /** Returns a vector of a set that is not empty. At each level, a choice gets the number of values and gives the index of one. */
+    public int[] choose(int set, IntUnaryOperator choice) {
         checkArgument(set != EMPTY, "the set is empty");
         IntStream.Builder vector = IntStream.builder();
-        for (int node = set; node != UNIT; node = nodes.child(node, 0)) {
-            vector.add(nodes.value(node, 0));
+        for (int node = set; node != UNIT; ) {
+            int index = choice.applyAsInt(nodes.width(node));
+            vector.add(nodes.value(node, index));
+            node = nodes.child(node, index);
         }
         return vector.build().toArray();
     }

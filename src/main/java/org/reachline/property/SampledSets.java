@@ -1,0 +1,20 @@
+package org.reachline.property;
+
+import org.reachline.model.Model;
+import java.math.BigInteger;
+import java.util.List;
+import org.reachline.model.State;
+
+/** Sets that give what {@link ModuleProofs} need. */
+public interface SampledSets extends ReachableSets {
+    /** Whether no path takes steps for ever in no time, and none is left with nothing but switches. False if it cannot tell. */
+    boolean timeGoesOn(Model model);
+
+    /** Returns about so many varied states of a set, or fewer. Their clocks tend to be low. */
+    List<State> sample(int set, int most);
+
+    /** Returns an amount of the interpreter's work that takes far less time than a search of these sets. */
+    default BigInteger smallWork() {
+        return count(ALL);
+    }
+}

@@ -184,8 +184,8 @@ final class ComposedSets implements ForwardSets {
     public List<State> sample(int set, int most) {
         List<SymbolicConfiguration> modes = task.modes.stream().filter(mode -> get(set).in(mode) != Forest.EMPTY).toList();
         SplittableRandom random = new SplittableRandom(0);
-        return Streams.stream(Iterables.cycle(modes))
-                .limit(most)
+        return IntStream.range(0, modes.isEmpty() ? 0 : most)
+.mapToObj(index -> modes.get(index % modes.size()))
                 .map(mode -> mode.stateOf(forest.choose(get(set).in(mode), width -> random.nextInt(1 + random.nextInt(width)))))
                 .toList();
     }

@@ -1,5 +1,6 @@
 package org.reachline.compose;
 
+import java.util.function.BiConsumer;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.math.LongMath;
@@ -38,9 +39,6 @@ final class ComposedWitnessSearch {
 
     /** Paths of a goal's own tend to be shorter. They are sought this long for one goal, and ten times as long for all. */
     private static final long FRESH_START_WORK = 2_000_000;
-
-    /** A retraced path takes detours, so a shorter one is sought for this long. */
-    private static final long SHORTCUT_WORK = 200_000;
 
     private static final int MOST_FRESH_MISSES = 4;
     /** Thousands of goals may lie on one long path, so no more states than this are looked at to cut it short. */
@@ -165,20 +163,12 @@ final class ComposedWitnessSearch {
                 task.trace(() -> seekLastStep(target, freshStart, done));
             }
             freshMisses = done.getAsBoolean() ? 0 : Math.min(freshMisses + 1, MOST_FRESH_MISSES);
-            Optional<Visit> retraced = onSets && !done.getAsBoolean() ? retrace(target, moments, work) : Optional.empty();
-            int latestBranch = retraced.map(end -> end.moves / 2).orElse(Integer.MAX_VALUE);
-            retraced.ifPresent(guidedEnds::add);
+            if (onSets && !done.getAsBoolean()) {
+                retrace(target, moments, work).ifPresent(end -> settle(target, end.witnessOf(target.goal())));
+            }
             for (Visit end : List.copyOf(guidedEnds)) {
                 for (Visit visit = end; visit != null && !done.getAsBoolean(); visit = visit.parent) {
-                    if (visit.moves <= latestBranch) {
-                        search.reach(visit);
-                    }
-                }
-            }
-            if (retraced.isPresent()) {
-                search.run(Math.min(work, SHORTCUT_WORK), done);
-                if (!done.getAsBoolean()) {
-                    settle(target, retraced.orElseThrow().witnessOf(target.goal()));
+                    search.reach(visit);
                 }
             }
             for (long turn = work; !done.getAsBoolean(); turn = LongMath.saturatedMultiply(turn + 1, TURN_GROWTH)) {
@@ -237,11 +227,15 @@ final class ComposedWitnessSearch {
         GoalDistance distance =
                 new GoalDistance(task, task.modes.get(target.goal().configuration()), moments);
         StateNovelty novelty = new StateNovelty();
-        return new BestFirstSearch(task, visit -> rank(visit, distance, novelty, meter), (visit, moment) -> {
+        return new BestFirstSearch(task, visit -> rank(visit, distance, novelty, meter), noting(target));
+    }
+
+    private BiConsumer<Visit, int[]> noting(Target target) {
+        return (visit, moment) -> {
             if (note(target, visit, moment)) {
                 guidedEnds.add(visit);
             }
-        });
+        };
     }
 
     /**

@@ -51,7 +51,7 @@ final class FairCore implements AutoCloseable {
     private boolean dropIgnoring(Fires steps) {
         try (EdgePreimages firing = sets.preimages.taking(repeated.firing(steps));
                 TaskSet targets = firing.stepTargets(core);
-                TaskSet within = new TaskSet(task, mode -> forest.intersection(targets.in(mode), core.in(mode)));
+                TaskSet within = targets.within(core);
                 WaitCone after = new WaitCone(task, going, within);
                 TaskSet ignoring = sets.preimages.waitingInto(mode -> sets.preimages.firing(
                         mode, sets.preimages.moments.in(mode), steps.transitions().get(mode.index())))) {

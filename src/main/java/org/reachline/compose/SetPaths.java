@@ -34,7 +34,7 @@ final class SetPaths {
     private final CompositionTuning tuning;
     private final Interpreter interpreter;
 
-    /** What is left for the rings of all paths. Each may take half. */
+    /** What is left for the rings of all paths. */
     private long ringWork;
 
     private @Nullable Path nearest;
@@ -97,7 +97,7 @@ final class SetPaths {
         List<TaskSet> rings = new ArrayList<>(List.of(new TaskSet(task, goal::in)));
         try {
             long begun = forest.meter.work();
-            widen(rings, start, through, moves, Math.max(tuning.nearWitnessWork(), ringWork / 2));
+            widen(rings, start, through, moves, Math.max(tuning.nearWitnessWork(), ringWork));
             ringWork -= forest.meter.work() - begun;
             if (rings.getLast().contains(start)) {
                 return Optional.of(throughRings(start, rings, moves));

@@ -20,7 +20,8 @@ final class StrandedStates {
     private final boolean canRun;
     private final Supplier<Remainder> notHome = Suppliers.memoize(this::runHome);
 
-    private record Remainder(TaskSet moments, Funnel.End end) {}
+    /** No move leaves the trap, which may be empty. */
+    private record Remainder(TaskSet moments, Funnel.End end, TaskSet trap) {}
 
     /** Each funnel gets this much work. */
     StrandedStates(ComposedSets sets, long work) {
@@ -44,6 +45,9 @@ final class StrandedStates {
         if (hasHome && notHome.get().end == Funnel.End.TOO_MANY) {
             return Optional.empty();
         }
+        if (hasHome && notHome.get().trap.meets(starts) && !notHome.get().trap.meets(goal)) {
+            return Optional.of(notHome.get().trap.within(starts));
+        }
         TaskSet first = hasHome
                         && (starts == sets.preimages.states
                                 || notHome.get().moments.isEmpty())
@@ -55,9 +59,8 @@ final class StrandedStates {
                 task.modes.forEach(mode -> funnel.leading.add(mode, task.start(mode)));
             }
             return left.isEmpty() || funnel.drain(left) == Funnel.End.ALL_LEAD || funnel.trapped.meets(starts)
-                    ? Optional.of(new TaskSet(
-                            task, mode -> task.forest.intersection(funnel.trapped.in(mode), starts.in(mode))))
-                    : Optional.empty();
+                    ? Optional.of(funnel.trapped.within(starts))
+: Optional.empty();
         }
     }
 
@@ -66,7 +69,7 @@ final class StrandedStates {
         try (TaskSet home = new TaskSet(task, task::start);
                 Funnel funnel = new Funnel(
                         sets, moments, Collections.nCopies(task.modes.size(), Formula.always()), home, work)) {
-            return new Remainder(left, funnel.drain(left));
+            return new Remainder(left, funnel.drain(left), new TaskSet(task, funnel.trapped::in));
         }
     }
 }

@@ -52,6 +52,11 @@ final class TaskSet implements AutoCloseable {
         return in(mode) != before;
     }
 
+    /** Returns a new set. */
+    TaskSet within(TaskSet other) {
+        return new TaskSet(task, mode -> task.forest.intersection(in(mode), other.in(mode)));
+    }
+
     /** Returns whether it shrank. */
     boolean retainAll(TaskSet other) {
         boolean shrank = false;

@@ -80,7 +80,7 @@ final class CountRetracer {
 
     private void begin(ToIntFunction<SymbolicConfiguration> goal, boolean exact) {
         Visit end = history.oldest(task, goal);
-        if (exact) {
+        if (exact && !isEntry(end)) {
             addActionsInto(new Link(end, WAIT, null, 0, CountHistory.NEVER, 0));
         } else {
             add(end.mode, forest.singleton(end.state), WAIT, null);
@@ -92,7 +92,7 @@ final class CountRetracer {
         while (!queue.isEmpty() && forest.meter.work() - begun < work && bytes < room) {
             Link link = queue.remove();
             SymbolicConfiguration mode = link.moment.mode;
-            if (task.entries.contains(mode.index()) && Arrays.equals(mode.declared(), link.moment.state)) {
+            if (isEntry(link.moment)) {
                 return Optional.of(link);
             }
             addActionsInto(link);
@@ -106,6 +106,10 @@ final class CountRetracer {
             forest.tidy();
         }
         return Optional.empty();
+    }
+
+    private boolean isEntry(Visit moment) {
+        return task.entries.contains(moment.mode.index()) && Arrays.equals(moment.mode.declared(), moment.state);
     }
 
     private void addActionsInto(Link link) {

@@ -1,9 +1,5 @@
 package org.reachline.compose;
 
-import com.google.common.collect.Iterables;
-import com.google.common.collect.Streams;
-import java.util.SplittableRandom;
-import org.reachline.model.Model;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Suppliers;
@@ -14,6 +10,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.SplittableRandom;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.IntBinaryOperator;
@@ -27,6 +24,7 @@ import org.reachline.compose.diagram.Relation;
 import org.reachline.compose.diagram.Relations;
 import org.reachline.compose.layout.Level;
 import org.reachline.model.Formula;
+import org.reachline.model.Model;
 import org.reachline.model.Move;
 import org.reachline.model.State;
 import org.reachline.model.task.Goal;
@@ -103,9 +101,17 @@ final class ComposedSets implements ForwardSets {
                         new TaskSet(task, mode -> frozen(mode, get(among).in(mode)));
                     case SetOperation.EndlessSteps(int within) -> preimages.endlessSteps(get(within));
                     case SetOperation.SomePath(int through, int goal, MoveFilter moves) ->
-                        searches.find(List.of(operation.getClass(), moves), get(through), get(goal), () -> taking(moves, taken -> taken.somePath(get(through), get(goal))));
+                        searches.find(
+                                List.of(operation.getClass(), moves),
+                                get(through),
+                                get(goal),
+                                () -> taking(moves, taken -> taken.somePath(get(through), get(goal))));
                     case SetOperation.EveryPath(int through, int goal, MoveFilter moves) ->
-                        searches.find(List.of(operation.getClass(), moves), get(through), get(goal), () -> taking(moves, taken -> taken.everyPath(get(through), get(goal))));
+                        searches.find(
+                                List.of(operation.getClass(), moves),
+                                get(through),
+                                get(goal),
+                                () -> taking(moves, taken -> taken.everyPath(get(through), get(goal))));
                 });
         forest.tidy();
     }
@@ -182,11 +188,14 @@ final class ComposedSets implements ForwardSets {
 
     @Override
     public List<State> sample(int set, int most) {
-        List<SymbolicConfiguration> modes = task.modes.stream().filter(mode -> get(set).in(mode) != Forest.EMPTY).toList();
+        List<SymbolicConfiguration> modes = task.modes.stream()
+                .filter(mode -> get(set).in(mode) != Forest.EMPTY)
+                .toList();
         SplittableRandom random = new SplittableRandom(0);
         return IntStream.range(0, modes.isEmpty() ? 0 : most)
-.mapToObj(index -> modes.get(index % modes.size()))
-                .map(mode -> mode.stateOf(forest.choose(get(set).in(mode), width -> random.nextInt(1 + random.nextInt(width)))))
+                .mapToObj(index -> modes.get(index % modes.size()))
+                .map(mode -> mode.stateOf(
+                        forest.choose(get(set).in(mode), width -> random.nextInt(1 + random.nextInt(width)))))
                 .toList();
     }
 

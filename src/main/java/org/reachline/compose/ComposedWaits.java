@@ -99,7 +99,9 @@ final class ComposedWaits implements ForwardSets.Waits {
     }
 
     private TaskSet answered() {
-        return new TaskSet(task, mode -> forest.difference(preimages.states.in(mode), going.waiting(mode, preimages.states.in(mode))));
+        return new TaskSet(
+                task,
+                mode -> forest.difference(preimages.states.in(mode), going.waiting(mode, preimages.states.in(mode))));
     }
 
     private TaskSet onlyStates(TaskSet moments) {

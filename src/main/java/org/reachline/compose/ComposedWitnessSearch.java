@@ -1,6 +1,5 @@
 package org.reachline.compose;
 
-import java.util.function.BiConsumer;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.math.LongMath;
@@ -10,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;

@@ -1,6 +1,5 @@
 package org.reachline.compose;
 
-import java.util.function.IntUnaryOperator;
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Lists;

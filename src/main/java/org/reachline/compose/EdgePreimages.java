@@ -89,7 +89,8 @@ final class EdgePreimages implements AutoCloseable {
 
     /** Returns those of some moments that have an action into the targets, or a step that the filter avoids. */
     int ending(SymbolicConfiguration mode, int among, TaskSet targets) {
-        return forest.union(actingInto(mode, among, targets), firing(mode, among, actions.filter.avoidedIn(mode.index())));
+        return forest.union(
+                actingInto(mode, among, targets), firing(mode, among, actions.filter.avoidedIn(mode.index())));
     }
 
     boolean anyActsInto(TaskSet among, TaskSet targets) {

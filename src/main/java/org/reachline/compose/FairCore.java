@@ -1,8 +1,8 @@
 package org.reachline.compose;
 
-import java.util.function.ToIntBiFunction;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.ToIntBiFunction;
 import org.reachline.compose.diagram.Forest;
 import org.reachline.model.ClaimScope;
 import org.reachline.model.Formula;
@@ -35,11 +35,17 @@ final class FairCore implements AutoCloseable {
     /** Adds the moments of a cycle to a set and returns one, unless no cycle is left. It has no rare step, but may be unfair. */
     Optional<Visit> addCycle(TaskSet passed) {
         while (!core.isEmpty()) {
-            try (TaskSet ticking = new TaskSet(task, mode -> forest.difference(core.in(mode), sets.resting().in(mode)));
+            try (TaskSet ticking = new TaskSet(
+                            task,
+                            mode -> forest.difference(
+                                    core.in(mode), sets.resting().in(mode)));
                     TaskSet later = going.afterOneUnit(ticking)) {
-                if (!core.retainAll(later) && fair.stream().noneMatch(this::dropIgnoring) && (fair.isEmpty() || !dropDetours(ticking))) {
+                if (!core.retainAll(later)
+                        && fair.stream().noneMatch(this::dropIgnoring)
+                        && (fair.isEmpty() || !dropDetours(ticking))) {
                     try (EdgePreimages preimages = sets.preimages.taking(repeated)) {
-                        return Optional.of(new WaitRetracer(task, preimages, ticking, List.of(ticking, later), passed).retraceCycle(0));
+                        return Optional.of(new WaitRetracer(task, preimages, ticking, List.of(ticking, later), passed)
+                                .retraceCycle(0));
                     }
                 }
             }
@@ -54,7 +60,9 @@ final class FairCore implements AutoCloseable {
                 TaskSet within = targets.within(core);
                 WaitCone after = new WaitCone(task, going, within);
                 TaskSet ignoring = sets.preimages.waitingInto(mode -> sets.preimages.firing(
-                        mode, sets.preimages.moments.in(mode), steps.transitions().get(mode.index())))) {
+                        mode,
+                        sets.preimages.moments.in(mode),
+                        steps.transitions().get(mode.index())))) {
             ignoring.removeAll(after.whole());
             boolean any = core.meets(ignoring);
             core.removeAll(ignoring);
@@ -70,7 +78,12 @@ final class FairCore implements AutoCloseable {
                     forest.intersection(first, core.in(mode)),
                     latest -> forest.intersection(task.images.image(latest, actions.step(mode)), core.in(mode)));
             for (SymbolicConfiguration mode : task.modes) {
-                later.add(mode, stepping.applyAsInt(mode, task.images.image(ticking.in(mode), mode.dynamics().tick())));
+                later.add(
+                        mode,
+                        stepping.applyAsInt(
+                                mode,
+                                task.images.image(
+                                        ticking.in(mode), mode.dynamics().tick())));
             }
             task.spread(later, repeated, stepping);
             return core.retainAll(later);

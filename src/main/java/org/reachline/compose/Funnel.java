@@ -1,7 +1,7 @@
 package org.reachline.compose;
 
-import java.util.SplittableRandom;
 import java.util.List;
+import java.util.SplittableRandom;
 import org.reachline.compose.diagram.Forest;
 import org.reachline.model.Formula;
 import org.reachline.property.MoveFilter;

@@ -39,6 +39,8 @@ final class RememberedSearches {
     }
 
     private List<Forest.Root> spare(TaskSet set) {
-        return task.modes.stream().map(mode -> task.forest.holdIfRoom(set.in(mode))).toList();
+        return task.modes.stream()
+                .map(mode -> task.forest.holdIfRoom(set.in(mode)))
+                .toList();
     }
 }

@@ -60,7 +60,7 @@ final class StrandedStates {
             }
             return left.isEmpty() || funnel.drain(left) == Funnel.End.ALL_LEAD || funnel.trapped.meets(starts)
                     ? Optional.of(funnel.trapped.within(starts))
-: Optional.empty();
+                    : Optional.empty();
         }
     }
 

@@ -23,7 +23,9 @@ final class WaitCone implements AutoCloseable {
     TaskSet growUntil(ToIntBiFunction<SymbolicConfiguration, Integer> choice) {
         while (true) {
             TaskSet last = moments();
-            TaskSet found = new TaskSet(task, mode -> last.in(mode) == Forest.EMPTY ? Forest.EMPTY : choice.applyAsInt(mode, last.in(mode)));
+            TaskSet found = new TaskSet(
+                    task,
+                    mode -> last.in(mode) == Forest.EMPTY ? Forest.EMPTY : choice.applyAsInt(mode, last.in(mode)));
             if (!found.isEmpty() || !grow()) {
                 return found;
             }
@@ -35,7 +37,8 @@ final class WaitCone implements AutoCloseable {
     private boolean grow() {
         TaskSet last = moments();
         try (TaskSet later = going.afterOneUnit(last)) {
-            return !last.containsAll(later) && layers.add(new TaskSet(task, mode -> task.forest.union(last.in(mode), later.in(mode))));
+            return !last.containsAll(later)
+                    && layers.add(new TaskSet(task, mode -> task.forest.union(last.in(mode), later.in(mode))));
         }
     }
 

@@ -3,9 +3,6 @@ package org.reachline.compose;
 import java.util.ArrayList;
 import java.util.List;
 import org.reachline.compose.diagram.Forest;
-import org.reachline.model.Formula;
-import org.reachline.property.ForwardSets;
-import org.reachline.property.MoveFilter;
 
 /**
  * Some waits, followed forwards. The layer at index k holds the waiting moments that they reach in exactly k units of time.

@@ -1,6 +1,5 @@
 package org.reachline.compose;
 
-import com.google.common.primitives.Ints;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;

@@ -40,7 +40,9 @@ public final class CtlCheck {
                 ? until.goal()
                 : null;
         StateFormula broken = forbidden == null ? StateFormula.not(formula) : forbidden;
-        int anywhere = forbidden == null ? formulas.satisfying(broken) : formulas.someSatisfying(ReachableSets.ALL, broken, algebra);
+        int anywhere = forbidden == null
+                ? formulas.satisfying(broken)
+                : formulas.someSatisfying(ReachableSets.ALL, broken, algebra);
         if (formulas.isEmpty(anywhere)) {
             return new Verdict(true, null, null);
         }
@@ -83,7 +85,8 @@ public final class CtlCheck {
             case StateFormula.Not not -> !holds(not.operand());
             case StateFormula.And and -> and.operands().stream().allMatch(this::holds);
             case StateFormula.ExistsUntil until
-            when reachesAll(until) -> !algebra.isEmpty(formulas.someSatisfying(ReachableSets.ALL, until.goal(), algebra));
+            when reachesAll(until) ->
+                !algebra.isEmpty(formulas.someSatisfying(ReachableSets.ALL, until.goal(), algebra));
             default -> trace.endsIn(formulas.satisfying(formula));
         };
     }
@@ -109,8 +112,9 @@ public final class CtlCheck {
                 show(next.operand(), true);
             }
             case StateFormula.ExistsUntil until -> {
-                int goal =
-                        reachesAll(until) ? formulas.someSatisfying(ReachableSets.ALL, until.goal(), algebra) : formulas.satisfying(until.goal());
+                int goal = reachesAll(until)
+                        ? formulas.someSatisfying(ReachableSets.ALL, until.goal(), algebra)
+                        : formulas.satisfying(until.goal());
                 trace.goTo(formulas.satisfying(until.through()), goal, formulas.moves);
                 show(until.goal(), true);
             }

@@ -1,9 +1,7 @@
 package org.reachline.property;
 
-import org.reachline.model.Model;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
-import org.reachline.model.State;
+import org.reachline.model.Model;
 
 /** Sets that list the moves between their markings, and so have some quicker searches. */
 public interface ExploredSets extends SampledSets {

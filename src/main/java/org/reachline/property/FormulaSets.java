@@ -1,10 +1,10 @@
 package org.reachline.property;
 
-import java.util.OptionalInt;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalInt;
 import java.util.stream.IntStream;
 import org.reachline.model.ClaimScope;
 import org.reachline.model.Model;
@@ -51,9 +51,14 @@ final class FormulaSets {
 
     /** Returns some of a set's states that satisfy a formula, if any do. One state in which a formula about paths fails is found sooner than all. */
     int someSatisfying(int among, StateFormula formula, SetAlgebra maker) {
-        List<StateFormula> parts = formula instanceof StateFormula.And and && and.operands().size() == 2 ? and.operands() : List.of(formula);
+        List<StateFormula> parts =
+                formula instanceof StateFormula.And and && and.operands().size() == 2
+                        ? and.operands()
+                        : List.of(formula);
         OptionalInt some = OptionalInt.empty();
-        if (parts.getLast() instanceof StateFormula.Not(StateFormula denied) && !satisfying.containsKey(formula) && algebra.sets instanceof ForwardSets) {
+        if (parts.getLast() instanceof StateFormula.Not(StateFormula denied)
+                && !satisfying.containsKey(formula)
+                && algebra.sets instanceof ForwardSets) {
             int asked = maker.intersection(among, parts.size() == 1 ? states : satisfying(parts.getFirst()));
             if (denied instanceof StateFormula.ExistsUntil until && !scope.isLocal()) {
                 some = algebra.someStranded(asked, until.through(), until.goal());
@@ -61,12 +66,16 @@ final class FormulaSets {
                 some = forward.someFailing(asked, until);
             }
         }
-        return some.orElseGet(() -> isEmpty(satisfying(formula)) ? satisfying(formula) : maker.intersection(among, satisfying(formula)));
+        return some.orElseGet(() ->
+                isEmpty(satisfying(formula)) ? satisfying(formula) : maker.intersection(among, satisfying(formula)));
     }
 
     /** Returns states without an until, within which a path fails it from the end of a trace, where it does not hold. */
     int failingFrom(TraceBuilder trace, StateFormula.AllUntil until) {
-        return forward.knownFailing(until).stream().filter(trace::endsIn).findAny().orElseGet(() -> complement(satisfying(until)));
+        return forward.knownFailing(until).stream()
+                .filter(trace::endsIn)
+                .findAny()
+                .orElseGet(() -> complement(satisfying(until)));
     }
 
     private int evaluate(StateFormula formula) {
@@ -104,7 +113,8 @@ final class FormulaSets {
 
     /** Returns a set that has the same of some states as the formula's. A search with a guard needs only the cone of those. */
     private int satisfyingAmong(int asked, StateFormula formula) {
-        if (formula instanceof StateFormula.AllUntil all && forward.someFailing(asked, all).stream().anyMatch(this::isEmpty)) {
+        if (formula instanceof StateFormula.AllUntil all
+                && forward.someFailing(asked, all).stream().anyMatch(this::isEmpty)) {
             return asked;
         }
         if (asked == states

@@ -1,13 +1,13 @@
 package org.reachline.property;
 
-import java.util.function.IntSupplier;
-import static org.reachline.property.ReachableSets.Stays.TOO_LONG;
 import static com.google.common.base.Preconditions.checkState;
+import static org.reachline.property.ReachableSets.Stays.TOO_LONG;
 
 import java.math.BigInteger;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.IntSupplier;
 import org.reachline.model.Claim;
 import org.reachline.model.Formula;
 import org.reachline.model.StateFormula;
@@ -17,11 +17,13 @@ import org.reachline.model.task.Verdict;
  * Judges one claim of a {@code leads to} by following its waits forwards. For the trace of a failure, it gives a {@link
  * ResponseCheck} the few states of one wait that fails.
  */
-record ForwardResponse(FormulaSets formulas, ReachableSets sets, Claim.LeadsTo claim, Trigger trigger, ForwardSets.Waits waits) {
+record ForwardResponse(
+        FormulaSets formulas, ReachableSets sets, Claim.LeadsTo claim, Trigger trigger, ForwardSets.Waits waits) {
     /** Returns nothing if the sets cannot follow these waits, or cannot tell whether fairness ends them. */
     static Optional<Verdict> judge(FormulaSets formulas, ReachableSets sets, Claim.LeadsTo claim, TraceBuilder trace) {
         boolean awaitsStep = claim.response() instanceof StateFormula.Fires;
-        if (!(sets instanceof ForwardSets forward) || !(awaitsStep || claim.response() instanceof StateFormula.Marking)) {
+        if (!(sets instanceof ForwardSets forward)
+                || !(awaitsStep || claim.response() instanceof StateFormula.Marking)) {
             return Optional.empty();
         }
         List<Formula> waiting = awaitsStep
@@ -29,12 +31,15 @@ record ForwardResponse(FormulaSets formulas, ReachableSets sets, Claim.LeadsTo c
                 : ((StateFormula.Marking) StateFormula.not(claim.response())).formulas();
         try (Trigger trigger = new Trigger(formulas, claim);
                 ForwardSets.Waits waits = trigger.follow(forward, waiting).orElse(null)) {
-            return waits == null ? Optional.empty() : new ForwardResponse(formulas, sets, claim, trigger, waits).judge(trace);
+            return waits == null
+                    ? Optional.empty()
+                    : new ForwardResponse(formulas, sets, claim, trigger, waits).judge(trace);
         }
     }
 
     private Optional<Verdict> judge(TraceBuilder trace) {
-        long least = claim.least() == Claim.LeadsTo.NO_LEAST ? TOO_LONG : trigger.isAnsweredAtOnce() ? 0 : waits.shortest();
+        long least =
+                claim.least() == Claim.LeadsTo.NO_LEAST ? TOO_LONG : trigger.isAnsweredAtOnce() ? 0 : waits.shortest();
         BigInteger shortest = least == TOO_LONG ? null : BigInteger.valueOf(least);
         BigInteger longest = waits.mayLast() ? null : BigInteger.valueOf(waits.longest());
         Verdict failure = new Verdict(false, longest, shortest, null);
@@ -56,7 +61,10 @@ record ForwardResponse(FormulaSets formulas, ReachableSets sets, Claim.LeadsTo c
         if (late) {
             return Optional.of(showingLate(failure, () -> formulas.algebra.define(waits::computeWorst), trace));
         }
-        return Optional.of(least < claim.least() ? trace.showing(failure, () -> showEarly(least, trace)) : new Verdict(true, longest, shortest, null));
+        return Optional.of(
+                least < claim.least()
+                        ? trace.showing(failure, () -> showEarly(least, trace))
+                        : new Verdict(true, longest, shortest, null));
     }
 
     private Verdict showingLate(Verdict failure, IntSupplier states, TraceBuilder trace) {
@@ -72,7 +80,8 @@ record ForwardResponse(FormulaSets formulas, ReachableSets sets, Claim.LeadsTo c
     }
 
     private void showLate(ResponseCheck check, TraceBuilder trace) {
-        Claim.LeadsTo limited = new Claim.LeadsTo(claim.trigger(), claim.response(), Claim.LeadsTo.NO_LEAST, claim.limit(), claim.scope());
+        Claim.LeadsTo limited = new Claim.LeadsTo(
+                claim.trigger(), claim.response(), Claim.LeadsTo.NO_LEAST, claim.limit(), claim.scope());
         checkState(!check.judge(limited, trace).holds(), "the worst wait does not fail");
     }
 
@@ -81,9 +90,16 @@ record ForwardResponse(FormulaSets formulas, ReachableSets sets, Claim.LeadsTo c
             trigger.showAnswerAtOnce(trace);
             return;
         }
-        int waiting = claim.response() instanceof StateFormula.Fires ? formulas.states : formulas.complement(formulas.satisfying(claim.response()));
+        int waiting = claim.response() instanceof StateFormula.Fires
+                ? formulas.states
+                : formulas.complement(formulas.satisfying(claim.response()));
         try (ReachableSets.Stays stays = waits.quickest()) {
-            WaitTimes times = new WaitTimes(sets, stays, false, waiting, WaitMoves.of(formulas.model, claim).moves());
+            WaitTimes times = new WaitTimes(
+                    sets,
+                    stays,
+                    false,
+                    waiting,
+                    WaitMoves.of(formulas.model, claim).moves());
             trigger.show(times.meeting(time, formulas.algebra), trace);
             times.show(time, trace);
         }

@@ -1,9 +1,9 @@
 package org.reachline.property;
 
-import org.reachline.model.ClaimScope;
 import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
+import org.reachline.model.ClaimScope;
 import org.reachline.model.Formula;
 
 /** Sets that can follow moves forwards, and so touch only the states that a question is about. */

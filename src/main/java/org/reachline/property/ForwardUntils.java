@@ -29,10 +29,12 @@ final class ForwardUntils {
 
     private OptionalInt follow(int asked, StateFormula.AllUntil until) {
         SetAlgebra algebra = formulas.algebra;
-        if (!(algebra.sets instanceof ForwardSets sets && StateFormula.not(until.goal()) instanceof StateFormula.Marking unmet)) {
+        if (!(algebra.sets instanceof ForwardSets sets
+                && StateFormula.not(until.goal()) instanceof StateFormula.Marking unmet)) {
             return OptionalInt.empty();
         }
-        try (ForwardSets.Waits waits = sets.follow(asked, null, unmet.formulas(), formulas.moves).orElse(null)) {
+        try (ForwardSets.Waits waits =
+                sets.follow(asked, null, unmet.formulas(), formulas.moves).orElse(null)) {
             if (waits == null) {
                 return OptionalInt.empty();
             }
@@ -46,7 +48,9 @@ final class ForwardUntils {
             }
             int fails = formulas.complement(formulas.allUntil(until, formulas.complement(path)));
             failing.put(until, fails);
-            return algebra.meet(asked, fails) ? OptionalInt.of(algebra.intersection(asked, fails)) : OptionalInt.empty();
+            return algebra.meet(asked, fails)
+                    ? OptionalInt.of(algebra.intersection(asked, fails))
+                    : OptionalInt.empty();
         }
     }
 }

@@ -84,19 +84,13 @@ final class ModuleProofs {
         private @Nullable SliceWaits waits;
         private boolean failed = Boolean.FALSE.equals(timeGoesOn);
 
-        Proof(
-                SampledSets sampled,
-                StateFormula.Marking trigger,
-                StateFormula.Marking response,
-                MoveFilter continuing) {
+        Proof(SampledSets sampled, StateFormula.Marking trigger, StateFormula.Marking response, MoveFilter continuing) {
             this.sampled = sampled;
             this.trigger = trigger;
             this.response = response;
             this.continuing = continuing;
             if (work == null) {
-                work = sampled.smallWork()
-                        .min(BigInteger.valueOf(MOST_WORK))
-                        .longValue();
+                work = sampled.smallWork().min(BigInteger.valueOf(MOST_WORK)).longValue();
             }
             budget = new SearchBudget(Math.max(LEAST_WORK, work));
         }

@@ -1,6 +1,5 @@
 package org.reachline.property;
 
-import org.reachline.model.ClaimScope;
 import com.google.common.collect.Streams;
 import java.util.Collections;
 import java.util.List;
@@ -10,6 +9,7 @@ import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.reachline.model.ClaimScope;
 import org.reachline.model.Model;
 import org.reachline.model.Move;
 import org.reachline.model.StateFormula.Fires;

@@ -1,8 +1,8 @@
 package org.reachline.property;
 
-import org.reachline.model.Model;
 import java.math.BigInteger;
 import java.util.List;
+import org.reachline.model.Model;
 import org.reachline.model.State;
 
 /** Sets that give what {@link ModuleProofs} need. */

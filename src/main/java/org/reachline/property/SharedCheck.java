@@ -82,7 +82,8 @@ final class SharedCheck implements AutoCloseable {
                 if (verdict.isPresent()) {
                     return verdict.orElseThrow();
                 }
-                Claim.LeadsTo limited = new Claim.LeadsTo(sides.trigger(), sides.response(), sides.least(), own.limit(), sides.scope());
+                Claim.LeadsTo limited =
+                        new Claim.LeadsTo(sides.trigger(), sides.response(), sides.least(), own.limit(), sides.scope());
                 responses = new ResponseCheck(formulas(), sets, limited);
             }
             return responses.judge(asked, trace);

@@ -1,11 +1,11 @@
 package org.reachline.property;
 
-import org.reachline.model.Formula;
-import java.util.List;
-import java.util.Optional;
 import static java.util.Objects.requireNonNull;
 
+import java.util.List;
+import java.util.Optional;
 import org.reachline.model.Claim;
+import org.reachline.model.Formula;
 
 /** Where the waits of one {@code leads to} begin: in some states, or after some steps. Closing it releases its own sets. */
 final class Trigger implements AutoCloseable {

@@ -2,28 +2,21 @@ package org.reachline.compose;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
-import java.util.SplittableRandom;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.reachline.compose.diagram.Forest;
 import org.reachline.compose.diagram.Meter;
 import org.reachline.compose.layout.TaskLayouts;
-import org.reachline.model.Formula;
 import org.reachline.model.Model;
+import org.reachline.model.State;
 import org.reachline.model.task.Task;
 import org.reachline.platform.memory.MemoryPool;
 import org.reachline.platform.store.Store;
-import org.reachline.property.InterpretedSets;
-import org.reachline.property.MoveFilter;
 import org.reachline.property.ReachableSets;
-import org.reachline.property.SetOperation;
 import org.reachline.semantics.interpreter.Interpreter;
 import org.reachline.semantics.space.Spaces;
 import org.reachline.testing.CyclingLines;
-import org.reachline.model.State;
 
 /** Set {@code -Dreachline.seeds=10000} for a long run. */
 class CountRetracerTest {
@@ -31,7 +24,10 @@ class CountRetracerTest {
 
     @Test
     void leadsToAnyStateByEdgesOfTheGraph() {
-        assertThat(LongStream.range(0, SEEDS).filter(CountRetracerTest::isRetraced).count()).isGreaterThan(SEEDS / 4);
+        assertThat(LongStream.range(0, SEEDS)
+                        .filter(CountRetracerTest::isRetraced)
+                        .count())
+                .isGreaterThan(SEEDS / 4);
     }
 
     /** Returns false for a line that is counted in one turn. */
@@ -40,18 +36,24 @@ class CountRetracerTest {
         Interpreter interpreter = new Interpreter(model);
         try (Meter meter = new Meter(List.of(new MemoryPool(1 << 28)), () -> {})) {
             TaskLayouts layouts = new TaskLayouts(model, new Spaces(Store.NONE), CompositionTuning.DEFAULT.grain());
-            SymbolicTask task = new SymbolicTask(Task.of(model), layouts.build(0, meter, (_, _) -> {}), new Forest(meter, 0));
+            SymbolicTask task =
+                    new SymbolicTask(Task.of(model), layouts.build(0, meter, (_, _) -> {}), new Forest(meter, 0));
             Reachability reachability = new Reachability(task);
             reachability.run();
             if (!reachability.history.canGuide()) {
                 return false;
             }
-            for (State goal : new ComposedSets(task, reachability, CompositionTuning.DEFAULT).sample(ReachableSets.ALL, 12)) {
+            for (State goal :
+                    new ComposedSets(task, reachability, CompositionTuning.DEFAULT).sample(ReachableSets.ALL, 12)) {
                 SymbolicConfiguration mode = task.modes.get(goal.configuration());
                 TaskSet own = TaskSet.of(task, Visit.at(mode, mode.vectorOf(goal)));
                 State end = interpreter.initial();
-                for (var move : CountRetracer.find(task, reachability.history, own::in, true, Long.MAX_VALUE).orElseThrow().path()) {
-                    assertThat(interpreter.edges(end)).as("seed %s", seed).anyMatch(edge -> edge.move().equals(move));
+                for (var move : CountRetracer.find(task, reachability.history, own::in, true, Long.MAX_VALUE)
+                        .orElseThrow()
+                        .path()) {
+                    assertThat(interpreter.edges(end))
+                            .as("seed %s", seed)
+                            .anyMatch(edge -> edge.move().equals(move));
                     end = interpreter.follow(end, move).orElseThrow();
                 }
                 assertThat(end).as("seed %s", seed).isEqualTo(goal);

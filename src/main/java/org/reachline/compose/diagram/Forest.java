@@ -1,6 +1,5 @@
 package org.reachline.compose.diagram;
 
-import java.util.function.IntUnaryOperator;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.math.LongMath;
@@ -8,6 +7,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 
 /**

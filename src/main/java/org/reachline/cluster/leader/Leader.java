@@ -120,11 +120,11 @@ public final class Leader {
             }
             // Store nodes that were chosen from the first workers to return would hold little of the store.
             if (scheduler.settled() || sessions.metNewProcess()) {
-                sessions.publish(new LeaderOrder.Directory(
+                sessions.publish(
                         lead.catalogMembers().get(),
                         scheduler.backgroundNodes().stream()
                                 .sorted(Comparator.comparing(Peer::name))
-                                .toList()));
+                                .toList());
             }
         }
     }

@@ -44,7 +44,8 @@ final class WorkerSessions {
     private final Set<WorkerSession> withNews = new LinkedHashSet<>();
     private final SilenceAllowance patience = new SilenceAllowance();
     private Optional<LeaderOrder.Directory> directory = Optional.empty();
-    private boolean metNewProcess;
+    private List<List<Peer>> published = List.of();
+private boolean metNewProcess;
     private long lastNumber;
     private long lookedMillis;
 
@@ -124,8 +125,9 @@ final class WorkerSessions {
     }
 
     /** Tells every worker, and each that joins later, unless they know. */
-    void publish(LeaderOrder.Directory latest) {
-        if (!directory.equals(Optional.of(latest))) {
+    void publish(List<Peer> catalog, List<Peer> store) { if (!published.equals(List.of(catalog, store))) {
+ published = List.of(catalog, store);
+ LeaderOrder.Directory latest = LeaderOrder.Directory.of(catalog, store);
             directory = Optional.of(latest);
             byNumber.values().forEach(session -> send(session, latest));
         }

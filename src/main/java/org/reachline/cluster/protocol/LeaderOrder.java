@@ -8,8 +8,16 @@ import org.reachline.platform.transport.Peer;
 /** What the leader tells a worker. */
 @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME)
 public sealed interface LeaderOrder extends SessionMessage {
-    /** Names the catalog's members, and the nodes that hold the store. */
-    record Directory(List<Peer> catalog, List<Peer> store) implements LeaderOrder {}
+    /** Names the catalog's members, and the nodes that hold the store. Every node gets the names of all, so they are packed, once. */
+    record Directory(List<Peer> catalog, Packed store) implements LeaderOrder {
+        public static Directory of(List<Peer> catalog, List<Peer> store) {
+            return new Directory(catalog, Packed.ofValue(store));
+        }
+
+        public List<Peer> unpackStore() {
+            return List.of(store.unpack(Peer[].class));
+        }
+    }
 
     /** Split this job into tasks, ask for their answers, and report its result. Its age counts from its submission, and earlier drivers have spent a part of its time limit. */
     record Drive(JobSpec job, long ageMillis, long spentMillis) implements LeaderOrder {

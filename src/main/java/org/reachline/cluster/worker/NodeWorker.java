@@ -116,9 +116,7 @@ public final class NodeWorker {
 
     private void obey(LeaderOrder order) {
         switch (order) {
-            case LeaderOrder.Directory(List<Peer> catalog, List<Peer> store) -> {
-                uplink.learnMembers(catalog);
-                engine.useStoreNodes(store);
+            case LeaderOrder.Directory directory -> { uplink.learnMembers(directory.catalog()); engine.useStoreNodes(directory.unpackStore());
             }
             case LeaderOrder.Drive(JobSpec spec, long ageMillis, long spentMillis) -> {
                 DrivenJob job = new DrivenJob(spec.id(), environment, uplink::send);

@@ -1,5 +1,6 @@
 package org.reachline.explore.forward;
 
+import org.reachline.explore.shard.ShardMap;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
@@ -202,6 +203,6 @@ public final class ClockSetSpace implements StateSpace {
     @Override
     public int usefulOwners(long pendingWork) {
         int owners = (int) Math.sqrt(pendingWork / WORK_PER_PAIR);
-        return owners < FEWEST_OWNERS ? 1 : Math.min(owners, ShardFunction.GROUPS);
+        return owners < FEWEST_OWNERS ? 1 : Math.min(owners, ShardMap.SHARDS);
     }
 }

@@ -70,7 +70,9 @@ class ImperfectClusterTest {
         assertThat(await(submit("guest", counter(2), CheckOptions.Method.AUTO)).states())
                 .isEqualTo(3);
 
-        assertThat(await(submit("other-guest", counter(5) + " ".repeat(100_000), CheckOptions.Method.AUTO)).states()).isEqualTo(6);
+        assertThat(await(submit("other-guest", counter(5) + " ".repeat(100_000), CheckOptions.Method.AUTO))
+                        .states())
+                .isEqualTo(6);
 
         process(client.status().leader()).destroyForcibly();
         assertThat(await(submit("guest", counter(3), CheckOptions.Method.AUTO)).states())

@@ -14,7 +14,6 @@ import org.reachline.cluster.jobs.Ledgers;
 import org.reachline.cluster.jobs.NodeLedger;
 import org.reachline.cluster.jobs.RetentionLedger;
 import org.reachline.cluster.protocol.ClusterEnvironment;
-import org.reachline.cluster.protocol.LeaderOrder;
 import org.reachline.cluster.protocol.Packet;
 import org.reachline.cluster.protocol.Sender;
 import org.reachline.cluster.protocol.TokenService;

@@ -45,7 +45,7 @@ final class WorkerSessions {
     private final SilenceAllowance patience = new SilenceAllowance();
     private Optional<LeaderOrder.Directory> directory = Optional.empty();
     private List<List<Peer>> published = List.of();
-private boolean metNewProcess;
+    private boolean metNewProcess;
     private long lastNumber;
     private long lookedMillis;
 
@@ -125,9 +125,10 @@ private boolean metNewProcess;
     }
 
     /** Tells every worker, and each that joins later, unless they know. */
-    void publish(List<Peer> catalog, List<Peer> store) { if (!published.equals(List.of(catalog, store))) {
- published = List.of(catalog, store);
- LeaderOrder.Directory latest = LeaderOrder.Directory.of(catalog, store);
+    void publish(List<Peer> catalog, List<Peer> store) {
+        if (!published.equals(List.of(catalog, store))) {
+            published = List.of(catalog, store);
+            LeaderOrder.Directory latest = LeaderOrder.Directory.of(catalog, store);
             directory = Optional.of(latest);
             byNumber.values().forEach(session -> send(session, latest));
         }

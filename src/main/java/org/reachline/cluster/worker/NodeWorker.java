@@ -116,7 +116,9 @@ public final class NodeWorker {
 
     private void obey(LeaderOrder order) {
         switch (order) {
-            case LeaderOrder.Directory directory -> { uplink.learnMembers(directory.catalog()); engine.useStoreNodes(directory.unpackStore());
+            case LeaderOrder.Directory directory -> {
+                uplink.learnMembers(directory.catalog());
+                engine.useStoreNodes(directory.unpackStore());
             }
             case LeaderOrder.Drive(JobSpec spec, long ageMillis, long spentMillis) -> {
                 DrivenJob job = new DrivenJob(spec.id(), environment, uplink::send);

@@ -1,6 +1,5 @@
 package org.reachline.explore.forward;
 
-import org.reachline.explore.shard.ShardMap;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
@@ -12,6 +11,7 @@ import org.reachline.explore.shard.MemoryShards;
 import org.reachline.explore.shard.PathSearch;
 import org.reachline.explore.shard.Sample;
 import org.reachline.explore.shard.Scout;
+import org.reachline.explore.shard.ShardMap;
 import org.reachline.explore.shard.SpillFiles;
 import org.reachline.explore.shard.StateSpace;
 import org.reachline.explore.shard.Stretches;

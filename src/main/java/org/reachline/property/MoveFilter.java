@@ -86,7 +86,7 @@ public record MoveFilter(
                 delay);
     }
 
-    MoveFilter avoiding(Fires unwanted) {
+    public MoveFilter avoiding(Fires unwanted) {
         List<List<Integer>> all = avoided.isEmpty()
                 ? unwanted.transitions()
                 : Streams.zip(
@@ -120,6 +120,9 @@ public record MoveFilter(
                 takesSwitch(change.switchIndex()) && (change.delay() > 0 || delay == Delay.ANY);
         };
     }
+
+    public boolean takesAllSteps() {
+ return steps && fired.isEmpty() && avoided.isEmpty(); }
 
     /** Leaves the wait aside. */
     public boolean takesStep(int configuration, List<Integer> transitions) {

@@ -89,7 +89,8 @@ abstract class GraphPass implements ClockSets.Roots {
     abstract int advance(BackwardMail mail);
 
     /** Returns the set of an own marking, once the pass is over. */
-    abstract int result(int marking);
+    int result(int marking) {
+ throw new UnsupportedOperationException("it makes no set"); }
 
     /** Whether a path may take the moves with this label. */
     final boolean takes(int label) {

@@ -1,5 +1,6 @@
 package org.reachline.explore.backward;
 
+import static org.reachline.states.clocks.Sets.EMPTY;
 import org.reachline.property.MoveFilter;
 
 /** A pass that never looks at clocks. Its turns are cheap and make no sets, so it takes all that it can in each round. */
@@ -30,8 +31,14 @@ abstract class MarkingPass extends GraphPass {
         }
     }
 
-    @Override
-    void receive(int copy, int layer, int summary, int news) {
+    /** Has the subscribers of an own marking find their copies. */
+    final void announce(int marking, BackwardMail mail) {
+        if (marking < markings.ownCount()) {
+            markings.forEachSubscriber(marking, (owner, copy) -> mail.send(owner, copy, 0, EMPTY, EMPTY));
+        }
+    }
+
+    @Override void receive(int copy, int layer, int summary, int news) {
         find(copy);
     }
 

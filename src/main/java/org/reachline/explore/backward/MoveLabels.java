@@ -1,5 +1,7 @@
 package org.reachline.explore.backward;
 
+import java.util.Arrays;
+import java.util.stream.IntStream;
 import com.google.common.primitives.Ints;
 import it.unimi.dsi.fastutil.longs.Long2IntMap;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
@@ -76,6 +78,15 @@ final class MoveLabels {
 
     int effectOf(int label) {
         return field(label, EFFECT);
+    }
+
+    int configurationOf(int label) {
+        return field(label, CONFIGURATION);
+    }
+
+    /** The label is that of a step. */
+    List<Integer> transitionsOf(int label) {
+        return Ints.asList(graph.transitionsOf(field(label, STEP)));
     }
 
     /** Returns a number below {@link #guardCount}. Moves of a marking that have the same can be taken at the same moments. */

@@ -22,13 +22,15 @@ final class SurePathPass extends MarkingPass {
     private final MarkingBits hurried;
 
     private final BitSet neverDue;
+ /** The labels of the moves that count as leading into the goal. */
+ private final BitSet arriving;
     /** For each guard, the last turn in which a move that has it led into the goal. */
     private final long[] served;
 
     private long turn;
 
-    SurePathPass(Ground ground, StateColumn through, StateColumn goal, MoveFilter moves) {
-        super(ground, moves);
+    SurePathPass(Ground ground, StateColumn through, StateColumn goal, MoveFilter moves, MoveFilter staying) { super(ground, moves);
+ arriving = labels.barredBy(staying);
         this.through = through;
         this.goal = goal;
         urgency = MarkingTest.ofUrgency(ground);
@@ -41,8 +43,9 @@ final class SurePathPass extends MarkingPass {
     void begin(int marking) {
         if (goal.hasAllOf(marking)) {
             find(marking);
-        } else if (through.has(marking) && urgency.holdsIn(marking)) {
-            hurried.set(marking);
+        } else if (through.hasAllOf(marking)) {
+            if (urgency.holdsIn(marking)) { hurried.set(marking); }
+            if (!arriving.isEmpty()) { turns.add(marking); }
         }
     }
 
@@ -52,9 +55,7 @@ final class SurePathPass extends MarkingPass {
             return markings.leaving().countOf(marking);
         }
         found.set(marking);
-        if (marking < markings.ownCount()) {
-            markings.forEachSubscriber(marking, (owner, copy) -> mail.send(owner, copy, 0, EMPTY, EVERYTHING));
-        }
+        announce(marking, mail);
         LinkLists entering = markings.entering();
         for (int move = entering.first(marking); move < entering.limit(marking); move++) {
             int source = entering.end(move);
@@ -69,7 +70,7 @@ final class SurePathPass extends MarkingPass {
         LinkLists leaving = markings.leaving();
         turn++;
         for (int move = leaving.first(marking); move < leaving.limit(marking); move++) {
-            if (found.get(leaving.end(move)) && takes(leaving.label(move))) {
+            if ((found.get(leaving.end(move)) || arriving.get(leaving.label(move))) && takes(leaving.label(move))) {
                 served[labels.guardOf(leaving.label(move))] = turn;
             }
         }

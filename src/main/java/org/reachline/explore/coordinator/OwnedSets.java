@@ -1,5 +1,6 @@
 package org.reachline.explore.coordinator;
 
+import org.reachline.explore.shard.FiredTransitions;
 import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -40,13 +41,14 @@ final class OwnedSets implements ExploredSets {
     private static final int MOST_SEARCHES = 1_000;
 
     /** Among fewer states a search backwards is quick, and its paths are the shortest. */
-    private static final long LEAST_STATES_TO_GUESS = 1_000_000;
+    private static final long MANY_STATES = 1_000_000;
     // A search forwards may cost a small part of one backwards, and a few seconds of the one thread that it has.
     private static final long STATES_PER_VISIT = 100;
     private static final long MOST_VISITS = 1_000_000;
 
     private final Function<List<SetOrder>, List<SetOrder.Answer>> owners;
     private final PathsIntoSets forward;
+ private final MarkingsFirst markingsFirst;
     private final Interpreter interpreter;
     private final FormulaBytes formulaBytes;
     private final List<SetOrder> waiting = new ArrayList<>();
@@ -67,11 +69,12 @@ final class OwnedSets implements ExploredSets {
         this.owners = owners;
         interpreter = new Interpreter(task.model());
         formulaBytes = new FormulaBytes(task.model());
-        forward = new PathsIntoSets(
+        markingsFirst = new MarkingsFirst(this, task.model(), states >= MANY_STATES);
+ forward = new PathsIntoSets(
                 task,
                 this,
                 memory,
-                states < LEAST_STATES_TO_GUESS ? 0 : Math.min(MOST_VISITS, states / STATES_PER_VISIT));
+                states < MANY_STATES ? 0 : Math.min(MOST_VISITS, states / STATES_PER_VISIT));
     }
 
     @Override
@@ -80,7 +83,7 @@ final class OwnedSets implements ExploredSets {
             case SetOperation.Marking(List<Formula> formulas) ->
                 tell(new SetOrder.Select(set, formulaBytes.write(formulas)));
             case SetOperation.Fires steps -> unmade.put(set, steps);
-            case SetOperation.SomePath paths when whole.contains(paths.through()) -> beginOnMarkings(set, paths);
+            case SetOperation.SomePath paths when whole.contains(paths.through()) -> markingsFirst.compute(set, paths);
             default -> tell(new SetOrder.Compute(set, operation));
         }
         if (isWhole(operation)) {
@@ -97,19 +100,14 @@ final class OwnedSets implements ExploredSets {
         };
     }
 
-    /** Looks at clocks only for what a search without them leaves open. */
-    private void beginOnMarkings(int set, SetOperation.SomePath paths) {
-        int sure = --lastOwnSet;
-        int open = --lastOwnSet;
-        tell(new SetOrder.SurePaths(sure, paths));
-        compute(open, new SetOperation.Difference(paths.through(), sure));
-        tell(new SetOrder.Compute(
-                set,
-                isEmpty(open)
-                        ? new SetOperation.Union(sure, open)
-                        : new SetOperation.SomePath(paths.through(), sure, paths.moves())));
-        release(sure);
-        release(open);
+    int newNumber() {
+        return --lastOwnSet;
+    }
+
+    /** See {@link SetOrder.Fired}. */
+    FiredTransitions firedWithin(int set, MoveFilter steps) {
+        tell(new SetOrder.Fired(set, steps));
+        return FiredTransitions.of(ask(new SetOrder.EndPass()));
     }
 
     @Override
@@ -285,7 +283,7 @@ final class OwnedSets implements ExploredSets {
         return total;
     }
 
-    private void tell(SetOrder order) {
+    void tell(SetOrder order) {
         enqueue(order);
         if (order.needsBatches()) {
             send();

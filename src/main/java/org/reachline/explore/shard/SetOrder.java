@@ -22,7 +22,7 @@ public sealed interface SetOrder {
                         || compute.operation() instanceof SetOperation.EndlessSteps
                         || compute.operation() instanceof SetOperation.SomePath
                         || compute.operation() instanceof SetOperation.EveryPath;
-            case Link _, Cone _, SurePaths _, Stepping _, Stays _, Progressing _, Seek _ -> true;
+            case Link _, Cone _, SurePaths _, Fired _, Stepping _, Stays _, Progressing _, Seek _ -> true;
             default -> false;
         };
     }
@@ -47,6 +47,9 @@ public sealed interface SetOrder {
 
     record Release(int set) implements SetOrder {}
 
+    /** Only ends the last pass, as any order but a {@link Walk} does. */
+    record EndPass() implements SetOrder {}
+
     /**
      * Makes a set of the {@code ends}, and the states that lead to them {@code within} another set. Each has the time of its longest
      * stay, or what its shortest stay leaves of {@link org.reachline.property.ReachableSets#LONGEST_STAY}.
@@ -59,8 +62,12 @@ public sealed interface SetOrder {
     /** See {@link org.reachline.property.ExploredSets#computeCone}. */
     record Cone(int set, int from, @Nullable MoveFilter first, int through, MoveFilter moves) implements SetOrder {}
 
-    /** Makes a set that lies between the goal of some paths and the states that have one. It is found without clocks. */
-    record SurePaths(int set, SetOperation.SomePath paths) implements SetOrder {}
+    /**
+     * Makes a set that lies between the goal of some paths and the states that have one. It is found without clocks.
+     *
+     * @param staying a move that this does not take counts as one into the goal
+     */
+    record SurePaths(int set, SetOperation.SomePath paths, MoveFilter staying) implements SetOrder {}
 
     /** Makes a set that has a state if {@link org.reachline.property.ExploredSets#mayStepForEver}. */
     record Stepping(int set, int within, MoveFilter moves) implements SetOrder {}
@@ -91,6 +98,12 @@ public sealed interface SetOrder {
 
     /** Asks for 1 if a set has a state. */
     record Any(int set) implements Question {}
+
+    /**
+     * Asks for the {@link FiredTransitions} of those of some steps that join two markings of a set, with all its configurations. The answers
+ * come once its pass has ended.
+     */
+    record Fired(int set, MoveFilter steps) implements SetOrder {}
 
     /** Asks for 1 if any state has one of some moves, after any wait. */
     record AnyMove(MoveFilter moves) implements Question {}

@@ -1,5 +1,6 @@
 package org.reachline.semantics.warning;
 
+import java.util.function.IntPredicate;
 import com.google.common.collect.LinkedHashMultimap;
 import com.google.common.collect.Multimaps;
 import com.google.common.collect.SetMultimap;
@@ -71,11 +72,13 @@ public final class TimeLockProof {
             return true;
         }
         Set<Integer> idle = Set.copyOf(neverFired);
-        BitSet loop = Repetition.among(
-                net.transitions(),
-                index -> !idle.contains(index)
-                        && mayRepeatAtOnce(net.transitions().get(index), rules));
-        return loop.isEmpty() || new TimeLockProof(net, loop).dropsAll();
+        return loopsOf(net, index -> !idle.contains(index) && mayRepeatAtOnce(net.transitions().get(index), rules)).isEmpty();
+    }
+
+    /** Returns those of some transitions that may be on a cycle of markings on which no others fire. */
+    public static BitSet loopsOf(Configuration net, IntPredicate candidate) {
+        BitSet loop = Repetition.among(net.transitions(), candidate);
+        return loop.isEmpty() ? loop : new TimeLockProof(net, loop).narrow();
     }
 
     /** Firing resets the clocks of its arcs, after which a delay closes it and a window lets it wait. */
@@ -88,14 +91,12 @@ public final class TimeLockProof {
         return !transition.anytime() && !mayWait && takes.stream().allMatch(take -> take.earliest() == 0);
     }
 
-    private boolean dropsAll() {
+    private BitSet narrow() {
         List<List<Integer>> machines = StateMachines.in(net);
         for (int before = -1; before != loop.cardinality() && !loop.isEmpty() && work < MOST_WORK; ) {
             before = loop.cardinality();
             splitByConstantPlaces();
-            splitByMachines(machines);
-        }
-        return loop.isEmpty();
+            splitByMachines(machines); } return loop;
     }
 
     private void splitByConstantPlaces() {
@@ -116,16 +117,17 @@ public final class TimeLockProof {
     }
 
     private void splitByMachines(List<List<Integer>> machines) {
-        Set<Integer> touched = new HashSet<>();
+        Set<Integer> inMachines = machines.stream().flatMap(List::stream).collect(Collectors.toSet());
+ Set<Integer> touched = new HashSet<>();
         MutableGraph<Integer> moves =
                 GraphBuilder.directed().allowsSelfLoops(true).build();
         members().forEach(member -> {
             member.tests().forEach(test -> touched.add(test.place()));
             member.touchedPlaces().forEach(touched::add);
-            if (member.takes().size() == 1 && member.puts().size() == 1) {
-                moves.putEdge(
-                        member.takes().getFirst().place(),
-                        member.puts().getFirst().place());
+            List<Integer> from = member.takes().stream().map(Transition.Take::place).filter(inMachines::contains).toList();
+            List<Integer> to = member.puts().stream().map(Transition.Put::place).filter(inMachines::contains).toList();
+            if (from.size() == 1 && to.size() == 1) {
+                moves.putEdge(from.getFirst(), to.getFirst());
             }
         });
         for (List<Integer> places : machines) {

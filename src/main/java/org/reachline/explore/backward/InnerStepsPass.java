@@ -1,0 +1,52 @@
+package org.reachline.explore.backward;
+
+import org.reachline.explore.shard.FiredTransitions;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
+import com.google.common.primitives.Longs;
+import java.util.Map;
+import org.reachline.property.MoveFilter;
+import org.reachline.explore.shard.SetOrder;
+import static java.util.Objects.requireNonNull;
+/** Answers {@link SetOrder.Fired}. Each marking of the set has one turn, and so has each copy of those. */
+final class InnerStepsPass extends MarkingPass {
+    private final StateColumn set;
+    private final BitSet inner = new BitSet();
+
+    InnerStepsPass(Ground ground, StateColumn set, MoveFilter steps) {
+        super(ground, steps);
+        this.set = set;
+    }
+
+    @Override
+    void begin(int marking) {
+        if (set.has(marking)) {
+            find(marking);
+        }
+    }
+
+    @Override
+    int takeTurn(int marking, BackwardMail mail) {
+        announce(marking, mail);
+        LinkLists entering = markings.entering();
+        for (int move = entering.first(marking); move < entering.limit(marking); move++) {
+            if (set.has(entering.end(move))) {
+                inner.set(entering.label(move));
+            }
+        }
+        return entering.countOf(marking);
+    }
+
+    List<SetOrder.Answer> answers() {
+        FiredTransitions fired = new FiredTransitions();
+        for (int marking = set.present.nextFrom(0); marking < markings.ownCount(); ) {
+            int configuration = markings.own.configurationOf(marking);
+            fired.addConfiguration(configuration);
+            marking = set.present.nextFrom(markings.own.limitOf(configuration));
+        }
+        inner.andNot(barred);
+        inner.stream().forEach(label -> fired.addStep(labels.configurationOf(label), labels.transitionsOf(label)));
+ return fired.answers();
+    }
+}

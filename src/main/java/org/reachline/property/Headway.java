@@ -2,14 +2,14 @@ package org.reachline.property;
 
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.List;
+import java.util.stream.IntStream;
 import org.reachline.model.Configuration;
 import org.reachline.model.Formula;
-import java.util.stream.IntStream;
-import java.util.List;
 import org.reachline.model.Model;
-import org.reachline.model.StateFormula;
 import org.reachline.model.Switch;
 import org.reachline.model.Transition;
+
 /**
  * Tells, from the structure of a model, where a line that keeps to some markings cannot help making <i>headway</i>: firing a
  * transition that is on no cycle among those. It can do so only finitely often. A controller's scan goes round for ever, but
@@ -22,16 +22,19 @@ public final class Headway {
 
     public Headway(Model model) {
         this.model = model;
-        List<long[]> deadlines = model.configurations().stream().map(Headway::deadlinesOf).toList();
-        punctual = model.switches().stream().allMatch(change -> change.kept().stream()
-                .filter(Switch.KeptPlace::keepsClock)
-                .allMatch(kept -> deadlines.get(change.source())[kept.source()] <= deadlines.get(change.target())[kept.target()]));
+        List<long[]> deadlines =
+                model.configurations().stream().map(Headway::deadlinesOf).toList();
+        punctual = model.switches().stream()
+                .allMatch(change -> change.kept().stream()
+                        .filter(Switch.KeptPlace::keepsClock)
+                        .allMatch(kept -> deadlines.get(change.source())[kept.source()]
+                                <= deadlines.get(change.target())[kept.target()]));
     }
 
     /**
      * Returns the formula of the markings in which a transition outside some loops stays enabled while those go round, and falls due once
      * enough time has passed.
-     
+     *
      */
     public Formula isComing(int configuration, BitSet loops) {
         List<Transition> transitions = model.configurations().get(configuration).transitions();
@@ -41,13 +44,12 @@ public final class Headway {
                 .filter(index -> !loops.get(index))
                 .mapToObj(transitions::get)
                 .filter(transition -> transition.fallsDue()
-                        && (transition.takes().stream().noneMatch(Transition.Take::hasDeadline) || (punctual && isUnhindered(transition))))
+                        && (transition.takes().stream().noneMatch(Transition.Take::hasDeadline)
+                                || (punctual && isUnhindered(transition))))
                 .map(Transition::enabling)
                 .filter(enabled -> enabled.places().noneMatch(touched::get))
                 .toList());
     }
-
-    
 
     private static long[] deadlinesOf(Configuration net) {
         long[] deadlines = new long[net.places().size()];

@@ -122,7 +122,8 @@ public record MoveFilter(
     }
 
     public boolean takesAllSteps() {
- return steps && fired.isEmpty() && avoided.isEmpty(); }
+        return steps && fired.isEmpty() && avoided.isEmpty();
+    }
 
     /** Leaves the wait aside. */
     public boolean takesStep(int configuration, List<Integer> transitions) {

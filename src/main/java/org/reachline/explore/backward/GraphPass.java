@@ -90,7 +90,8 @@ abstract class GraphPass implements ClockSets.Roots {
 
     /** Returns the set of an own marking, once the pass is over. */
     int result(int marking) {
- throw new UnsupportedOperationException("it makes no set"); }
+        throw new UnsupportedOperationException("it makes no set");
+    }
 
     /** Whether a path may take the moves with this label. */
     final boolean takes(int label) {

@@ -1,14 +1,11 @@
 package org.reachline.explore.backward;
 
-import org.reachline.explore.shard.FiredTransitions;
 import java.util.BitSet;
-import java.util.HashMap;
 import java.util.List;
-import com.google.common.primitives.Longs;
-import java.util.Map;
-import org.reachline.property.MoveFilter;
+import org.reachline.explore.shard.FiredTransitions;
 import org.reachline.explore.shard.SetOrder;
-import static java.util.Objects.requireNonNull;
+import org.reachline.property.MoveFilter;
+
 /** Answers {@link SetOrder.Fired}. Each marking of the set has one turn, and so has each copy of those. */
 final class InnerStepsPass extends MarkingPass {
     private final StateColumn set;
@@ -47,6 +44,6 @@ final class InnerStepsPass extends MarkingPass {
         }
         inner.andNot(barred);
         inner.stream().forEach(label -> fired.addStep(labels.configurationOf(label), labels.transitionsOf(label)));
- return fired.answers();
+        return fired.answers();
     }
 }

@@ -1,6 +1,7 @@
 package org.reachline.explore.backward;
 
 import static org.reachline.states.clocks.Sets.EMPTY;
+
 import org.reachline.property.MoveFilter;
 
 /** A pass that never looks at clocks. Its turns are cheap and make no sets, so it takes all that it can in each round. */
@@ -38,7 +39,8 @@ abstract class MarkingPass extends GraphPass {
         }
     }
 
-    @Override void receive(int copy, int layer, int summary, int news) {
+    @Override
+    void receive(int copy, int layer, int summary, int news) {
         find(copy);
     }
 

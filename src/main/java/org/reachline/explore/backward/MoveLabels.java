@@ -1,7 +1,5 @@
 package org.reachline.explore.backward;
 
-import java.util.Arrays;
-import java.util.stream.IntStream;
 import com.google.common.primitives.Ints;
 import it.unimi.dsi.fastutil.longs.Long2IntMap;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;

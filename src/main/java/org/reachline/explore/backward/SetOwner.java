@@ -83,9 +83,14 @@ final class SetOwner implements ClockSets.Roots {
                         cone.set(),
                         new ConePass(
                                 ground, sets.get(cone.from()), cone.first(), sets.get(cone.through()), cone.moves()));
-            case SetOrder.SurePaths(int set, SetOperation.SomePath(int through, int goal, MoveFilter moves), MoveFilter staying) -> begin(set, new SurePathPass(ground, sets.get(through), sets.get(goal), moves, staying));
- case SetOrder.Fired(int set, MoveFilter steps) -> begin(set, new InnerStepsPass(ground, sets.get(set), steps));
- case SetOrder.EndPass _ -> {}
+            case SetOrder.SurePaths(
+                    int set,
+                    SetOperation.SomePath(int through, int goal, MoveFilter moves),
+                    MoveFilter staying) ->
+                begin(set, new SurePathPass(ground, sets.get(through), sets.get(goal), moves, staying));
+            case SetOrder.Fired(int set, MoveFilter steps) ->
+                begin(set, new InnerStepsPass(ground, sets.get(set), steps));
+            case SetOrder.EndPass _ -> {}
             case SetOrder.Stepping(int set, int within, MoveFilter moves) ->
                 begin(set, new StepRowPass(ground, sets.get(within), moves));
             case SetOrder.Progressing(int set, int within, int ends, MoveFilter moves, int row) ->
@@ -147,8 +152,8 @@ final class SetOwner implements ClockSets.Roots {
         if (last != null) {
             ending.add(last);
             if (last instanceof InnerStepsPass inner) {
- sweeps.then(() -> answers.addAll(inner.answers()));
- } else if (!(last instanceof PathPass)) {
+                sweeps.then(() -> answers.addAll(inner.answers()));
+            } else if (!(last instanceof PathPass)) {
                 sets.fill(passSet, last::result);
             }
             sweeps.then(() -> ending.remove().free());

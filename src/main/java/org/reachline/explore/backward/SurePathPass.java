@@ -1,7 +1,6 @@
 package org.reachline.explore.backward;
 
 import static org.reachline.states.clocks.Sets.EMPTY;
-import static org.reachline.states.symbolic.MovePreimages.EVERYTHING;
 
 import java.util.BitSet;
 import org.reachline.model.Transition;
@@ -22,15 +21,16 @@ final class SurePathPass extends MarkingPass {
     private final MarkingBits hurried;
 
     private final BitSet neverDue;
- /** The labels of the moves that count as leading into the goal. */
- private final BitSet arriving;
+    /** The labels of the moves that count as leading into the goal. */
+    private final BitSet arriving;
     /** For each guard, the last turn in which a move that has it led into the goal. */
     private final long[] served;
 
     private long turn;
 
-    SurePathPass(Ground ground, StateColumn through, StateColumn goal, MoveFilter moves, MoveFilter staying) { super(ground, moves);
- arriving = labels.barredBy(staying);
+    SurePathPass(Ground ground, StateColumn through, StateColumn goal, MoveFilter moves, MoveFilter staying) {
+        super(ground, moves);
+        arriving = labels.barredBy(staying);
         this.through = through;
         this.goal = goal;
         urgency = MarkingTest.ofUrgency(ground);
@@ -44,8 +44,12 @@ final class SurePathPass extends MarkingPass {
         if (goal.hasAllOf(marking)) {
             find(marking);
         } else if (through.hasAllOf(marking)) {
-            if (urgency.holdsIn(marking)) { hurried.set(marking); }
-            if (!arriving.isEmpty()) { turns.add(marking); }
+            if (urgency.holdsIn(marking)) {
+                hurried.set(marking);
+            }
+            if (!arriving.isEmpty()) {
+                turns.add(marking);
+            }
         }
     }
 

@@ -1,6 +1,5 @@
 package org.reachline.explore.coordinator;
 
-import org.reachline.explore.shard.FiredTransitions;
 import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -16,6 +15,7 @@ import java.util.function.Function;
 import java.util.function.LongBinaryOperator;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import org.reachline.explore.shard.FiredTransitions;
 import org.reachline.explore.shard.SetOrder;
 import org.reachline.explore.witness.PathsIntoSets;
 import org.reachline.model.Claim;
@@ -48,7 +48,7 @@ final class OwnedSets implements ExploredSets {
 
     private final Function<List<SetOrder>, List<SetOrder.Answer>> owners;
     private final PathsIntoSets forward;
- private final MarkingsFirst markingsFirst;
+    private final MarkingsFirst markingsFirst;
     private final Interpreter interpreter;
     private final FormulaBytes formulaBytes;
     private final List<SetOrder> waiting = new ArrayList<>();
@@ -59,7 +59,7 @@ final class OwnedSets implements ExploredSets {
 
     private final Map<Integer, Boolean> empty = new HashMap<>();
     private boolean linked;
-    private int mostSearches = MOST_SEARCHES;
+    private boolean hasRival;
 
     /** Its own sets, such as stays, count downward, and so keep clear of the caller's numbers. */
     private int lastOwnSet;
@@ -70,11 +70,8 @@ final class OwnedSets implements ExploredSets {
         interpreter = new Interpreter(task.model());
         formulaBytes = new FormulaBytes(task.model());
         markingsFirst = new MarkingsFirst(this, task.model(), states >= MANY_STATES);
- forward = new PathsIntoSets(
-                task,
-                this,
-                memory,
-                states < MANY_STATES ? 0 : Math.min(MOST_VISITS, states / STATES_PER_VISIT));
+        forward = new PathsIntoSets(
+                task, this, memory, states < MANY_STATES ? 0 : Math.min(MOST_VISITS, states / STATES_PER_VISIT));
     }
 
     @Override
@@ -171,7 +168,7 @@ final class OwnedSets implements ExploredSets {
     @Override
     public Optional<List<Move>> path(State start, int through, int goal, MoveFilter filter) {
         Optional<List<Move>> guessed =
-                through == ALL && filter.equals(MoveFilter.ALL) ? forward.find(start, goal) : Optional.empty();
+                !hasRival && through == ALL && filter.equals(MoveFilter.ALL) ? forward.find(start, goal) : Optional.empty();
         return guessed.or(() -> pathBackwards(start, through, goal, filter));
     }
 
@@ -179,7 +176,7 @@ final class OwnedSets implements ExploredSets {
         List<Move> moves = new ArrayList<>();
         long firings = 0;
         State end = start;
-        for (int search = 0; search < mostSearches; search++) {
+        for (int search = 0; search < (hasRival ? 1 : MOST_SEARCHES); search++) {
             tell(new SetOrder.Seek(end, through, goal, filter));
             for (List<State> further = statesAfter(end); !further.isEmpty(); further = statesAfter(end)) {
                 for (State next : further) {
@@ -205,9 +202,9 @@ final class OwnedSets implements ExploredSets {
         return ask(new SetOrder.Walk(state)).getFirst().states();
     }
 
-    /** From now on, gives up a path of which the owners forget a part. It suits goals that have another search. */
+    /** From now on, guesses no path, and gives up one of which the owners forget a part. It suits goals that are sought forwards too. */
     void searchOnlyOnce() {
-        mostSearches = 1;
+        hasRival = true;
     }
 
     @Override

@@ -1,17 +1,19 @@
 package org.reachline.explore.shard;
 
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.primitives.Longs;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
-import com.google.common.primitives.Longs;
 import java.util.Map;
-import org.reachline.model.Model;
 import java.util.Set;
+import org.reachline.model.Model;
 import org.reachline.semantics.warning.TimeLockProof;
-import static java.util.Objects.requireNonNull;
+
 /**
  * What some steps have in common: for each configuration and each transition of those steps, its <i>companions</i>. Those are the transitions
  * of every step that it is in. It stays small however many the steps are.
@@ -23,7 +25,8 @@ public final class FiredTransitions {
     public static FiredTransitions of(List<SetOrder.Answer> answers) {
         FiredTransitions fired = new FiredTransitions();
         for (SetOrder.Answer answer : answers) {
-            List<Integer> numbers = Arrays.stream(answer.numbers()).mapToObj(Math::toIntExact).toList();
+            List<Integer> numbers =
+                    Arrays.stream(answer.numbers()).mapToObj(Math::toIntExact).toList();
             fired.addConfiguration(numbers.getFirst());
             if (numbers.size() > 1) {
                 fired.add(numbers.getFirst(), numbers.get(1), numbers.subList(2, numbers.size()));
@@ -37,7 +40,8 @@ public final class FiredTransitions {
         List<SetOrder.Answer> answers = new ArrayList<>();
         companions.forEach((configuration, own) -> {
             answers.add(SetOrder.Answer.of(configuration));
-            own.forEach((transition, others) -> answers.add(SetOrder.Answer.of(Longs.concat(new long[] {configuration, transition}, Longs.toArray(others)))));
+            own.forEach((transition, others) -> answers.add(
+                    SetOrder.Answer.of(Longs.concat(new long[] {configuration, transition}, Longs.toArray(others)))));
         });
         return answers;
     }
@@ -67,6 +71,8 @@ public final class FiredTransitions {
     }
 
     private void add(int configuration, int transition, List<Integer> step) {
-        requireNonNull(companions.get(configuration)).computeIfAbsent(transition, _ -> new HashSet<>(step)).retainAll(Set.copyOf(step));
+        requireNonNull(companions.get(configuration))
+                .computeIfAbsent(transition, _ -> new HashSet<>(step))
+                .retainAll(Set.copyOf(step));
     }
 }

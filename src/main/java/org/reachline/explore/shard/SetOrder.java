@@ -101,7 +101,7 @@ public sealed interface SetOrder {
 
     /**
      * Asks for the {@link FiredTransitions} of those of some steps that join two markings of a set, with all its configurations. The answers
- * come once its pass has ended.
+     * come once its pass has ended.
      */
     record Fired(int set, MoveFilter steps) implements SetOrder {}
 

@@ -1,7 +1,7 @@
 package org.reachline.semantics.warning;
 
-import java.util.BitSet;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -20,15 +20,25 @@ final class StateMachines {
         List<Integer> unbalanced = new ArrayList<>();
         BitSet counters = new BitSet();
         net.transitions().stream()
-                .filter(transition -> transition.takes().isEmpty() || transition.puts().isEmpty())
+                .filter(transition ->
+                        transition.takes().isEmpty() || transition.puts().isEmpty())
                 .flatMapToInt(Transition::touchedPlaces)
                 .forEach(counters::set);
         counters.stream().forEach(unbalanced::add);
         for (Transition transition : net.transitions()) {
-            List<Integer> places = transition.touchedPlaces().filter(place -> !counters.get(place)).boxed().toList();
+            List<Integer> places = transition
+                    .touchedPlaces()
+                    .filter(place -> !counters.get(place))
+                    .boxed()
+                    .toList();
             places.forEach(place -> joined.join(places.getFirst(), place));
-            long taken = transition.takes().stream().mapToLong(take -> counters.get(take.place()) ? 0 : take.weight()).sum();
-            if (taken != transition.puts().stream().mapToLong(put -> counters.get(put.place()) ? 0 : put.weight()).sum()) {
+            long taken = transition.takes().stream()
+                    .mapToLong(take -> counters.get(take.place()) ? 0 : take.weight())
+                    .sum();
+            if (taken
+                    != transition.puts().stream()
+                            .mapToLong(put -> counters.get(put.place()) ? 0 : put.weight())
+                            .sum()) {
                 unbalanced.add(places.getFirst());
             }
         }

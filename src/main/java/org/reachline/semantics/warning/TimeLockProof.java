@@ -1,6 +1,5 @@
 package org.reachline.semantics.warning;
 
-import java.util.function.IntPredicate;
 import com.google.common.collect.LinkedHashMultimap;
 import com.google.common.collect.Multimaps;
 import com.google.common.collect.SetMultimap;
@@ -17,6 +16,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.SequencedSet;
 import java.util.Set;
+import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -72,7 +72,11 @@ public final class TimeLockProof {
             return true;
         }
         Set<Integer> idle = Set.copyOf(neverFired);
-        return loopsOf(net, index -> !idle.contains(index) && mayRepeatAtOnce(net.transitions().get(index), rules)).isEmpty();
+        return loopsOf(
+                        net,
+                        index -> !idle.contains(index)
+                                && mayRepeatAtOnce(net.transitions().get(index), rules))
+                .isEmpty();
     }
 
     /** Returns those of some transitions that may be on a cycle of markings on which no others fire. */
@@ -96,7 +100,9 @@ public final class TimeLockProof {
         for (int before = -1; before != loop.cardinality() && !loop.isEmpty() && work < MOST_WORK; ) {
             before = loop.cardinality();
             splitByConstantPlaces();
-            splitByMachines(machines); } return loop;
+            splitByMachines(machines);
+        }
+        return loop;
     }
 
     private void splitByConstantPlaces() {
@@ -118,14 +124,20 @@ public final class TimeLockProof {
 
     private void splitByMachines(List<List<Integer>> machines) {
         Set<Integer> inMachines = machines.stream().flatMap(List::stream).collect(Collectors.toSet());
- Set<Integer> touched = new HashSet<>();
+        Set<Integer> touched = new HashSet<>();
         MutableGraph<Integer> moves =
                 GraphBuilder.directed().allowsSelfLoops(true).build();
         members().forEach(member -> {
             member.tests().forEach(test -> touched.add(test.place()));
             member.touchedPlaces().forEach(touched::add);
-            List<Integer> from = member.takes().stream().map(Transition.Take::place).filter(inMachines::contains).toList();
-            List<Integer> to = member.puts().stream().map(Transition.Put::place).filter(inMachines::contains).toList();
+            List<Integer> from = member.takes().stream()
+                    .map(Transition.Take::place)
+                    .filter(inMachines::contains)
+                    .toList();
+            List<Integer> to = member.puts().stream()
+                    .map(Transition.Put::place)
+                    .filter(inMachines::contains)
+                    .toList();
             if (from.size() == 1 && to.size() == 1) {
                 moves.putEdge(from.getFirst(), to.getFirst());
             }

@@ -153,7 +153,7 @@ class OwnedSetsTest {
                     plain.sets.compute(goal + 1, new SetOperation.SomePath(1, goal, MoveFilter.ALL));
                     large.compute(goal + 1, new SetOperation.SomePath(OwnedSets.ALL, goal, MoveFilter.ALL));
                     assertThat(large.count(goal + 1)).as("seed " + seed).isEqualTo(plain.sets.count(goal + 1));
-                    boolean onClocks = owners.given.stream().anyMatch(order -> order instanceof SetOrder.Compute(_, SetOperation.SomePath _));
+                    boolean onClocks = owners.given.stream().anyMatch(order -> order instanceof SetOrder.Compute compute && compute.operation() instanceof SetOperation.SomePath);
                     spared += !onClocks && owners.given.stream().anyMatch(SetOrder.Fired.class::isInstance) ? 1 : 0;
                 }
             }

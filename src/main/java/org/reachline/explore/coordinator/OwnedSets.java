@@ -167,8 +167,9 @@ final class OwnedSets implements ExploredSets {
 
     @Override
     public Optional<List<Move>> path(State start, int through, int goal, MoveFilter filter) {
-        Optional<List<Move>> guessed =
-                !hasRival && through == ALL && filter.equals(MoveFilter.ALL) ? forward.find(start, goal) : Optional.empty();
+        Optional<List<Move>> guessed = !hasRival && through == ALL && filter.equals(MoveFilter.ALL)
+                ? forward.find(start, goal)
+                : Optional.empty();
         return guessed.or(() -> pathBackwards(start, through, goal, filter));
     }
 

@@ -1,15 +1,12 @@
 package org.reachline.explore.coordinator;
 
-import java.util.Collections;
-import org.reachline.model.Formula;
-import org.reachline.property.MoveFilter;
-import org.reachline.property.SetOperation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Multiset;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -23,6 +20,7 @@ import org.reachline.explore.shard.ShardMap;
 import org.reachline.explore.shard.Shards;
 import org.reachline.explore.shard.WorkLimits;
 import org.reachline.model.Claim;
+import org.reachline.model.Formula;
 import org.reachline.model.Model;
 import org.reachline.model.Move;
 import org.reachline.model.Property;
@@ -40,7 +38,9 @@ import org.reachline.platform.memory.MemoryAccount;
 import org.reachline.platform.memory.MemoryPool;
 import org.reachline.property.ClaimJudge;
 import org.reachline.property.GoalSearch;
+import org.reachline.property.MoveFilter;
 import org.reachline.property.PlainVerdicts;
+import org.reachline.property.SetOperation;
 import org.reachline.property.TraceCheck;
 import org.reachline.semantics.interpreter.Interpreter;
 import org.reachline.states.symbolic.marking.MarkingCodec;
@@ -139,21 +139,30 @@ class OwnedSetsTest {
                 case 1 -> CyclingLines.task(seed);
                 default -> WatchedStations.task(seed);
             };
-            try (Owners plain = new Owners(task, 1); Owners owners = Owners.drawn(task, seed)) {
+            try (Owners plain = new Owners(task, 1);
+                    Owners owners = Owners.drawn(task, seed)) {
                 OwnedSets large = new OwnedSets(task, Long.MAX_VALUE, new MemoryPool(0), owners::run);
                 // No shortcut is taken through a set that a search has made.
                 plain.sets.compute(1, new SetOperation.EveryPath(OwnedSets.ALL, OwnedSets.ALL, MoveFilter.ALL));
-                int places = task.model().configurations().stream().mapToInt(net -> net.places().size()).min().orElseThrow();
+                int places = task.model().configurations().stream()
+                        .mapToInt(net -> net.places().size())
+                        .min()
+                        .orElseThrow();
                 for (int goal = 2; goal < 2 + 4 * places; goal += 2) {
                     Formula formula = Formula.having(new int[] {(goal - 2) / 4}, new int[] {goal / 2 % 2});
                     owners.given.clear();
                     for (OwnedSets sets : List.of(plain.sets, large)) {
-                        sets.compute(goal, new SetOperation.Marking(Collections.nCopies(task.model().configurations().size(), formula)));
+                        sets.compute(
+                                goal,
+                                new SetOperation.Marking(Collections.nCopies(
+                                        task.model().configurations().size(), formula)));
                     }
                     plain.sets.compute(goal + 1, new SetOperation.SomePath(1, goal, MoveFilter.ALL));
                     large.compute(goal + 1, new SetOperation.SomePath(OwnedSets.ALL, goal, MoveFilter.ALL));
                     assertThat(large.count(goal + 1)).as("seed " + seed).isEqualTo(plain.sets.count(goal + 1));
-                    boolean onClocks = owners.given.stream().anyMatch(order -> order instanceof SetOrder.Compute compute && compute.operation() instanceof SetOperation.SomePath);
+                    boolean onClocks = owners.given.stream()
+                            .anyMatch(order -> order instanceof SetOrder.Compute compute
+                                    && compute.operation() instanceof SetOperation.SomePath);
                     spared += !onClocks && owners.given.stream().anyMatch(SetOrder.Fired.class::isInstance) ? 1 : 0;
                 }
             }
@@ -169,14 +178,19 @@ class OwnedSetsTest {
                   transition arrive : moving[3, 3] -> out when not held }
                 configuration Line { instance c : Cell }
                 property arrives : AG EF c.out"""));
-        Task task = new Task(parsed.model(), List.of(parsed.model().initial()), false, Lists.transform(parsed.properties(), Property::claim));
+        Task task = new Task(
+                parsed.model(),
+                List.of(parsed.model().initial()),
+                false,
+                Lists.transform(parsed.properties(), Property::claim));
         try (Owners owners = new Owners(task, 2)) {
             OwnedSets large = new OwnedSets(task, Long.MAX_VALUE, new MemoryPool(1 << 28), owners::run);
             assertThat(ClaimJudge.judge(task, large).getFirst().holds()).isFalse();
         }
     }
 
-    @Test void aStationsResponseIsOftenProvedOnItsModulesAndAlwaysJudgedAsTheDefinitionsDo() {
+    @Test
+    void aStationsResponseIsOftenProvedOnItsModulesAndAlwaysJudgedAsTheDefinitionsDo() {
         int proved = 0;
         int searched = 0;
         for (long seed = 0; seed < SEEDS / 2; seed++) {

@@ -30,6 +30,8 @@ packages as they were called at the time; [twelve-packages.md](twelve-packages.m
 - [Searching backwards](searching-backwards.md)
 - [All properties for two counts, by exploration](cones-and-module-proofs.md)
 - [Properties across tasks](properties-across-tasks.md)
+- [Sharing questions that are under way](sharing-questions.md)
+- [One way to schedule, to retry and to find memory](one-scheduler.md)
 - [Properties by composition](composing-properties.md)
 - [A line with many modes, by composition](composing-modes.md)
 - [Steps, least times, fairness and local properties](requirements.md)

@@ -155,3 +155,47 @@ that, but only after the outcome had been stored, where it would have failed eve
 
 With no search to race, `CompositionAlone` allows two minutes plus 150 ns for each known state. A fixed limit would end a
 composition that is far ahead, and the allowance covers a count that stays low and then jumps.
+
+## One estimate, with properties in it
+
+The rules above were made for counts. With properties they lost whole lines to the wrong method:
+
+- A composition counted as stalled after a minute without new states, also when it had them all and was tracing. That left a full `modes.py` revision of 1e10 states to exploration.
+- One that had counted in 1 s and needed 3 s more for 40 properties was dropped at 2.5 s, since a typical search would count as fast. The real search is 20 times slower, and has the properties still to judge.
+  The medium `modes.py` base then had no verdict after 32 s, where composition takes 4.
+
+I recorded both methods' progress on 122 tasks, in warm JVMs: the plants of sizes 7 and 8, the giants, the FESTO line, and the bases of eight nights. Policies were then replayed on the curves.
+Runs were cut at 20 to 60 s, and a cut search's end is extrapolated. The curves show that composition's winners count in about a second, and that properties multiply a search's time by 2 to 4, but a composition's by 2 to 20.
+
+So there is one estimate, the search's time for the states that composition knows. A composition that has counted may take what the search still would. The loser rests and gets a share, and is ended only for its memory.
+Trials, their growth and the near miss are gone. Times are against the better method alone, with 0.2 s added to both for the mean:
+
+| Replayed | Mean | Sum | Sum, if each line keeps the method that won |
+|---|---|---|---|
+| The former rules | 1.57 | 1.39 | 1.10 |
+| One estimate; a lead of 5, a share of 10% | 1.33 | 1.16 | 1.02 |
+| The same without the factor 3 for properties | 1.39 | 1.20 | 1.04 |
+| The same with a share of 5% | 1.32 | 1.14 | 1.02 |
+| The same with a head start of 0.25 s; of 0.6 s | 1.30; 1.36 | 1.18; 1.16 | 1.03; 1.02 |
+| **A lead of 4, a share of 5%** | 1.33 | 1.14 | 1.03 |
+
+These curves chose the constants. A first tuning on 57 of them gave a sum of 1.04 there and 1.25 on 35 others, so I took round values. 44 tasks still exceed 1.3: most take under a second, where the head start shows.
+The worst large one takes 3.3 times as long. It is composed three times as fast as it is explored, but never shows a lead of 4.
+
+| Tried | Result |
+|---|---|
+| A share that grows with the lead | No gain in the replay: what near winners save, near losers spend |
+| Comparing true states, not moments, by an oracle | 1.19 against 1.25 on the tasks over 2 s. It would cost an image at each estimate. |
+| A lower lead for tasks of many modes | Gains on one line only, which a lead of 4 also catches, narrowly |
+| No allowance for a quick composition to finish | Equal in the replay. In a cold JVM `changeover_7` took 14.9 s for 8.0, since the search must first be compiled. The replay cannot show that. |
+| Two runs at the leader, one for each method | Not built. A composition cannot be suspended, so on one core the scheduler could not give the two turns, and each driver that shares a task would have to judge the race. |
+
+Composition has its own thread, and `MethodRace` watches both from outside. In a group they work on different nodes. I expected less code, and was wrong: the classes of the race grew from 1,005 to 1,123 lines.
+
+History had two faults. Its key summed the instances of all modes, so in a night of one line a third of the revisions had no forecast. And a task with one property took the forecast of one with 40.
+
+### Next steps
+
+1. Estimate true states early, while the sets are small. Losers with a lead of 3 to 5 have 3 to 6 moments for each state.
+2. Let a line that is often edited try its other method once, on an idle node. History never corrects a near tie.
+3. Start a task's composition and search on two nodes at once if many are idle. The head start costs such a task up to 1.2 s.

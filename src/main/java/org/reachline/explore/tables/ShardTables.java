@@ -39,9 +39,11 @@ final class ShardTables {
     /** Makes the shard's table if there is none. */
     KeyTable of(int shard) {
         KeyTable table = tables[shard];
-        return table != null ? table : newTable(shard); }
+        return table != null ? table : newTable(shard);
+    }
 
-private KeyTable newTable(int shard) { return enter(firstBeside(shard), SHARDS_PER_GROUP, new KeyTable(words, seed, memory));
+    private KeyTable newTable(int shard) {
+        return enter(firstBeside(shard), SHARDS_PER_GROUP, new KeyTable(words, seed, memory));
     }
 
     /** Returns the first shard that has the same table. */

@@ -1,34 +1,36 @@
 package org.reachline.states.symbolic;
 
-import org.reachline.states.symbolic.marking.PackedWords;
 import static java.util.Objects.requireNonNull;
-import java.util.SplittableRandom;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.SplittableRandom;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.reachline.platform.memory.MemoryAccount;
 import org.reachline.platform.memory.MemoryPool;
+import org.reachline.states.symbolic.marking.PackedWords;
 
 class KeyTableTest {
-@ParameterizedTest
-@CsvSource({"2, 300", "2, 49000", "5, 12000"})
-void aSplitLeavesEachKeyInTheTableOfItsSide(int words, int keys) {
-KeyTable table = new KeyTable(words, 0x9E3779B97F4A7C15L, new MemoryAccount(new MemoryPool(100 << 20)));
-int[] all = new SplittableRandom(keys).ints((long) keys * words).toArray();
-for (int at = 0; at < all.length; at += words) { table.add(table.find(all, at), all, at, at + 1); }
+    @ParameterizedTest
+    @CsvSource({"2, 300", "2, 49000", "5, 12000"})
+    void aSplitLeavesEachKeyInTheTableOfItsSide(int words, int keys) {
+        KeyTable table = new KeyTable(words, 0x9E3779B97F4A7C15L, new MemoryAccount(new MemoryPool(100 << 20)));
+        int[] all = new SplittableRandom(keys).ints((long) keys * words).toArray();
+        for (int at = 0; at < all.length; at += words) {
+            table.add(table.find(all, at), all, at, at + 1);
+        }
 
-assertThat(table.split(hash -> hash % 16 == 0)).isNull();
-KeyTable odd = requireNonNull(table.split(hash -> hash % 2 != 0));
+        assertThat(table.split(hash -> hash % 16 == 0)).isNull();
+        KeyTable odd = requireNonNull(table.split(hash -> hash % 2 != 0));
 
-assertThat(table.size() + odd.size()).isEqualTo(keys);
-for (int at = 0; at < all.length; at += words) {
-boolean left = PackedWords.hash(all, at, words) % 2 != 0;
-assertThat(odd.value(odd.find(all, at))).isEqualTo(left ? at + 1 : 0);
-assertThat(table.value(table.find(all, at))).isEqualTo(left ? 0 : at + 1);
-} }
-
+        assertThat(table.size() + odd.size()).isEqualTo(keys);
+        for (int at = 0; at < all.length; at += words) {
+            boolean left = PackedWords.hash(all, at, words) % 2 != 0;
+            assertThat(odd.value(odd.find(all, at))).isEqualTo(left ? at + 1 : 0);
+            assertThat(table.value(table.find(all, at))).isEqualTo(left ? 0 : at + 1);
+        }
+    }
 
     /** A table that arrives in many pieces is reserved for each of them. */
     @ParameterizedTest

@@ -41,7 +41,10 @@ record Element(String name, Map<String, String> attributes, String text, List<El
     /**
      * Returns the value of a label, which editors write as an attribute or as a child. A blank one counts as absent.
      */
-    Optional<String> label(String label) { if (children.isEmpty() && !attributes.containsKey(label)) { return Optional.empty(); }
+    Optional<String> label(String label) {
+        if (children.isEmpty() && !attributes.containsKey(label)) {
+            return Optional.empty();
+        }
         requireOnce(label);
         List<String> values = Stream.concat(
                         Stream.ofNullable(attributes.get(label)),

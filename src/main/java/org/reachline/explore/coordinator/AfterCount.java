@@ -144,7 +144,8 @@ final class AfterCount implements AutoCloseable {
         sets.searchOnlyOnce();
         stage = Stage.FORWARD_PATHS;
         paths.retry();
-        backwardFromNanos = session.nanoTime() + session.environment().limits().forwardPathNanos();
+        // The more nodes wait, the sooner they help.
+ backwardFromNanos = session.nanoTime() + session.environment().limits().forwardPathNanos() / (long) Math.sqrt(owners.nodes());
         if (!owners.searchBackward() || paths.open(ledger.sightings()).isEmpty()) {
             end();
         }

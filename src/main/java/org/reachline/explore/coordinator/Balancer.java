@@ -82,20 +82,6 @@ final class Balancer {
         wideNanos = peakNanos;
     }
 
-    /** Returns the function that decides whether some owners work in rounds. If they have no choice, that is the present one. */
-    static byte[] functionFor(
-            SearchSession session, StateSpace space, List<SearchParty> owners, Crowding crowding, byte[] present) {
-        if (!space.canLeaveRounds()) {
-            return present;
-        }
-        long machines =
-                owners.stream().map(owner -> owner.node().machine()).distinct().count();
-        boolean free = owners.size() > 1
-                && machines > session.environment().limits().mostMachinesInRounds()
-                && crowding != Crowding.NEEDS_EQUAL_PARTS;
-        return free ? ShardMap.functionForFreeOwners() : new byte[0];
-    }
-
     WaveOrder.Assign current() {
         return current;
     }
@@ -142,7 +128,10 @@ final class Balancer {
         return stretches.isEmpty() && !dealsEqually();
     }
 
-    private boolean dealsEqually() {
+    private byte[] functionFor(List<SearchParty> owners) {
+ return new RoundChoice(space, session.environment().limits().mostMachinesInRounds(), crowding).functionFor(owners, current.owners().size(), peakPending, current.map().function()); }
+
+ private boolean dealsEqually() {
         return crowding == Crowding.NEEDS_EQUAL_PARTS;
     }
 
@@ -173,7 +162,7 @@ final class Balancer {
         if (wanted.size() > owners.size()) {
             return waited() || (!moreJoining && wanted.size() >= GROWTH_AT_ONCE * owners.size() && paidForPause());
         }
-        double utilisation = (double) (busyNanos - busyNanosAtSurvey) / (sinceSurveyNanos() + 1) / owners.size();
+        if (current.map().hasFreeOwners() && functionFor(owners).length == 0) { return waited(); } double utilisation = (double) (busyNanos - busyNanosAtSurvey) / (sinceSurveyNanos() + 1) / owners.size();
         return owners.size() > 1
                 && !dealsEqually()
                 && waited()
@@ -193,7 +182,7 @@ final class Balancer {
         surveyedNanos = session.nanoTime();
         busyNanosAtSurvey = busyNanos;
         ShardMap map = current.map();
-        byte[] function = functionFor(session, space, owners, crowding, map.function());
+        byte[] function = functionFor(owners);
         if (owners.size() == 1) {
             return Optional.of(new WaveOrder.Assign(current.epoch() + 1, owners, ShardMap.even(function, 1)));
         }

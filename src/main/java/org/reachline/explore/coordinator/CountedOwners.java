@@ -50,7 +50,9 @@ final class CountedOwners {
                 && (parts.handle().suspending() || !members.containsAll(SearchParty.nodesOf(assignment.owners())));
     }
 
-    boolean haveAllMemory() {
+    int nodes() { return SearchParty.nodesOf(assignment.owners()).size(); }
+
+ boolean haveAllMemory() {
         return parts.spill().hasAllMemory();
     }
 

@@ -5,7 +5,7 @@ package org.reachline.explore.group;
  *
  * @param creditBytes how much a worker may send between two polls
  * @param mostDirectOwners larger groups on several nodes pass their batches on in several hops
- * @param mostMachinesInRounds owners on more machines run freely. That takes two or three times the work, but no waiting.
+ * @param mostMachinesInRounds owners on more machines may run freely. That takes two or three times the work, but no waiting.
  * @param aloneNanos for how long a search stays on one worker in any case, since most are over by then
  * @param surveyNanos the least time between two looks at the balance of a group
  * @param freeSwaps how many times any search may load its memory from files, however little it finds
@@ -21,5 +21,5 @@ public record SearchLimits(
         int freeSwaps,
         long forwardPathNanos) {
     public static final SearchLimits DEFAULT =
-            new SearchLimits(8 << 20, 20, 32, 150_000_000, 1_000_000_000, 6, 3_000_000_000L);
+            new SearchLimits(8 << 20, 20, 40, 150_000_000, 1_000_000_000, 6, 3_000_000_000L);
 }

@@ -129,9 +129,15 @@ final class Balancer {
     }
 
     private byte[] functionFor(List<SearchParty> owners) {
- return new RoundChoice(space, session.environment().limits().mostMachinesInRounds(), crowding).functionFor(owners, current.owners().size(), peakPending, current.map().function()); }
+        return new RoundChoice(space, session.environment().limits().mostMachinesInRounds(), crowding)
+                .functionFor(
+                        owners,
+                        current.owners().size(),
+                        peakPending,
+                        current.map().function());
+    }
 
- private boolean dealsEqually() {
+    private boolean dealsEqually() {
         return crowding == Crowding.NEEDS_EQUAL_PARTS;
     }
 
@@ -162,7 +168,10 @@ final class Balancer {
         if (wanted.size() > owners.size()) {
             return waited() || (!moreJoining && wanted.size() >= GROWTH_AT_ONCE * owners.size() && paidForPause());
         }
-        if (current.map().hasFreeOwners() && functionFor(owners).length == 0) { return waited(); } double utilisation = (double) (busyNanos - busyNanosAtSurvey) / (sinceSurveyNanos() + 1) / owners.size();
+        if (current.map().hasFreeOwners() && functionFor(owners).length == 0) {
+            return waited();
+        }
+        double utilisation = (double) (busyNanos - busyNanosAtSurvey) / (sinceSurveyNanos() + 1) / owners.size();
         return owners.size() > 1
                 && !dealsEqually()
                 && waited()

@@ -50,9 +50,11 @@ final class CountedOwners {
                 && (parts.handle().suspending() || !members.containsAll(SearchParty.nodesOf(assignment.owners())));
     }
 
-    int nodes() { return SearchParty.nodesOf(assignment.owners()).size(); }
+    int nodes() {
+        return SearchParty.nodesOf(assignment.owners()).size();
+    }
 
- boolean haveAllMemory() {
+    boolean haveAllMemory() {
         return parts.spill().hasAllMemory();
     }
 

@@ -25,7 +25,8 @@ record RoundChoice(StateSpace space, int mostMachinesInRounds, Crowding crowding
         boolean thin = Arrays.equals(present, ShardMap.functionForFreeOwners())
                 ? workEach < LEAST_WORK_TO_RETURN
                 : workEach < MOST_WORK_TO_LEAVE && owners.size() > formerOwners;
-        long machines = owners.stream().map(owner -> owner.node().machine()).distinct().count();
+        long machines =
+                owners.stream().map(owner -> owner.node().machine()).distinct().count();
         return thin && owners.size() > 1 && machines > mostMachinesInRounds && crowding != Crowding.NEEDS_EQUAL_PARTS
                 ? ShardMap.functionForFreeOwners()
                 : new byte[0];

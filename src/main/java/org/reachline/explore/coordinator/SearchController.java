@@ -118,7 +118,12 @@ final class SearchController {
         }
         boolean weighed = from.ranges().isEmpty() || !from.weights().isEmpty();
         StateSpace space = session.space().under(from.encoding());
-        byte[] function = new RoundChoice(space, session.environment().limits().mostMachinesInRounds(), crowding).functionFor(parts.roster().ready(), from.weights().size(), (double) from.pendingWork(), from.shardFunction());
+        byte[] function = new RoundChoice(space, session.environment().limits().mostMachinesInRounds(), crowding)
+                .functionFor(
+                        parts.roster().ready(),
+                        from.weights().size(),
+                        (double) from.pendingWork(),
+                        from.shardFunction());
         List<Sample> weights = Arrays.equals(function, from.shardFunction()) ? from.weights() : List.of();
         Optional<Division> division = weighed && owners > 1 ? space.divideByWeight(weights) : Optional.empty();
         return division.map(known -> new ShardMap(

@@ -29,6 +29,7 @@ packages as they were called at the time; [twelve-packages.md](twelve-packages.m
 - [Nights with properties: where they stand](nights-with-properties.md)
 - [Searching backwards](searching-backwards.md)
 - [All properties for two counts, by exploration](cones-and-module-proofs.md)
+- [Judging a line without its clocks](judging-without-clocks.md)
 - [Properties across tasks](properties-across-tasks.md)
 - [Sharing questions that are under way](sharing-questions.md)
 - [One way to schedule, to retry and to find memory](one-scheduler.md)

@@ -29,8 +29,18 @@ final class CircularTurns implements Turns {
         words.set(marking / Long.SIZE);
     }
 
-    @Override
-    public int remove() {
+    /** Adds the markings of some bits that lack another bit. None is waiting. */
+    void addAll(MarkingBits wanted, MarkingBits unwanted) {
+        for (int word = 0; word < wanted.words.length; word++) {
+            waiting.words[word] = wanted.words[word] & ~unwanted.words[word];
+            size += Long.bitCount(waiting.words[word]);
+            if (waiting.words[word] != 0) {
+                words.set(word);
+            }
+        }
+    }
+
+    @Override public int remove() {
         int word = cursor / Long.SIZE;
         if (waiting.words[word] >>> cursor == 0) {
             word = words.nextFrom(word + 1);

@@ -11,7 +11,7 @@ final class LinkLists {
     private final MemoryAccount memory;
     private final int[] starts;
     private final NarrowColumn labels;
-    private int[] ends;
+    private final NarrowColumn ends;
     private int size;
 
     /** Takes the links of all markings. */
@@ -22,26 +22,29 @@ final class LinkLists {
 
     /** Makes empty lists, which are then {@link #add}ed to in their order. */
     LinkLists(int markings, MemoryAccount memory) {
+        this(memory.newInts(markings + 1L), 0, memory);
+    }
+
+    private LinkLists(int[] starts, int size, MemoryAccount memory) {
         this.memory = memory;
-        starts = memory.newInts(markings + 1L);
-        labels = new NarrowColumn(0, memory);
-        ends = new int[0];
+        this.starts = starts;
+        this.size = size;
+        ends = new NarrowColumn(size, memory);
+        labels = new NarrowColumn(size, memory);
     }
 
     /** Returns the lists of some links, which are given twice, in any order. */
     static LinkLists of(int markings, Consumer<Sink> links, MemoryAccount memory) {
-        LinkLists lists = new LinkLists(markings, memory);
-        links.accept((marking, _, _) -> lists.starts[marking]++);
-        IntColumn.accumulate(lists.starts);
-        lists.size = lists.starts[markings];
-        lists.trim();
-        links.accept((marking, end, label) -> lists.set(--lists.starts[marking], end, label));
+        int[] starts = memory.newInts(markings + 1L);
+        links.accept((marking, _, _) -> starts[marking]++);
+        IntColumn.accumulate(starts);
+        LinkLists lists = new LinkLists(starts, starts[markings], memory);
+        links.accept((marking, end, label) -> lists.set(--starts[marking], end, label));
         return lists;
     }
 
     /** Returns the lists of the other ends, of which there are so many. */
     LinkLists reversed(int markings) {
-        trim();
         return of(
                 markings,
                 sink -> {
@@ -54,7 +57,10 @@ final class LinkLists {
                 memory);
     }
 
-    int first(int marking) {
+    int size() {
+ return size; }
+
+ int first(int marking) {
         return starts[marking];
     }
 
@@ -67,7 +73,7 @@ final class LinkLists {
     }
 
     int end(int link) {
-        return ends[link];
+        return ends.get(link);
     }
 
     int label(int link) {
@@ -76,9 +82,7 @@ final class LinkLists {
 
     /** Adds a link to the first list that is not {@link #close}d. */
     void add(int end, int label) {
-        if (size == ends.length) {
-            resize(size + size / 4L + 16);
-        }
+        
         set(size++, end, label);
     }
 
@@ -87,16 +91,9 @@ final class LinkLists {
     }
 
     private void set(int link, int end, int label) {
-        ends[link] = end;
+        ends.set(link, end);
         labels.set(link, label);
     }
 
-    private void trim() {
-        resize(size);
-    }
-
-    private void resize(long room) {
-        ends = memory.resize(ends, room);
-        labels.resize(ends.length);
-    }
+    
 }

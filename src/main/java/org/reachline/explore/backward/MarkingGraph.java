@@ -13,6 +13,8 @@ import org.reachline.states.symbolic.marking.PackedWords;
  */
 final class MarkingGraph {
     private static final int SUBSCRIPTION_INTS = 3;
+ /** What a move takes while a list is made. */
+ private static final int BYTES_TO_LIST = 8;
 
     final OwnMarkings own;
     /** Holds the words of each copy in turn. */
@@ -98,6 +100,11 @@ final class MarkingGraph {
 
     LinkLists leaving() {
         return leaving;
+    }
+
+    /** Whether the {@link #entering} moves are listed, or there is room to do so. */
+    boolean canListEntering() {
+        return entering != null || memory.roomBytes() > (long) BYTES_TO_LIST * leaving.size() + (long) Long.BYTES * count();
     }
 
     /** All moves have been added. */

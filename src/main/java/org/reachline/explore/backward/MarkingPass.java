@@ -50,7 +50,7 @@ abstract class MarkingPass extends GraphPass {
     }
 
     @Override
-    final int advance(BackwardMail mail) {
+    int advance(BackwardMail mail) {
         int steps = STEPS_PER_STEP;
         for (int turn = 0; turn < TURNS_AT_ONCE && turns.size() > 0; turn++) {
             steps += 1 + takeTurn(turns.remove(), mail);

@@ -13,8 +13,7 @@ import org.reachline.property.MoveFilter;
  * <p>A marking is added if it has a move without a guard into the goal. It is also added if something falls due in each of its states,
  * and at each moment at which a step without {@code anytime} transitions is possible, one leads into the goal.
  */
-final class SurePathPass extends MarkingPass {
-    private final StateColumn through;
+final class SurePathPass extends FrugalPass {
     private final StateColumn goal;
     private final MarkingTest urgency;
     /** The markings that an urgent switch may have to leave before anything falls due. */
@@ -29,9 +28,9 @@ final class SurePathPass extends MarkingPass {
     private long turn;
 
     SurePathPass(Ground ground, StateColumn through, StateColumn goal, MoveFilter moves, MoveFilter staying) {
-        super(ground, moves);
+        super(ground, through, moves);
         arriving = labels.barredBy(staying);
-        this.through = through;
+        
         this.goal = goal;
         urgency = MarkingTest.ofUrgency(ground);
         hurried = new MarkingBits(markings.ownCount(), memory);
@@ -43,7 +42,7 @@ final class SurePathPass extends MarkingPass {
     void begin(int marking) {
         if (goal.hasAllOf(marking)) {
             find(marking);
-        } else if (through.hasAllOf(marking)) {
+        } else if (within.hasAllOf(marking)) {
             if (urgency.holdsIn(marking)) {
                 hurried.set(marking);
             }
@@ -55,19 +54,12 @@ final class SurePathPass extends MarkingPass {
 
     @Override
     int takeTurn(int marking, BackwardMail mail) {
-        if (!found.get(marking) && !leadsOn(marking)) {
+        if (!found.get(marking) && !(within.hasAllOf(marking) && leadsOn(marking))) {
             return markings.leaving().countOf(marking);
         }
         found.set(marking);
         announce(marking, mail);
-        LinkLists entering = markings.entering();
-        for (int move = entering.first(marking); move < entering.limit(marking); move++) {
-            int source = entering.end(move);
-            if (!found.get(source) && through.hasAllOf(source)) {
-                turns.add(source);
-            }
-        }
-        return entering.countOf(marking);
+        return wakeSources(marking);
     }
 
     private boolean leadsOn(int marking) {

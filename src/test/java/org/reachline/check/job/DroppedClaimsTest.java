@@ -191,7 +191,7 @@ final class DroppedClaimsTest {
                 allow no_standstill
                 """ + properties;
         CheckOptions exploring = new CheckOptions(false, CheckOptions.Method.EXPLORE, 0, Long.MAX_VALUE, false, 5_000);
-        try (LocalChecker checker = new LocalChecker(data, 1, 7 << 20)) {
+        try (LocalChecker checker = new LocalChecker(data, 1, 4 << 20)) {
             return (Result.Complete) checker.check("model", () -> ModelReader.parse(Models.sources(text)), exploring)
                     .result()
                     .join();

@@ -280,6 +280,25 @@ class OwnedSetsTest {
         }
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2})
+    void ownersWithNoRoomToListTheEnteringMovesStillJudgeASoundLine(int count) {
+        ParsedModel parsed = ModelReader.parse(Models.sources("""
+                module Order { place todo = 24, done  anytime transition make : todo -> done }
+                module Oven { place cold = 1, hot  transition heat : cold[1, 2] -> hot }
+                configuration A { instance a : Order  instance b : Order  instance c : Order  instance oven : Oven }
+                property ends : AG EF a.done + b.done + c.done == 72
+                property heats : oven.cold leads to oven.hot within 2"""));
+        Task task = new Task(parsed.model(), List.of(0), false, Lists.transform(parsed.properties(), Property::claim));
+        try (Owners owners = new Owners(task, count)) {
+            owners.roomOnMarkingsBytes = 250_000;
+            List<Verdict> verdicts = ClaimJudge.judge(task, owners.sets);
+
+            assertThat(verdicts).allMatch(Verdict::holds);
+            assertThat(verdicts.getLast().value()).isEqualTo(2);
+        }
+    }
+
     /**
      * An owner works only while those before it cannot. So a path may be found before the last has begun its part of that
      * search, or ended the one before.
@@ -292,6 +311,8 @@ class OwnedSetsTest {
 
         /** The most memory that is left to each owner once a search for a path has its columns. */
         long roomToSeekBytes = Long.MAX_VALUE;
+ /** The same before a search without clocks. */
+ long roomOnMarkingsBytes = Long.MAX_VALUE;
 
         /** Up to three owners, or one with a team of three threads. */
         static Owners drawn(Task task, long seed) {
@@ -323,8 +344,11 @@ class OwnedSetsTest {
 
         private List<SetOrder.Answer> run(List<SetOrder> orders) {
             given.addAll(orders);
-            owners.forEach(owner -> owner.obey(orders));
             List<MemoryAccount> ballast = pools.stream().map(MemoryAccount::new).toList();
+            if (orders.getLast() instanceof SetOrder.SurePaths || orders.getLast() instanceof SetOrder.Stepping) {
+                ballast.forEach(account -> account.take(Math.max(0, account.roomBytes() - roomOnMarkingsBytes)));
+            }
+            owners.forEach(owner -> owner.obey(orders));
             if (orders.getLast() instanceof SetOrder.Seek) {
                 ballast.forEach(account -> account.take(Math.max(0, account.roomBytes() - roomToSeekBytes)));
             }

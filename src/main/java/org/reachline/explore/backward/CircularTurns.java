@@ -40,7 +40,8 @@ final class CircularTurns implements Turns {
         }
     }
 
-    @Override public int remove() {
+    @Override
+    public int remove() {
         int word = cursor / Long.SIZE;
         if (waiting.words[word] >>> cursor == 0) {
             word = words.nextFrom(word + 1);

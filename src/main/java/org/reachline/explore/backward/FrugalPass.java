@@ -1,6 +1,7 @@
 package org.reachline.explore.backward;
 
 import org.reachline.property.MoveFilter;
+
 /**
  * A pass in which a change to a marking gives turns to the markings that lead to it. If there is no room for the lists of those, it <i>polls</i>
  * instead: all get another turn, for as long as any changes. That halves the memory for the moves, and suits only a shallow search.

@@ -58,9 +58,10 @@ final class LinkLists {
     }
 
     int size() {
- return size; }
+        return size;
+    }
 
- int first(int marking) {
+    int first(int marking) {
         return starts[marking];
     }
 
@@ -82,7 +83,7 @@ final class LinkLists {
 
     /** Adds a link to the first list that is not {@link #close}d. */
     void add(int end, int label) {
-        
+
         set(size++, end, label);
     }
 
@@ -94,6 +95,4 @@ final class LinkLists {
         ends.set(link, end);
         labels.set(link, label);
     }
-
-    
 }

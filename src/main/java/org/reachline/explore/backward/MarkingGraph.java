@@ -13,8 +13,8 @@ import org.reachline.states.symbolic.marking.PackedWords;
  */
 final class MarkingGraph {
     private static final int SUBSCRIPTION_INTS = 3;
- /** What a move takes while a list is made. */
- private static final int BYTES_TO_LIST = 8;
+    /** What a move takes while a list is made. */
+    private static final int BYTES_TO_LIST = 8;
 
     final OwnMarkings own;
     /** Holds the words of each copy in turn. */
@@ -104,7 +104,8 @@ final class MarkingGraph {
 
     /** Whether the {@link #entering} moves are listed, or there is room to do so. */
     boolean canListEntering() {
-        return entering != null || memory.roomBytes() > (long) BYTES_TO_LIST * leaving.size() + (long) Long.BYTES * count();
+        return entering != null
+                || memory.roomBytes() > (long) BYTES_TO_LIST * leaving.size() + (long) Long.BYTES * count();
     }
 
     /** All moves have been added. */

@@ -2,6 +2,7 @@ package org.reachline.explore.backward;
 
 import java.util.Arrays;
 import org.reachline.platform.memory.MemoryAccount;
+
 /**
  * A list of numbers that are not negative. Each takes two bytes, until one needs more. They lie in pages, so it never
  * needs its room twice to grow. One thread uses it at a time.

@@ -1,7 +1,6 @@
 package org.reachline.explore.backward;
 
 import static org.reachline.states.clocks.Sets.EMPTY;
-import static org.reachline.states.symbolic.MovePreimages.EVERYTHING;
 
 import java.util.BitSet;
 import org.reachline.model.Model;
@@ -22,7 +21,6 @@ final class StepRowPass extends FrugalPass {
     /** A small cycle takes few turns, but a round of messages for each. */
     private static final int LONGEST_ROW = 250;
 
-    
     /** The labels of the switches that do not count. */
     private final BitSet idle;
     /** One more than the steps from each marking and copy, as far as is known, or 0 outside the set. */
@@ -37,7 +35,7 @@ final class StepRowPass extends FrugalPass {
         idle = labels.barredBy(
                 MoveFilter.stepsAnd(model, index -> model.switches().get(index).urgent()));
         memory.take(markings.count());
- rows = new byte[markings.count()];
+        rows = new byte[markings.count()];
     }
 
     @Override
@@ -85,7 +83,8 @@ final class StepRowPass extends FrugalPass {
         turns.add(copy);
     }
 
-    @Override int result(int marking) {
+    @Override
+    int result(int marking) {
         return turnsAllowed < 0 ? within.get(marking) : EMPTY;
     }
 

@@ -30,7 +30,7 @@ final class SurePathPass extends FrugalPass {
     SurePathPass(Ground ground, StateColumn through, StateColumn goal, MoveFilter moves, MoveFilter staying) {
         super(ground, through, moves);
         arriving = labels.barredBy(staying);
-        
+
         this.goal = goal;
         urgency = MarkingTest.ofUrgency(ground);
         hurried = new MarkingBits(markings.ownCount(), memory);

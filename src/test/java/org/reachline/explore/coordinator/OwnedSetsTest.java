@@ -311,8 +311,8 @@ class OwnedSetsTest {
 
         /** The most memory that is left to each owner once a search for a path has its columns. */
         long roomToSeekBytes = Long.MAX_VALUE;
- /** The same before a search without clocks. */
- long roomOnMarkingsBytes = Long.MAX_VALUE;
+        /** The same before a search without clocks. */
+        long roomOnMarkingsBytes = Long.MAX_VALUE;
 
         /** Up to three owners, or one with a team of three threads. */
         static Owners drawn(Task task, long seed) {

@@ -41,6 +41,7 @@ final class ComposedSets implements ForwardSets {
     /** The filter for a formula can need a relation for each mix of its comparisons' values. */
     private static final int MOST_PLACES_IN_A_FILTER = 64;
 
+    private static final int WALKS_PER_PASS = 16;
     private static final int PASSES_PER_COUNT = 10;
     private static final int INTERPRETED_WORK_PER_UNIT = 8;
 
@@ -56,9 +57,7 @@ final class ComposedSets implements ForwardSets {
     private final Supplier<StrandedStates> stranded;
     private final Supplier<TaskSet> resting;
     private final Supplier<Boolean> waitsTakeTime;
-
-    /** What it took to rule out {@link InstantLoops}, which is about the work of following one property's waits. */
-    private long passWork;
+    private final Supplier<Long> passWork = Suppliers.memoize(this::measurePass);
 
     ComposedSets(SymbolicTask task, Reachability reachability, CompositionTuning tuning) {
         this.task = task;
@@ -70,14 +69,16 @@ final class ComposedSets implements ForwardSets {
         sets.put(ALL, preimages.states);
         // A search backwards costs about as much as the count, which may have been spared by reuse.
         long countWork = forest.meter.work();
-        stranded = Suppliers.memoize(() -> new StrandedStates(this, Math.max(countWork, PASSES_PER_COUNT * passWork)));
+        stranded = Suppliers.memoize(() -> new StrandedStates(this, Math.max(countWork, PASSES_PER_COUNT * passWork.get())));
         resting = Suppliers.memoize(() -> new TaskSet(task, this::resting));
-        waitsTakeTime = Suppliers.memoize(() -> {
-            long begun = forest.meter.work();
-            boolean harmless = InstantLoops.areHarmless(task, preimages, resting());
-            passWork = forest.meter.work() - begun;
-            return harmless;
-        });
+        waitsTakeTime = Suppliers.memoize(() -> InstantLoops.areHarmless(task, preimages, resting()));
+    }
+
+    /** Returns about the work of following one property's waits: that of so many walks over the diagrams. */
+    private long measurePass() {
+        long begun = forest.meter.work();
+        task.modes.forEach(mode -> task.markings(mode, preimages.moments.in(mode)));
+        return WALKS_PER_PASS * (forest.meter.work() - begun);
     }
 
     @Override
@@ -201,7 +202,7 @@ final class ComposedSets implements ForwardSets {
 
     @Override
     public BigInteger smallWork() {
-        return BigInteger.valueOf(waitsTakeTime.get() ? INTERPRETED_WORK_PER_UNIT * passWork : 0);
+        return BigInteger.valueOf(waitsTakeTime.get() ? INTERPRETED_WORK_PER_UNIT * passWork.get() : 0);
     }
 
     private boolean canGoForwards(List<Formula> waiting) {

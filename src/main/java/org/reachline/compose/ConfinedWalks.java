@@ -17,7 +17,7 @@ import org.reachline.property.MoveFilter;
  */
 final class ConfinedWalks {
     private static final int MOST_REMEMBERED = 256;
-    private static final int TRIAL_MOVES = 1_000;
+    static final int TRIAL_MOVES = 1_000;
 
     private final SymbolicTask task;
     private final Forest forest;
@@ -58,15 +58,12 @@ final class ConfinedWalks {
         return here;
     }
 
-    /** Returns the fewest levels of any configuration on one walk, or 0 if that gets into a goal. */
-    int fewestLevels(Visit start, FilteredActions actions, TaskSet goal) {
+    /** Returns the fewest levels of any configuration on one walk. */
+    int fewestLevels(Visit start, FilteredActions actions) {
         int fewest = Integer.MAX_VALUE;
         List<Visit> next = List.of(start);
         for (int moves = 0; moves < TRIAL_MOVES && !next.isEmpty(); moves++) {
             Visit here = next.get(random.nextInt(next.size()));
-            if (goal.contains(here)) {
-                return 0;
-            }
             if (!through.contains(here)) {
                 return Integer.MAX_VALUE;
             }
@@ -76,10 +73,32 @@ final class ConfinedWalks {
         return fewest;
     }
 
+    /** Returns the moves of a walk to a goal that waits only where it has no step, or {@link #TRIAL_MOVES} if it fails. */
+    int eagerMoves(Visit start, FilteredActions actions, TaskSet goal) {
+        Visit here = start;
+        for (int moves = 0; moves < TRIAL_MOVES; moves++) {
+            if (goal.contains(here)) {
+                return moves;
+            }
+            List<Visit> next = steps(here, actions.step(here.mode));
+            next = next.isEmpty() ? next(here, actions.step(here.mode), actions.filter) : next;
+            if (next.isEmpty() || !through.contains(here)) {
+                break;
+            }
+            here = next.get(random.nextInt(next.size()));
+        }
+        return TRIAL_MOVES;
+    }
+
+    private List<Visit> steps(Visit source, Relation steps) {
+        List<Visit> next = new ArrayList<>();
+        successors.forEach(source.state, steps, target -> next.add(Visit.at(source.mode, target)));
+        return next;
+    }
+
     private List<Visit> next(Visit source, Relation steps, MoveFilter moves) {
         SymbolicConfiguration mode = source.mode;
-        List<Visit> next = new ArrayList<>();
-        successors.forEach(source.state, steps, target -> next.add(Visit.at(mode, target)));
+        List<Visit> next = steps(source, steps);
         successors
                 .any(source.state, mode.dynamics().tick())
                 .filter(later -> !Arrays.equals(later, source.state))

@@ -101,6 +101,10 @@ final class EdgePreimages implements AutoCloseable {
         return task.images.sources(among, actions.step(mode), targets.in(mode));
     }
 
+    boolean takesAllDueSteps(SymbolicConfiguration mode) {
+        return actions.filter.avoidedIn(mode.index()).stream().allMatch(index -> mode.configuration().transitions().get(index).anytime());
+    }
+
     int withoutSteps(SymbolicConfiguration mode, int among) {
         return forest.difference(among, steppingInto(mode, among, moments));
     }

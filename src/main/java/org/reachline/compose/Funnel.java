@@ -69,12 +69,11 @@ final class Funnel implements AutoCloseable {
     }
 
     /** Runs a set on in place. However it ends, each of the set's first moments leads to the goal or to one that it has then. */
-    End drain(TaskSet left) {
-        MoveFilter undisturbed = MoveFilter.undisturbed(task.model);
+    End drain(TaskSet left, MoveFilter undisturbed) {
         try (EdgePreimages preimages = sets.preimages.taking(undisturbed);
                 WaitingMoves moves = new WaitingMoves(task, preimages.moments, unmet, undisturbed);
                 WaitingMoves all = new WaitingMoves(task, preimages.moments, unmet, MoveFilter.ALL);
-                Nudges nudges = new Nudges(task, walks, leading)) {
+                Nudges nudges = new Nudges(task, walks)) {
             task.modes.forEach(mode -> left.root(mode).set(moves.waiting(mode, left.in(mode))));
             int slowRounds = 0;
             for (double before = Double.MAX_VALUE; !left.isEmpty(); ) {

@@ -1,5 +1,6 @@
 package org.reachline.compose;
 
+import java.util.BitSet;
 import org.reachline.compose.diagram.Forest;
 import org.reachline.property.MoveFilter;
 
@@ -19,7 +20,10 @@ final class InstantLoops {
         Forest forest = task.forest;
         try (TaskSet caught = new TaskSet(task, mode -> {
             int all = preimages.moments.in(mode);
-            int left = forest.difference(all, forest.union(resting.in(mode), preimages.unitBefore(mode, all, all)));
+            // Unless a step is held back that falls due, only an urgent switch keeps a moment without steps from waiting.
+            int left = forest.difference(all, preimages.takesAllDueSteps(mode)
+                    ? task.images.image(all, mode.patient())
+                    : forest.union(resting.in(mode), preimages.unitBefore(mode, all, all)));
             return preimages.withoutSteps(mode, forest.difference(left, task.leavable(mode, left)));
         })) {
             for (boolean shrank = true; shrank && !caught.isEmpty(); forest.tidy()) {
@@ -40,11 +44,17 @@ final class InstantLoops {
     /** After n rounds, it has the states that n steps in a row lead to, with only switches between them. */
     private static boolean hasStepCycle(SymbolicTask task, EdgePreimages preimages) {
         MoveFilter instant = MoveFilter.ALL.inNoTime(task.model);
-        try (FilteredActions actions = new FilteredActions(task, instant);
-                TaskSet left = new TaskSet(task, preimages.moments::in)) {
+        SpentTransitions spent = new SpentTransitions(task);
+        try (TaskSet left = new TaskSet(task, preimages.moments::in)) {
+            BitSet before = new BitSet();
             for (boolean shrank = true; shrank && !left.isEmpty(); ) {
-                try (TaskSet next = new TaskSet(task, mode -> task.images.image(left.in(mode), actions.step(mode)))) {
-                    task.spread(next, MoveFilter.ALL, (_, entered) -> entered);
+                BitSet entered = new BitSet();
+                task.modes.forEach(mode -> entered.set(mode.index(), left.in(mode) != Forest.EMPTY));
+                instant = entered.equals(before) ? instant : MoveFilter.ALL.avoiding(spent.among(instant, entered));
+                before = entered;
+                try (FilteredActions actions = new FilteredActions(task, instant);
+                        TaskSet next = new TaskSet(task, mode -> task.images.image(left.in(mode), actions.step(mode)))) {
+                    task.spread(next, MoveFilter.ALL, (_, arriving) -> arriving);
                     shrank = task.modes.stream().anyMatch(mode -> next.in(mode) != left.in(mode));
                     task.modes.forEach(mode -> left.root(mode).set(next.in(mode)));
                 }

@@ -13,7 +13,7 @@ import org.reachline.property.MoveFilter;
 
 /**
  * What a {@link Funnel} does although the line need not: at most one {@code anytime} transition or switch for each configuration. It is
- * one that sets a resting line going, or after which a line runs into the goal or into a smaller configuration, as when an order is ended. Any choice is sound.
+ * one that sets a resting line going, or after which a line runs into a smaller configuration, as when an order is ended. Any choice is sound.
  */
 final class Nudges implements AutoCloseable {
     private static final double LEAST_SHARE = 0.002;
@@ -21,17 +21,15 @@ final class Nudges implements AutoCloseable {
     private final SymbolicTask task;
     private final Forest forest;
     private final ConfinedWalks walks;
-    private final TaskSet goal;
     private final Relations relations;
     private final FilteredActions undisturbed;
     private final Map<Integer, Nudge> chosen = new HashMap<>();
 
     private record Nudge(Relation guard, SymbolicConfiguration target, IntUnaryOperator image) {}
 
-    Nudges(SymbolicTask task, ConfinedWalks walks, TaskSet goal) {
+    Nudges(SymbolicTask task, ConfinedWalks walks) {
         this.task = task;
         this.walks = walks;
-        this.goal = goal;
         forest = task.forest;
         relations = new Relations(forest);
         undisturbed = new FilteredActions(task, MoveFilter.undisturbed(task.model));
@@ -66,12 +64,12 @@ final class Nudges implements AutoCloseable {
         int best = task.settled(sample.mode, own) == own
                         && task.images.image(own, undisturbed.step(sample.mode)) == Forest.EMPTY
                 ? Integer.MAX_VALUE
-                : walks.fewestLevels(sample, undisturbed, goal);
+                : walks.fewestLevels(sample, undisturbed);
         for (Nudge nudge : all(sample.mode)) {
             int next = nudge.image.applyAsInt(own);
             int levels = next == Forest.EMPTY
                     ? Integer.MAX_VALUE
-                    : walks.fewestLevels(Visit.at(nudge.target, forest.first(next)), undisturbed, goal);
+                    : walks.fewestLevels(Visit.at(nudge.target, forest.first(next)), undisturbed);
             if (levels < best) {
                 best = levels;
                 chosen.put(sample.mode.index(), nudge);

@@ -1,5 +1,8 @@
 package org.reachline.compose;
 
+import org.reachline.compose.diagram.Forest;
+import org.jspecify.annotations.Nullable;
+import java.util.function.Function;
 import com.google.common.base.Suppliers;
 import java.util.Collections;
 import java.util.List;
@@ -13,32 +16,55 @@ import org.reachline.property.MoveFilter;
  * run towards it once, and a goal for all states concerns only those that were left. The task's {@link InstantLoops} must be harmless.
  */
 final class StrandedStates {
+    private static final int TRIALS_IN_WORK = 8;
+
     private final ComposedSets sets;
     private final SymbolicTask task;
     private final TaskSet moments;
-    private final long work;
+    private final MoveFilter undisturbed;
     private final boolean canRun;
     private final Supplier<Remainder> notHome = Suppliers.memoize(this::runHome);
+
+    private @Nullable TaskSet reachedByAll;
+
+    /** What the next funnel gets. A task that does not suit them soon has none left. */
+    private long work;
 
     /** No move leaves the trap, which may be empty. */
     private record Remainder(TaskSet moments, Funnel.End end, TaskSet trap) {}
 
-    /** Each funnel gets this much work. */
+    /** The funnels that cannot tell take about this much work together. */
     StrandedStates(ComposedSets sets, long work) {
         this.sets = sets;
         this.work = work;
         task = sets.task;
         moments = sets.preimages.moments;
-        try (EdgePreimages undisturbed = sets.preimages.taking(MoveFilter.undisturbed(task.model))) {
-            canRun = !InstantLoops.canOnlySwitch(task, undisturbed, sets.resting());
+        undisturbed = MoveFilter.undisturbed(task.model);
+        canRun = neverStalls(undisturbed);
+    }
+
+    private boolean neverStalls(MoveFilter moves) {
+        try (EdgePreimages taken = sets.preimages.taking(moves)) {
+            return !InstantLoops.canOnlySwitch(task, taken, sets.resting());
         }
     }
 
     /** Returns some of the starts that have no path, which are none only if all have one; or nothing if it cannot tell. */
     Optional<TaskSet> someOf(TaskSet starts, TaskSet through, List<Formula> unmet, TaskSet goal) {
-        if (!canRun) {
-            return Optional.empty();
+        boolean unguarded = through.containsAll(moments);
+        if (unguarded && reachedByAll != null && goal.containsAll(reachedByAll)) {
+            return Optional.of(new TaskSet(task, _ -> Forest.EMPTY));
         }
+        long begun = task.forest.meter.work();
+        Optional<TaskSet> found = canRun && work > 0 ? seek(starts, through, unmet, goal) : Optional.empty();
+        work -= found.isPresent() ? 0 : 2 * (task.forest.meter.work() - begun);
+        if (reachedByAll == null && found.filter(TaskSet::isEmpty).isPresent() && starts.containsAll(sets.preimages.states)) {
+            reachedByAll = new TaskSet(task, goal::in);
+        }
+        return found;
+    }
+
+    private Optional<TaskSet> seek(TaskSet starts, TaskSet through, List<Formula> unmet, TaskSet goal) {
         boolean hasHome = task.entries.size() == 1
                 && task.passages.stream().allMatch(passage -> passage.carry().isPresent())
                 && through.containsAll(moments);
@@ -53,15 +79,21 @@ final class StrandedStates {
                                 || notHome.get().moments.isEmpty())
                 ? notHome.get().moments
                 : starts;
-        try (TaskSet left = new TaskSet(task, first::in);
-                Funnel funnel = new Funnel(sets, through, unmet, goal, work)) {
-            if (hasHome) {
-                task.modes.forEach(mode -> funnel.leading.add(mode, task.start(mode)));
+        Function<MoveFilter, Optional<TaskSet>> attempt = moves -> {
+            try (TaskSet left = new TaskSet(task, first::in);
+                    Funnel funnel = new Funnel(sets, through, unmet, goal, work)) {
+                if (hasHome) {
+                    task.modes.forEach(mode -> funnel.leading.add(mode, task.start(mode)));
+                }
+                return left.isEmpty() || funnel.drain(left, moves) == Funnel.End.ALL_LEAD || funnel.trapped.meets(starts)
+                        ? Optional.of(funnel.trapped.within(starts))
+                        : Optional.empty();
             }
-            return left.isEmpty() || funnel.drain(left) == Funnel.End.ALL_LEAD || funnel.trapped.meets(starts)
-                    ? Optional.of(funnel.trapped.within(starts))
-                    : Optional.empty();
-        }
+        };
+        return attempt.apply(undisturbed).or(() -> {
+            MoveFilter fewer = new Restraints(task, through, goal).narrow(undisturbed, first, work / TRIALS_IN_WORK);
+            return !fewer.equals(undisturbed) && neverStalls(fewer) ? attempt.apply(fewer) : Optional.empty();
+        });
     }
 
     private Remainder runHome() {
@@ -69,7 +101,7 @@ final class StrandedStates {
         try (TaskSet home = new TaskSet(task, task::start);
                 Funnel funnel = new Funnel(
                         sets, moments, Collections.nCopies(task.modes.size(), Formula.always()), home, work)) {
-            return new Remainder(left, funnel.drain(left), new TaskSet(task, funnel.trapped::in));
+            return new Remainder(left, funnel.drain(left, undisturbed), new TaskSet(task, funnel.trapped::in));
         }
     }
 }

@@ -139,12 +139,13 @@ public final class Forest {
         nextTidyBytes = bytes + tidyBytes / CHECKS_PER_TIDY;
         boolean cramped = bytes > CRAMPED_GARBAGE_RATIO * liveBytes && bytes > meter.headroom();
         if (cramped || bytes > Math.max(tidyBytes, GARBAGE_RATIO * liveBytes)) {
-            if (bytes > meter.headroom()) {
+            collect(cramped ? 1 : Integer.MAX_VALUE);
+            if (!spareRoots.isEmpty() && 2 * nodes.usedBytes() > meter.headroom()) {
                 spareRoots.forEach(root -> root.set(EMPTY));
                 spareRoots.forEach(Root::close);
                 spareRoots.clear();
+                collect(1);
             }
-            collect(cramped ? 1 : Integer.MAX_VALUE);
             cache.clear();
             liveBytes = nodes.usedBytes();
             nextTidyBytes = liveBytes;

@@ -128,9 +128,6 @@ class ComposerCostTest {
     }
 
     @Test
-    @KnownIssue(
-            because = "each step of the response takes a backward search",
-            failsWith = "polls for four times the length")
     void aResponseBesideIdleSwitchesCostsInProportionToItsLength() {
         assertThat(pollsForResponse(400)).as("polls for four times the length").isLessThan(8 * pollsForResponse(100));
     }

@@ -69,7 +69,8 @@ final class ComposedSets implements ForwardSets {
         sets.put(ALL, preimages.states);
         // A search backwards costs about as much as the count, which may have been spared by reuse.
         long countWork = forest.meter.work();
-        stranded = Suppliers.memoize(() -> new StrandedStates(this, Math.max(countWork, PASSES_PER_COUNT * passWork.get())));
+        stranded = Suppliers.memoize(
+                () -> new StrandedStates(this, Math.max(countWork, PASSES_PER_COUNT * passWork.get())));
         resting = Suppliers.memoize(() -> new TaskSet(task, this::resting));
         waitsTakeTime = Suppliers.memoize(() -> InstantLoops.areHarmless(task, preimages, resting()));
     }

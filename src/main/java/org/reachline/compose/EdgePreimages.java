@@ -102,7 +102,8 @@ final class EdgePreimages implements AutoCloseable {
     }
 
     boolean takesAllDueSteps(SymbolicConfiguration mode) {
-        return actions.filter.avoidedIn(mode.index()).stream().allMatch(index -> mode.configuration().transitions().get(index).anytime());
+        return actions.filter.avoidedIn(mode.index()).stream()
+                .allMatch(index -> mode.configuration().transitions().get(index).anytime());
     }
 
     int withoutSteps(SymbolicConfiguration mode, int among) {

@@ -20,10 +20,13 @@ final class InstantLoops {
         Forest forest = task.forest;
         try (TaskSet caught = new TaskSet(task, mode -> {
             int all = preimages.moments.in(mode);
-            // Unless a step is held back that falls due, only an urgent switch keeps a moment without steps from waiting.
-            int left = forest.difference(all, preimages.takesAllDueSteps(mode)
-                    ? task.images.image(all, mode.patient())
-                    : forest.union(resting.in(mode), preimages.unitBefore(mode, all, all)));
+            // Unless a step is held back that falls due, only an urgent switch keeps a moment without steps from
+            // waiting.
+            int left = forest.difference(
+                    all,
+                    preimages.takesAllDueSteps(mode)
+                            ? task.images.image(all, mode.patient())
+                            : forest.union(resting.in(mode), preimages.unitBefore(mode, all, all)));
             return preimages.withoutSteps(mode, forest.difference(left, task.leavable(mode, left)));
         })) {
             for (boolean shrank = true; shrank && !caught.isEmpty(); forest.tidy()) {
@@ -53,7 +56,8 @@ final class InstantLoops {
                 instant = entered.equals(before) ? instant : MoveFilter.ALL.avoiding(spent.among(instant, entered));
                 before = entered;
                 try (FilteredActions actions = new FilteredActions(task, instant);
-                        TaskSet next = new TaskSet(task, mode -> task.images.image(left.in(mode), actions.step(mode)))) {
+                        TaskSet next =
+                                new TaskSet(task, mode -> task.images.image(left.in(mode), actions.step(mode)))) {
                     task.spread(next, MoveFilter.ALL, (_, arriving) -> arriving);
                     shrank = task.modes.stream().anyMatch(mode -> next.in(mode) != left.in(mode));
                     task.modes.forEach(mode -> left.root(mode).set(next.in(mode)));

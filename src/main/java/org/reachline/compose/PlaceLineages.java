@@ -12,11 +12,14 @@ import org.reachline.model.Switch;
 /** Gives one number to the places that a model's switches keep in each other. */
 final class PlaceLineages {
     private final Map<List<Integer>, Integer> numbers = new HashMap<>();
-    private final MutableGraph<List<Integer>> keeping = GraphBuilder.undirected().allowsSelfLoops(true).build();
+    private final MutableGraph<List<Integer>> keeping =
+            GraphBuilder.undirected().allowsSelfLoops(true).build();
 
     PlaceLineages(Model model) {
         for (Switch change : model.switches()) {
-            change.kept().forEach(kept -> keeping.putEdge(List.of(change.source(), kept.source()), List.of(change.target(), kept.target())));
+            change.kept()
+                    .forEach(kept -> keeping.putEdge(
+                            List.of(change.source(), kept.source()), List.of(change.target(), kept.target())));
         }
     }
 

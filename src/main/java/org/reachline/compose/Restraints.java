@@ -1,19 +1,13 @@
 package org.reachline.compose;
 
-import com.google.common.graph.GraphBuilder;
-import com.google.common.graph.Graphs;
-import com.google.common.graph.MutableGraph;
 import java.util.Collections;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.reachline.compose.diagram.Forest;
 import org.reachline.model.StateFormula.Fires;
-import org.reachline.model.Switch;
 import org.reachline.model.Transition;
 import org.reachline.property.MoveFilter;
 
@@ -45,10 +39,15 @@ final class Restraints {
             if (starts.in(mode) == Forest.EMPTY) {
                 continue;
             }
-            List<Visit> samples = Stream.generate(() -> Visit.at(mode, task.forest.choose(starts.in(mode), random::nextInt))).limit(SAMPLES).toList();
+            List<Visit> samples = Stream.generate(
+                            () -> Visit.at(mode, task.forest.choose(starts.in(mode), random::nextInt)))
+                    .limit(SAMPLES)
+                    .toList();
             int length = length(samples, chosen, Integer.MAX_VALUE);
             for (Transition transition : mode.configuration().transitions()) {
-                if (length >= ConfinedWalks.TRIAL_MOVES && task.forest.meter.work() < end && hasRival(mode, transition)) {
+                if (length >= ConfinedWalks.TRIAL_MOVES
+                        && task.forest.meter.work() < end
+                        && hasRival(mode, transition)) {
                     MoveFilter fewer = chosen.avoiding(everywhere(mode, transition));
                     int shorter = length(samples, fewer, length / 2);
                     if (shorter < length / 2) {
@@ -74,29 +73,37 @@ final class Restraints {
     private static boolean hasRival(SymbolicConfiguration mode, Transition transition) {
         return transition.fallsDue()
                 && mode.configuration().transitions().stream()
-                                .filter(other -> other.fallsDue() && !Collections.disjoint(taken(transition), taken(other)))
+                                .filter(other ->
+                                        other.fallsDue() && !Collections.disjoint(taken(transition), taken(other)))
                                 .count()
                         > 1;
     }
 
     private static Set<Integer> taken(Transition transition) {
-        return Set.copyOf(transition.takes().stream().map(Transition.Take::place).toList());
+        return Set.copyOf(
+                transition.takes().stream().map(Transition.Take::place).toList());
     }
 
     /** Returns a transition and those of other configurations on the same places. */
     private Fires everywhere(SymbolicConfiguration own, Transition transition) {
         List<Integer> places = lineagesOf(own, transition);
         return new Fires(task.modes.stream()
-                .map(mode -> IntStream.range(0, mode.configuration().transitions().size())
-                        .filter(index -> lineagesOf(mode, mode.configuration().transitions().get(index)).equals(places))
+                .map(mode -> IntStream.range(
+                                0, mode.configuration().transitions().size())
+                        .filter(index -> lineagesOf(
+                                        mode, mode.configuration().transitions().get(index))
+                                .equals(places))
                         .boxed()
                         .toList())
                 .toList());
     }
 
     private List<Integer> lineagesOf(SymbolicConfiguration mode, Transition transition) {
-        task.forest.meter.spend(1 + transition.takes().size() + transition.puts().size());
-        return transition.touchedPlaces().mapToObj(place -> lineages.of(mode.index(), place)).toList();
+        task.forest.meter.spend(
+                1 + transition.takes().size() + transition.puts().size());
+        return transition
+                .touchedPlaces()
+                .mapToObj(place -> lineages.of(mode.index(), place))
+                .toList();
     }
-
 }

@@ -1,13 +1,13 @@
 package org.reachline.compose;
 
-import org.reachline.compose.diagram.Forest;
-import org.jspecify.annotations.Nullable;
-import java.util.function.Function;
 import com.google.common.base.Suppliers;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Function;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.reachline.compose.diagram.Forest;
 import org.reachline.model.Formula;
 import org.reachline.property.MoveFilter;
 
@@ -58,7 +58,9 @@ final class StrandedStates {
         long begun = task.forest.meter.work();
         Optional<TaskSet> found = canRun && work > 0 ? seek(starts, through, unmet, goal) : Optional.empty();
         work -= found.isPresent() ? 0 : 2 * (task.forest.meter.work() - begun);
-        if (reachedByAll == null && found.filter(TaskSet::isEmpty).isPresent() && starts.containsAll(sets.preimages.states)) {
+        if (reachedByAll == null
+                && found.filter(TaskSet::isEmpty).isPresent()
+                && starts.containsAll(sets.preimages.states)) {
             reachedByAll = new TaskSet(task, goal::in);
         }
         return found;
@@ -85,7 +87,9 @@ final class StrandedStates {
                 if (hasHome) {
                     task.modes.forEach(mode -> funnel.leading.add(mode, task.start(mode)));
                 }
-                return left.isEmpty() || funnel.drain(left, moves) == Funnel.End.ALL_LEAD || funnel.trapped.meets(starts)
+                return left.isEmpty()
+                                || funnel.drain(left, moves) == Funnel.End.ALL_LEAD
+                                || funnel.trapped.meets(starts)
                         ? Optional.of(funnel.trapped.within(starts))
                         : Optional.empty();
             }

@@ -99,6 +99,7 @@ packages as they were called at the time; [twelve-packages.md](twelve-packages.m
 - [Sizing groups](sizing-groups.md)
 - [Taking in a night](taking-in-a-night.md)
 - [Nights on many nodes of one machine](many-nodes-on-one-machine.md)
+- [A thousand nodes, their leader, and what a night loses](a-thousand-nodes.md)
 - [Node links](node-links.md)
 - [Large and slow requests, and threads that die](large-and-slow-requests.md)
 

@@ -78,6 +78,7 @@ packages as they were called at the time; [twelve-packages.md](twelve-packages.m
 
 - [Owners and batches](owners-and-batches.md)
 - [Spreading sets of clock values](spreading-sets.md)
+- [Free owners](free-owners.md)
 - [One table for the threads of a node](shared-tables.md)
 - [Exploring without barriers](exploring-without-barriers.md)
 - [Moving tables](moving-tables.md)

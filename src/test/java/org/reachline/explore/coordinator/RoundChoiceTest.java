@@ -14,13 +14,26 @@ import org.reachline.platform.transport.Peer;
 import org.reachline.testing.Models;
 
 class RoundChoiceTest {
-    private final RoundChoice choice = new RoundChoice(new ClockSetSpace(Task.of(Models.parse(Models.PALLET_LOOP))), 40, Crowding.NONE);
+    private final RoundChoice choice =
+            new RoundChoice(new ClockSetSpace(Task.of(Models.parse(Models.PALLET_LOOP))), 40, Crowding.NONE);
 
     @ParameterizedTest
-    @CsvSource({"64, 1, 1e5, false, true", "40, 1, 1e5, false, false", "40, 64, 1e5, true, false", "64, 64, 1e5, false, false", "64, 1, 3e5, false, false", "64, 64, 3e5, true, true", "64, 64, 1e6, true, false"})
-    void onlyAGrowingGroupOnManyMachinesLeavesItsRoundsAndOnlyWhileTheyAreShort(int machines, int formerOwners, double workEach, boolean wasFree, boolean free) {
-        List<SearchParty> owners = IntStream.range(0, 64).mapToObj(number -> new SearchParty(number, new Peer("n" + number, "", 0, "m" + number % machines))).toList();
-        assertThat(choice.functionFor(owners, formerOwners, workEach * owners.size(), function(wasFree))).isEqualTo(function(free));
+    @CsvSource({
+        "64, 1, 1e5, false, true",
+        "40, 1, 1e5, false, false",
+        "40, 64, 1e5, true, false",
+        "64, 64, 1e5, false, false",
+        "64, 1, 3e5, false, false",
+        "64, 64, 3e5, true, true",
+        "64, 64, 1e6, true, false"
+    })
+    void onlyAGrowingGroupOnManyMachinesLeavesItsRoundsAndOnlyWhileTheyAreShort(
+            int machines, int formerOwners, double workEach, boolean wasFree, boolean free) {
+        List<SearchParty> owners = IntStream.range(0, 64)
+                .mapToObj(number -> new SearchParty(number, new Peer("n" + number, "", 0, "m" + number % machines)))
+                .toList();
+        assertThat(choice.functionFor(owners, formerOwners, workEach * owners.size(), function(wasFree)))
+                .isEqualTo(function(free));
     }
 
     private static byte[] function(boolean free) {

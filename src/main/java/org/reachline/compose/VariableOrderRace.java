@@ -36,6 +36,7 @@ final class VariableOrderRace {
     private static final int FIRST_UPSIDE_DOWN_HANDICAP = 4;
     private static final int KNOCKOUT_LATER = 12;
     private static final int COMPONENTS_HANDICAP = 8;
+    private static final double SLOWEST_FIRST_LEAD = 1.3;
 
     private final TimeScale scale;
     private final Task task;
@@ -137,7 +138,7 @@ final class VariableOrderRace {
         if (!attempt.searching()) {
             return;
         }
-        int leader = layouts.byPlaces() ? leaderOfPlaces(attempt) : leaderOfComponents(attempt.work());
+        int leader = layouts.byPlaces() ? leaderOfPlaces(attempt) : leaderOfComponents(attempt);
         if (leader != favourite) {
             favourite = leader;
             // Known states would bring their own order back.
@@ -168,15 +169,33 @@ final class VariableOrderRace {
         }
     }
 
-    private int leaderOfComponents(long work) {
+    private int leaderOfComponents(CompositionAttempt attempt) {
+        long work = attempt.work();
         if (work >= nextChallenge) {
+            boolean first = nextChallenge == workshop.tuning().challengeWork();
             nextChallenge = work * COMPONENTS_INTERVAL_GROWTH;
+            if (first && favourite != TaskLayouts.SLOWEST_FIRST && slowestFirstLeads(attempt)) {
+                return TaskLayouts.SLOWEST_FIRST;
+            }
             long trial = Math.max(
                     workshop.tuning().challengeWork() / FIRST_UPSIDE_DOWN_HANDICAP, work / COMPONENTS_HANDICAP);
             // The right way up may show few states until just before its end, which a knockout would miss.
             challenge(new Standings.Trial(favourite == 1 ? 0 : 1, trial));
         }
         return work >= nextKnockout ? knockOut(work) : favourite;
+    }
+
+    /** Unlike the others, this layout gains on the favourite as the sets grow, so a small lead is enough if it lasts. */
+    private boolean slowestFirstLeads(CompositionAttempt attempt) {
+        long brief = attempt.work() / FIRST_UPSIDE_DOWN_HANDICAP;
+        return statesFound(TaskLayouts.SLOWEST_FIRST, brief) > statesFound(favourite, brief)
+                && statesFound(TaskLayouts.SLOWEST_FIRST, attempt.work())
+                        > SLOWEST_FIRST_LEAD * attempt.statesFound().doubleValue();
+    }
+
+    private double statesFound(int layout, long work) {
+        challenge(new Standings.Trial(layout, work));
+        return standings.states(layout).doubleValue();
     }
 
     private int knockOut(long work) {
@@ -186,10 +205,7 @@ final class VariableOrderRace {
                 .boxed()
                 .toList();
         long allTrials = Math.max(workshop.tuning().challengeWork(), work / COMPONENTS_HANDICAP);
-        return Knockout.winner(favourite, challengers, allTrials, (layout, most) -> {
-            challenge(new Standings.Trial(layout, most));
-            return standings.states(layout).doubleValue();
-        });
+        return Knockout.winner(favourite, challengers, allTrials, this::statesFound);
     }
 
     /** Dismisses the favourite if the trial answers the task. */

@@ -37,7 +37,7 @@ public final class Compositions {
         TaskLayouts layouts = new TaskLayouts(task.model(), guided.spaces(), GUIDED.grain());
         for (int number = 1; layouts.has(number); number++) {
             // Components have too many layouts to try all, and those with one lifted are alike.
-            if (number > 1 && !layouts.byPlaces() && layouts.has(number + 1)) {
+            if (number > TaskLayouts.SLOWEST_FIRST && !layouts.byPlaces() && layouts.has(number + 1)) {
                 continue;
             }
             int layout = number;

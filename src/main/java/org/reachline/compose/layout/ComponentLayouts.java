@@ -3,6 +3,7 @@ package org.reachline.compose.layout;
 import com.google.common.primitives.Ints;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -30,6 +31,7 @@ import org.reachline.semantics.space.Spaces;
 final class ComponentLayouts {
     private static final int WORK_PER_LOOK_UP = 1 << 14;
     private static final int MOST_LIFTED = 14;
+    private static final int FIRST_LIFT = TaskLayouts.SLOWEST_FIRST + 1;
 
     private final Model model;
     private final Spaces spaces;
@@ -51,6 +53,13 @@ final class ComponentLayouts {
 
         boolean isConstant() {
             return found.filter(known -> known.space().size() == 1).isPresent();
+        }
+
+        /** A part without transitions waits for ever. */
+        long longestWait(long[] clockStops) {
+            return component.transitions().isEmpty()
+                    ? Long.MAX_VALUE
+                    : component.places().stream().mapToLong(place -> clockStops[place]).max().orElse(0);
         }
 
         boolean isClock() {
@@ -86,27 +95,54 @@ final class ComponentLayouts {
     }
 
     boolean has(int number) {
-        return number < 2 * (1 + liftable.length);
+        return number < FIRST_LIFT + 2 * liftable.length;
+    }
+
+    /** Returns a layout for each configuration. */
+    List<LevelLayout> layouts(int number, Meter meter, LevelLayout.Observer observer) {
+        int[] order = order(number);
+        return configurations()
+                .map(configuration -> layout(configuration, order, meter, observer))
+                .toList();
     }
 
     /**
-     * Returns a layout for each configuration. Number 0 has the usual order, and 1 has it upside down. Each further pair has
-     * one family on top, and the others either way up in the order that they would have without it. That cuts a ring open at
-     * this family, and lifts a counter above the cycle that it counts.
+     * Number 0 is the usual order, and 1 has it upside down. After {@link TaskLayouts#SLOWEST_FIRST}, each pair has one family on
+     * top, and the others either way up in the order that they would have without it. That cuts a ring open at this family, and
+     * lifts a counter above the cycle that it counts.
      */
-    List<LevelLayout> layouts(int number, Meter meter, LevelLayout.Observer observer) {
-        int[] top = number < 2 ? new int[0] : new int[] {liftable[number / 2 - 1]};
-        int[] rest = number < 2
-                ? usual.clone()
-                : Arrays.stream(oriented(graph.withoutEdgesAt(top[0])))
-                        .filter(family -> family != top[0])
-                        .toArray();
-        if (number % 2 == 1) {
-            Ints.reverse(rest);
+    private int[] order(int number) {
+        if (number == TaskLayouts.SLOWEST_FIRST) {
+            return slowestFirst();
         }
-        return configurations()
-                .map(configuration -> layout(configuration, Ints.concat(top, rest), meter, observer))
-                .toList();
+        if (number < FIRST_LIFT) {
+            return turned(usual, number == 1);
+        }
+        int top = liftable[(number - FIRST_LIFT) / 2];
+        int[] rest = Arrays.stream(oriented(graph.withoutEdgesAt(top)))
+                .filter(family -> family != top)
+                .toArray();
+        return Ints.concat(new int[] {top}, turned(rest, (number - FIRST_LIFT) % 2 == 1));
+    }
+
+    private static int[] turned(int[] order, boolean upsideDown) {
+        return upsideDown ? Ints.toArray(Ints.asList(order).reversed()) : order;
+    }
+
+    private int[] slowestFirst() {
+        List<long[]> stops =
+                model.configurations().stream().map(Configuration::clockStops).toList();
+        long[] waits = families.stream()
+                .mapToLong(parts -> parts.stream()
+                        .mapToLong(part -> part.longestWait(stops.get(part.site().configuration())))
+                        .max()
+                        .orElseThrow())
+                .toArray();
+        return Arrays.stream(usual)
+                .boxed()
+                .sorted(Comparator.comparingLong(family -> -waits[family]))
+                .mapToInt(Integer::intValue)
+                .toArray();
     }
 
     private Stream<Integer> configurations() {

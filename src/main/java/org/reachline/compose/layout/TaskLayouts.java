@@ -14,6 +14,12 @@ import org.reachline.semantics.space.Spaces;
  * from 0, which is the best guess. Those past 1 show only once one has been built. Not thread-safe.
  */
 public final class TaskLayouts {
+    /**
+     * The layout of components by their longest waits, with the longest on top. It suits a plant in which all parts meet at shared
+     * resources, such as vehicles that serve machines: there the signals give no order, and the clocks decide.
+     */
+    public static final int SLOWEST_FIRST = 2;
+
     private final Model model;
     private final Spaces spaces;
     private final Grain grain;

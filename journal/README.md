@@ -50,6 +50,7 @@ packages as they were called at the time; [twelve-packages.md](twelve-packages.m
 - [Grain and order of components](composition-layout.md)
 - [Composing time](composing-time.md)
 - [Composing the largest lines](composing-the-giants.md)
+- [The tables of composition, and the slowest on top](composition-kernels.md)
 - [Saturating under tests](saturating-under-tests.md)
 - [Levels and their order for plain nets](ordering-plain-nets.md)
 - [Composition invented events](invented-events.md)

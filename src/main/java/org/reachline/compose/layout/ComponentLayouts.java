@@ -59,7 +59,10 @@ final class ComponentLayouts {
         long longestWait(long[] clockStops) {
             return component.transitions().isEmpty()
                     ? Long.MAX_VALUE
-                    : component.places().stream().mapToLong(place -> clockStops[place]).max().orElse(0);
+                    : component.places().stream()
+                            .mapToLong(place -> clockStops[place])
+                            .max()
+                            .orElse(0);
         }
 
         boolean isClock() {
@@ -134,7 +137,8 @@ final class ComponentLayouts {
                 model.configurations().stream().map(Configuration::clockStops).toList();
         long[] waits = families.stream()
                 .mapToLong(parts -> parts.stream()
-                        .mapToLong(part -> part.longestWait(stops.get(part.site().configuration())))
+                        .mapToLong(
+                                part -> part.longestWait(stops.get(part.site().configuration())))
                         .max()
                         .orElseThrow())
                 .toArray();

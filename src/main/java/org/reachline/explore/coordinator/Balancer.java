@@ -41,6 +41,9 @@ final class Balancer {
      */
     private static final double LEAST_PART_UNMOVED = 0.4;
 
+    /** Owners that lend work wait so many times the least time between two surveys before they are balanced anew. */
+    private static final int PATIENCE_OF_LENDERS = 15;
+
     private static final int SEARCHING_PER_PAUSE = 8;
     private static final int SAMPLES_PER_OWNER = 60;
     private static final int LEAST_SAMPLES = 2_000;
@@ -176,6 +179,7 @@ final class Balancer {
                 && !dealsEqually()
                 && waited()
                 && isLong(sinceSurveyNanos())
+                && !(space.lendsWork() && sinceSurveyNanos() < PATIENCE_OF_LENDERS * session.environment().limits().surveyNanos())
                 && utilisation < BALANCED_UTILISATION;
     }
 

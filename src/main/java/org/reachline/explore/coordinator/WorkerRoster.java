@@ -19,6 +19,9 @@ import org.reachline.platform.transport.Peer;
  * others search. Used by the coordinator's thread.
  */
 final class WorkerRoster {
+    /** A group with so many threads hardly misses one. */
+    private static final int LEAST_TO_SPARE = 24;
+
     private final SearchSession session;
     private final Waves waves;
     private final List<SearchParty> ready = new ArrayList<>();
@@ -26,6 +29,7 @@ final class WorkerRoster {
     private int nextNumber;
     private byte[] encoding = {};
     private @Nullable Spill spill;
+    private boolean maySpare;
     private int firstNumber;
 
     WorkerRoster(SearchSession session, Waves waves) {
@@ -34,9 +38,17 @@ final class WorkerRoster {
     }
 
     /** Sets how the workers that will join hold their states. There is none at present. */
-    void equip(byte[] newEncoding, @Nullable Spill newSpill) {
+    void equip(byte[] newEncoding, @Nullable Spill newSpill, boolean maySpareThread) {
+        maySpare = maySpareThread;
         encoding = newEncoding;
         spill = newSpill;
+    }
+
+    /** Whether it leaves one thread of the coordinator's node without a worker, for the paths. */
+    boolean sparesThread(List<Assignment.Member> members) {
+        return maySpare
+                && members.stream().mapToInt(Assignment.Member::threads).sum() >= LEAST_TO_SPARE
+                && members.stream().anyMatch(member -> member.threads() > 0 && member.peer().equals(session.environment().self()));
     }
 
     /** Whether a worker has been dismissed with all the others. */
@@ -107,6 +119,9 @@ final class WorkerRoster {
     private Map<Peer, Integer> threadsOf(List<Assignment.Member> members) {
         Map<Peer, Integer> threads = new HashMap<>();
         members.forEach(member -> threads.merge(member.peer(), member.threads(), Integer::sum));
+        if (sparesThread(members)) {
+            threads.merge(session.environment().self(), -1, Integer::sum);
+        }
         Spill limit = spill;
         if (limit != null) {
             threads.replaceAll((_, count) -> Math.min(count, limit.workersPerNode()));

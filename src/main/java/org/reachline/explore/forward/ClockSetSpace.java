@@ -111,9 +111,9 @@ public final class ClockSetSpace implements StateSpace {
         }
         return Optional.of(new WordTrial(
                 present,
-                () -> newWords(codecOf(SetEncoding.of(present.turned())), pool, 0),
+                own -> newWords(codecOf(SetEncoding.of(present.turned())), own, 0),
                 portions.work(),
-                pool.surelyGrantedBytes()));
+                pool));
     }
 
     @Override

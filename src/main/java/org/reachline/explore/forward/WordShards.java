@@ -234,6 +234,10 @@ final class WordShards implements MemoryShards {
         return sets;
     }
 
+    long markings() {
+        return store.size();
+    }
+
     @Override
     public long[] states() {
         return store.states();

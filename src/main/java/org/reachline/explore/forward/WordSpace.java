@@ -40,6 +40,16 @@ record WordSpace(ClockSetSpace sets) implements StateSpace {
     }
 
     @Override
+    public boolean outrunsPaths() {
+        return true;
+    }
+
+    @Override
+    public boolean lendsWork() {
+        return true;
+    }
+
+    @Override
     public Task task() {
         return sets.task();
     }

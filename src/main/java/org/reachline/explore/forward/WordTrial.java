@@ -1,7 +1,10 @@
 package org.reachline.explore.forward;
 
+import org.reachline.platform.failure.NoVerdictException;
+import org.reachline.platform.memory.MemoryAccount;
+import org.reachline.platform.memory.MemoryPool;
 import java.util.Arrays;
-import java.util.function.Supplier;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.reachline.explore.shard.EncodingTrial;
 import org.reachline.explore.shard.ShardMap;
@@ -33,6 +36,15 @@ final class WordTrial implements EncodingTrial {
     /** Measured lines took 1.5 to 7. */
     private static final int BYTES_PER_WORK = 4;
 
+    /** Words that may not fit win only against sets that are so many times thinner still. */
+    private static final int MARGIN_WITHOUT_ROOM = 3;
+
+    /** With fewer, as in lines of vehicles, letters hold a word or two. Words then gain nothing, for three times the processor time. */
+    private static final int FEWEST_STATES_PER_MARKING = 32;
+
+    /** The search has the first claim on the memory. The trial takes a quarter of the room up to this much, and ends when that gets short. */
+    private static final long MOST_BYTES = 64 << 20;
+
     private static final int FEWEST_THREADS = 8;
     private static final int FEWEST_NODES = 16;
 
@@ -42,7 +54,8 @@ final class WordTrial implements EncodingTrial {
     private static final int GROWTH_OF_FRONTIER = 2;
 
     private final SetEncoding present;
-    private final Supplier<WordShards> newShards;
+    private final Function<MemoryPool, WordShards> newShards;
+    private final MemoryAccount memory;
     private final long portion;
 
     /** Whether words have run out of memory before. They then win only against thin sets. */
@@ -58,14 +71,16 @@ final class WordTrial implements EncodingTrial {
 
     private long work;
     private long states;
+    private long markings;
     private long mostPendingWork;
 
-    WordTrial(SetEncoding present, Supplier<WordShards> newShards, int portion, long bytesPerNode) {
+    WordTrial(SetEncoding present, Function<MemoryPool, WordShards> newShards, int portion, MemoryPool pool) {
         this.present = present;
         this.newShards = newShards;
         this.portion = portion;
         secondTurn = present.turns() > 0;
-        this.bytesPerNode = bytesPerNode;
+        bytesPerNode = pool.surelyGrantedBytes();
+        memory = new MemoryAccount(pool);
     }
 
     @Override
@@ -73,27 +88,33 @@ final class WordTrial implements EncodingTrial {
         setWork = searchWork;
         setStates = searchStates;
         boolean mayWin = isThin(LEAST_WORK_PER_STATE) || winsAt(RATIO_ON_NODES, LEAST_WORK_PER_STATE);
+        if (memory.roomBytes() < memory.heldBytes()) {
+            close();
+        }
         if (over || !mayWin || work * SEARCH_PER_TRIAL >= setWork) {
             return false;
         }
-        if (shards == null) {
-            shards = newShards.get();
-            shards.assign(ShardMap.even(new byte[0], 1), 0);
-            shards.addEntries();
-        }
         try {
+            if (shards == null) {
+                memory.take(Math.clamp(memory.roomBytes() / 4, 0, MOST_BYTES));
+                shards = newShards.apply(new MemoryPool(memory.heldBytes()));
+                shards.assign(ShardMap.even(new byte[0], 1), 0);
+                shards.addEntries();
+            }
             shards.expand();
-        } catch (OutgrownException _) {
-            // The search will find that too, and start again with a new trial.
+        } catch (OutgrownException | NoVerdictException _) {
+            // Either words need far more memory than usual, or the search will meet the same by itself.
+            states = 0;
             close();
             return false;
         }
         work += shards.takeWork();
         states = Arrays.stream(shards.states()).sum();
+        markings = shards.markings();
         mostPendingWork = Math.max(mostPendingWork, shards.pendingWork());
         if (shards.pendingMarkings() == 0
                 || work > MOST_WORK * portion
-                || (work > portion && isThin(2.0 * work / states))) {
+                || (work > portion && isThin((double) MARGIN_WITHOUT_ROOM * work / states))) {
             close();
         }
         return true;
@@ -114,7 +135,8 @@ final class WordTrial implements EncodingTrial {
         int useful = Math.min(threads, WordSpace.ownersFor(pendingWork()));
         double ratio = Math.min(useful, nodes) >= FEWEST_NODES ? RATIO_ON_NODES : RATIO_ON_THREADS;
         boolean fits = BYTES_PER_WORK * workPerState * setStates * GROWTH_OF_STATES < (double) nodes * bytesPerNode;
-        return isThin(workPerState) || (useful >= FEWEST_THREADS && fits && winsAt(ratio, workPerState));
+        boolean spreads = useful >= FEWEST_THREADS && fits && states >= FEWEST_STATES_PER_MARKING * markings;
+        return isThin(fits ? workPerState : MARGIN_WITHOUT_ROOM * workPerState) || (spreads && winsAt(ratio, workPerState));
     }
 
     @Override
@@ -134,6 +156,7 @@ final class WordTrial implements EncodingTrial {
             shards.close();
             shards = null;
         }
+        memory.close();
     }
 
     @Override

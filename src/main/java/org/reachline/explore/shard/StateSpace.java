@@ -100,6 +100,16 @@ public interface StateSpace {
         return false;
     }
 
+    /** Whether its owners {@link Shards#lendThrough lend work}. That evens out what passes, for less than a move costs. */
+    default boolean lendsWork() {
+        return false;
+    }
+
+    /** Whether a large group often takes no longer than the search for paths, which should then have a core beside it. */
+    default boolean outrunsPaths() {
+        return false;
+    }
+
     /** Whether its shards can {@link Shards#turnBackward}. */
     default boolean searchesBackward() {
         return false;

@@ -177,6 +177,11 @@ record SmallSpace(
     }
 
     @Override
+    public boolean outrunsPaths() {
+        return real.outrunsPaths();
+    }
+
+    @Override
     public boolean searchesBackward() {
         return real.searchesBackward();
     }

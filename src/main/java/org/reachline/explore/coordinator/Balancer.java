@@ -179,7 +179,10 @@ final class Balancer {
                 && !dealsEqually()
                 && waited()
                 && isLong(sinceSurveyNanos())
-                && !(space.lendsWork() && sinceSurveyNanos() < PATIENCE_OF_LENDERS * session.environment().limits().surveyNanos())
+                && !(space.lendsWork()
+                        && sinceSurveyNanos()
+                                < PATIENCE_OF_LENDERS
+                                        * session.environment().limits().surveyNanos())
                 && utilisation < BALANCED_UTILISATION;
     }
 

@@ -155,7 +155,10 @@ public final class Coordinator extends Actor {
                 return;
             }
         }
-        roster.equip(manifest.encoding(), spill.begin(handle.members()), session.space().under(manifest.encoding()).outrunsPaths());
+        roster.equip(
+                manifest.encoding(),
+                spill.begin(handle.members()),
+                session.space().under(manifest.encoding()).outrunsPaths());
         ledger.continueFrom(manifest);
         scouting.allow(!spill.spilling(), !manifest.ranges().isEmpty());
         contest.begin();
@@ -276,7 +279,9 @@ public final class Coordinator extends Actor {
     /** Returns whether more can be done now. */
     private boolean traceBesideSearch() {
         BooleanSupplier trace = () -> paths().advanceBesideSearch(handle.sightings());
-        return handle.hasSpareCore() || roster.sparesThread(handle.members()) ? trace.getAsBoolean() : controller != null && controller.onCoreOfTeam(trace);
+        return handle.hasSpareCore() || roster.sparesThread(handle.members())
+                ? trace.getAsBoolean()
+                : controller != null && controller.onCoreOfTeam(trace);
     }
 
     private boolean mayLendMemory() {

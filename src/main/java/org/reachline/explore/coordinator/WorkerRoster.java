@@ -48,7 +48,9 @@ final class WorkerRoster {
     boolean sparesThread(List<Assignment.Member> members) {
         return maySpare
                 && members.stream().mapToInt(Assignment.Member::threads).sum() >= LEAST_TO_SPARE
-                && members.stream().anyMatch(member -> member.threads() > 0 && member.peer().equals(session.environment().self()));
+                && members.stream()
+                        .anyMatch(member -> member.threads() > 0
+                                && member.peer().equals(session.environment().self()));
     }
 
     /** Whether a worker has been dismissed with all the others. */

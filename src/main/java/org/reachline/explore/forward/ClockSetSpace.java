@@ -110,10 +110,7 @@ public final class ClockSetSpace implements StateSpace {
             return Optional.empty();
         }
         return Optional.of(new WordTrial(
-                present,
-                own -> newWords(codecOf(SetEncoding.of(present.turned())), own, 0),
-                portions.work(),
-                pool));
+                present, own -> newWords(codecOf(SetEncoding.of(present.turned())), own, 0), portions.work(), pool));
     }
 
     @Override

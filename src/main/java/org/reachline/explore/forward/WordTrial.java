@@ -1,13 +1,13 @@
 package org.reachline.explore.forward;
 
-import org.reachline.platform.failure.NoVerdictException;
-import org.reachline.platform.memory.MemoryAccount;
-import org.reachline.platform.memory.MemoryPool;
 import java.util.Arrays;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.reachline.explore.shard.EncodingTrial;
 import org.reachline.explore.shard.ShardMap;
+import org.reachline.platform.failure.NoVerdictException;
+import org.reachline.platform.memory.MemoryAccount;
+import org.reachline.platform.memory.MemoryPool;
 import org.reachline.states.graph.OutgrownException;
 
 /**
@@ -136,7 +136,8 @@ final class WordTrial implements EncodingTrial {
         double ratio = Math.min(useful, nodes) >= FEWEST_NODES ? RATIO_ON_NODES : RATIO_ON_THREADS;
         boolean fits = BYTES_PER_WORK * workPerState * setStates * GROWTH_OF_STATES < (double) nodes * bytesPerNode;
         boolean spreads = useful >= FEWEST_THREADS && fits && states >= FEWEST_STATES_PER_MARKING * markings;
-        return isThin(fits ? workPerState : MARGIN_WITHOUT_ROOM * workPerState) || (spreads && winsAt(ratio, workPerState));
+        return isThin(fits ? workPerState : MARGIN_WITHOUT_ROOM * workPerState)
+                || (spreads && winsAt(ratio, workPerState));
     }
 
     @Override

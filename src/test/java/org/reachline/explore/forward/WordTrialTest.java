@@ -78,6 +78,8 @@ class WordTrialTest {
     }
 
     private EncodingTrial trialOf(String text) {
-        return new ClockSetSpace(Task.of(Models.parse(text))).trial(new byte[0], pool).orElseThrow();
+        return new ClockSetSpace(Task.of(Models.parse(text)))
+                .trial(new byte[0], pool)
+                .orElseThrow();
     }
 }

@@ -256,7 +256,8 @@ class SimulationTest {
     private static Simulation simulateWords(long seed) {
         Task task = seed % 5 == 2 ? withClaims(seed) : taskOf(seed);
         long bytesPerState = seed % 5 == 4 ? bytesPerState(task, 3 + seed / 5 % 5) : 0;
-        Simulation simulation = new Simulation(seed, task, bytesPerState, seed % 50 == 3 ? MANY_NODES / 3 : 1 + (int) (seed % 7));
+        Simulation simulation =
+                new Simulation(seed, task, bytesPerState, seed % 50 == 3 ? MANY_NODES / 3 : 1 + (int) (seed % 7));
         if (simulation.space.real() instanceof ClockSetSpace) {
             simulation.space = simulation.space.beginningWith(
                     List.of(new byte[0], WordEncodings.first(), WordEncodings.last())

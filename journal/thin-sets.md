@@ -1,5 +1,7 @@
 # Thin sets at the price of single states
 
+[Words](words.md) have since replaced `ThinSets` and `SingleStateSearch`. Commit 48aed045 still has both.
+
 ## The problem
 
 Sets of clock values pay where a marking gains many states at once. Small models that db93b1b answered in seconds, one state at

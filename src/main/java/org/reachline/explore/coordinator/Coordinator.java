@@ -279,7 +279,7 @@ public final class Coordinator extends Actor {
     /** Returns whether more can be done now. */
     private boolean traceBesideSearch() {
         BooleanSupplier trace = () -> paths().advanceBesideSearch(handle.sightings());
-        return handle.hasSpareCore() || roster.sparesThread(handle.members())
+        return (handle.hasSpareCore() || roster.sparesThread(handle.members()))
                 ? trace.getAsBoolean()
                 : controller != null && controller.onCoreOfTeam(trace);
     }

@@ -45,6 +45,7 @@ final class WordShards implements MemoryShards {
     private final WordGraph graph;
     private final WordStore store;
     private final WordCensus census;
+    private final HomeShards homes;
     private final WordPost post;
     private final WordExpander expander;
     private final GoalWatch goals;
@@ -71,7 +72,7 @@ final class WordShards implements MemoryShards {
         graph = new WordGraph(moves, memory);
         store = new WordStore(codec, seed, pool, memory);
         census = new WordCensus(moves);
-        HomeShards homes = new HomeShards(moves, graph.sources.capacity());
+        homes = new HomeShards(moves, graph.sources.capacity());
         post = new WordPost(
                 store, census, homes, codec.words(), graph.sources.capacity(), portions.batchBytes(), memory);
         goals = new GoalWatch(moves, graph.sources);
@@ -160,6 +161,7 @@ final class WordShards implements MemoryShards {
         long work = 0;
         while (work < portion && pendingMarkings() > 0) {
             work += expander.hasLoans() ? expander.expandLoan() : expander.visitSome(PART_OF_PORTION * portion);
+            work += homes.takeWork();
         }
         untakenWork += work;
         return work > 0;
@@ -211,9 +213,9 @@ final class WordShards implements MemoryShards {
 
     @Override
     public BackwardShards turnBackward(ShardMap map, int self) {
-        HomeShards homes = new HomeShards(asSets().graph, 1);
+        HomeShards ofSets = new HomeShards(asSets().graph, 1);
         BackwardShards backward =
-                asSets().turnBackward(map, self, (marking, _) -> map.owners()[homes.shardOf(marking)]);
+                asSets().turnBackward(map, self, (marking, _) -> map.owners()[ofSets.shardOf(marking)]);
         sets = null;
         close();
         return backward;

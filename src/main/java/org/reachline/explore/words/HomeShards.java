@@ -7,11 +7,14 @@ import org.reachline.states.symbolic.marking.PackedWords;
 
 /** Finds the shards of reachable markings, by a hash of their whole {@link HomeFinder homes}. One thread uses it at a time. */
 public final class HomeShards {
+    private static final int WORK_PER_MARKING = 2;
+
     private final HomeFinder homes;
     private final int words;
     private final int[] markings;
     private final int[] shards;
     private int count;
+    private long passed;
 
     public HomeShards(SetGraph graph, int atOnce) {
         homes = new HomeFinder(graph);
@@ -26,6 +29,13 @@ public final class HomeShards {
         return findAll()[0];
     }
 
+    /** Returns the work since the last call. */
+    public long takeWork() {
+        long work = WORK_PER_MARKING * passed;
+        passed = 0;
+        return work;
+    }
+
     /** Notes the marking that begins at {@code at} for {@link #findAll}. */
     void ask(int[] source, int at) {
         PackedWords.copy(source, at, markings, count++ * words, words);
@@ -33,7 +43,7 @@ public final class HomeShards {
 
     /** Returns the shards of the noted markings, in their order. The next call overwrites the array. */
     int[] findAll() {
-        homes.findWhole(markings, count, shards);
+        passed += homes.findWhole(markings, count, shards);
         for (; count > 0; count--) {
             shards[count - 1] = (shards[count - 1] >>> Byte.SIZE) % ShardMap.SHARDS;
         }

@@ -37,12 +37,13 @@ public final class HomeFinder {
         find(markings, count, clockHashes, false);
     }
 
-    /** Does the same with the high half of each home's whole {@link org.reachline.states.symbolic.marking.MarkingCodec#hash}. */
-    public void findWhole(int[] markings, int count, int[] hashes) {
-        find(markings, count, hashes, true);
+    /** Does the same with the high half of each home's whole {@link org.reachline.states.symbolic.marking.MarkingCodec#hash}. Returns how many markings it has passed. */
+    public int findWhole(int[] markings, int count, int[] hashes) {
+        return find(markings, count, hashes, true);
     }
 
-    private void find(int[] markings, int count, int[] hashes, boolean whole) {
+    private int find(int[] markings, int count, int[] hashes, boolean whole) {
+        int passed = 0;
         for (int next = 0; next < count; ) {
             for (open.size = 0; open.size < open.capacity() && next < count; next++) {
                 origins[open.size] = next;
@@ -55,10 +56,12 @@ public final class HomeFinder {
                             ? (int) (graph.codec().hash(open.markings, index * open.words) >>> Integer.SIZE)
                             : open.clockHash(index);
                 }
+                passed += open.size;
                 chooseSteps();
                 takeChosenSteps();
             }
         }
+        return passed;
     }
 
     private void chooseSteps() {

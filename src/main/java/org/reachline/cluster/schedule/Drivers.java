@@ -35,8 +35,8 @@ final class Drivers {
     /** A driver mostly waits, but holds its parsed model. An owner's only job may go over this limit, up to twice. */
     private static final int JOBS_PER_CORE = 16;
 
-    /** A small model takes little memory, so an express job with one finds a seat until a node has this many times its limit. */
-    private static final int EXPRESS_OVERBOOKING = 4;
+    /** An express job finds a seat until a node has this many times its limit, and once more if its model takes little memory. */
+    private static final int EXPRESS_OVERBOOKING = 3;
 
     /** A job that a new leader finds after this long is not short, or has waited so long that seconds do not matter. */
     private static final long OLDEST_EXPRESS_MILLIS = 15_000;
@@ -183,11 +183,11 @@ final class Drivers {
         }
     }
 
-    /** Gives extra seats to the express jobs with small models that have found none, newest first. */
+    /** Gives extra seats to the express jobs that have found none, newest first. One with a large model must be all that its owner has. */
     private void seatExpressJobs(List<WorkerHost> usable, Predicate<ScheduledJob> free) {
         List<ScheduledJob> express = owners.values().stream()
                 .flatMap(owner -> owner.expressJob().stream())
-                .filter(job -> !underWay(job) && !failures.containsKey(job) && free.test(job) && isSmall(job))
+                .filter(job -> !underWay(job) && !failures.containsKey(job) && free.test(job) && (job.owner.jobs == 1 || isSmall(job)))
                 .sorted(Comparator.comparingLong(ScheduledJob::sequence).reversed())
                 .toList();
         for (ScheduledJob job : express) {
@@ -195,7 +195,7 @@ final class Drivers {
             Optional.of(allowed)
                     .filter(hosts -> !hosts.isEmpty())
                     .map(Drivers::leastBusy)
-                    .filter(host -> host.driven.size() < EXPRESS_OVERBOOKING * mostJobs(host))
+                    .filter(host -> host.driven.size() < (EXPRESS_OVERBOOKING + (isSmall(job) ? 1 : 0)) * mostJobs(host))
                     .ifPresent(host -> {
                         host.onExtraSeats.add(job);
                         drive(job, host);

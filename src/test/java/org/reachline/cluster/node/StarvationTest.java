@@ -198,7 +198,7 @@ class StarvationTest {
     @ValueSource(ints = {0, LARGE_MODEL_BYTES})
     void anOwnersFirstJobGetsADriverHoweverManyOwnersWait(int modelBytes) {
         Simulation cluster = Simulation.settled(1);
-        IntStream.range(0, 40)
+        IntStream.range(0, 50)
                 .forEach(id -> cluster.submit(
                         "owner-" + id,
                         options(0),
@@ -215,6 +215,16 @@ class StarvationTest {
     void largeAnswersThatTheLeaderKeepsDoNotKeepANewOwnerOut(int modelBytes) {
         assertThat(aNewOwnerIsServedBesideLargeAnswers(CheckOptions.DEFAULT, modelBytes))
                 .isTrue();
+    }
+
+    @Test
+    void anOwnersOnlyJobNeedNotWaitForASeatHoweverLargeItsModel() {
+        Simulation cluster = Simulation.settled(1);
+        IntStream.range(0, 40).forEach(id -> cluster.submit("owner-" + id, options(0), List.of(endless(id))));
+        cluster.time.pass(1_000);
+        cluster.paddingBytes = LARGE_MODEL_BYTES;
+
+        assertThat(cluster.time.runUntil(cluster.submit("ada", options(0), List.of())::done, 1_000)).isTrue();
     }
 
     @Test
@@ -248,7 +258,7 @@ class StarvationTest {
             byte[] count = Cbor.write(new SimulatedAttempt.Count(attempt.spec.number(), 1, 0));
             attempt.ending().complete(new TaskEnding.Answered(1, Packed.of(Bytes.concat(count, noise))));
         }
-        IntStream.range(0, 40)
+        IntStream.range(0, 50)
                 .forEach(id -> cluster.submit(
                         "owner-" + id,
                         others,

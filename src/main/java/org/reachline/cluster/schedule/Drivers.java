@@ -187,7 +187,10 @@ final class Drivers {
     private void seatExpressJobs(List<WorkerHost> usable, Predicate<ScheduledJob> free) {
         List<ScheduledJob> express = owners.values().stream()
                 .flatMap(owner -> owner.expressJob().stream())
-                .filter(job -> !underWay(job) && !failures.containsKey(job) && free.test(job) && (job.owner.jobs == 1 || isSmall(job)))
+                .filter(job -> !underWay(job)
+                        && !failures.containsKey(job)
+                        && free.test(job)
+                        && (job.owner.jobs == 1 || isSmall(job)))
                 .sorted(Comparator.comparingLong(ScheduledJob::sequence).reversed())
                 .toList();
         for (ScheduledJob job : express) {
@@ -195,7 +198,8 @@ final class Drivers {
             Optional.of(allowed)
                     .filter(hosts -> !hosts.isEmpty())
                     .map(Drivers::leastBusy)
-                    .filter(host -> host.driven.size() < (EXPRESS_OVERBOOKING + (isSmall(job) ? 1 : 0)) * mostJobs(host))
+                    .filter(host ->
+                            host.driven.size() < (EXPRESS_OVERBOOKING + (isSmall(job) ? 1 : 0)) * mostJobs(host))
                     .ifPresent(host -> {
                         host.onExtraSeats.add(job);
                         drive(job, host);

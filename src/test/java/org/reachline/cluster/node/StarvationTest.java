@@ -224,7 +224,8 @@ class StarvationTest {
         cluster.time.pass(1_000);
         cluster.paddingBytes = LARGE_MODEL_BYTES;
 
-        assertThat(cluster.time.runUntil(cluster.submit("ada", options(0), List.of())::done, 1_000)).isTrue();
+        assertThat(cluster.time.runUntil(cluster.submit("ada", options(0), List.of())::done, 1_000))
+                .isTrue();
     }
 
     @Test

@@ -164,7 +164,7 @@ final class ComposedWitnessSearch {
             }
             freshMisses = done.getAsBoolean() ? 0 : Math.min(freshMisses + 1, MOST_FRESH_MISSES);
             if (onSets && !done.getAsBoolean()) {
-                retrace(target, moments, work).ifPresent(end -> settle(target, end.witnessOf(target.goal())));
+                retrace(target, moments, work);
             }
             for (Visit end : List.copyOf(guidedEnds)) {
                 for (Visit visit = end; visit != null && !done.getAsBoolean(); visit = visit.parent) {
@@ -173,6 +173,10 @@ final class ComposedWitnessSearch {
             }
             for (long turn = work; !done.getAsBoolean(); turn = LongMath.saturatedMultiply(turn + 1, TURN_GROWTH)) {
                 search.run(onSets ? turn : LongMath.saturatedMultiply(turn, SOLE_TURN_FACTOR), done);
+                if (!done.getAsBoolean() && onSets && reachability.completeHistory()) {
+                    retraceThrift = TURN_GROWTH;
+                    retrace(target, moments, work);
+                }
                 if (!done.getAsBoolean() && onSets) {
                     seekOnSets(turn / 2);
                 } else if (!done.getAsBoolean()) {
@@ -183,7 +187,7 @@ final class ComposedWitnessSearch {
         meter.free(StateNovelty.BYTES);
     }
 
-    private Optional<Visit> retrace(Target target, Forest.Root moments, long work) {
+    private void retrace(Target target, Forest.Root moments, long work) {
         int last = target.goal().configuration();
         Optional<Visit> end = CountRetracer.find(
                 task,
@@ -192,7 +196,7 @@ final class ComposedWitnessSearch {
                 false,
                 work / retraceThrift);
         retraceThrift = end.isPresent() ? retraceThrift : LongMath.saturatedMultiply(retraceThrift, 2);
-        return end;
+        end.ifPresent(visit -> settle(target, visit.witnessOf(target.goal())));
     }
 
     private void seekOnSets(long work) {

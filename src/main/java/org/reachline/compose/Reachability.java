@@ -7,7 +7,7 @@ import org.reachline.compose.diagram.TimeSaturation;
 
 /** Finds all moments of a task, and the states by which each configuration is entered. */
 final class Reachability {
-    final CountHistory history;
+    CountHistory history;
 
     private final SymbolicTask task;
     private final Forest forest;
@@ -15,6 +15,7 @@ final class Reachability {
     private final List<Forest.Root> moments;
     private final List<Forest.Root> states;
     private final List<TimeSaturation> closures;
+    private boolean historyHasGaps;
 
     Reachability(SymbolicTask task) {
         this.task = task;
@@ -63,6 +64,7 @@ final class Reachability {
         entered.get(mode.index()).add(allEntered);
         moments.get(mode.index()).set(allMoments);
         history.add(mode, allMoments);
+        historyHasGaps = task.modes.size() > 1;
         passOn(mode);
     }
 
@@ -73,6 +75,20 @@ final class Reachability {
                         .mapToInt(passage -> task.cross(passage, moments(task.modes.get(passage.source()))))
                         .reduce(entered(mode), forest::union)));
         task.modes.forEach(this::passOn);
+    }
+
+    /** Counts again for the sake of the history, if restored configurations lack theirs. Returns whether it did. */
+    boolean completeHistory() {
+        if (!historyHasGaps) {
+            return false;
+        }
+        historyHasGaps = false;
+        Reachability again = new Reachability(task);
+        task.trace(again::run);
+        again.entered.forEach(Forest.Root::close);
+        again.moments.forEach(Forest.Root::close);
+        history = again.history;
+        return true;
     }
 
     private void passOn(SymbolicConfiguration mode) {

@@ -39,7 +39,13 @@ class CountRetracerTest {
             SymbolicTask task =
                     new SymbolicTask(Task.of(model), layouts.build(0, meter, (_, _) -> {}), new Forest(meter, 0));
             Reachability reachability = new Reachability(task);
+            if (seed % 3 == 0) {
+                Reachability stored = new Reachability(task);
+                stored.run();
+                task.modes.forEach(mode -> reachability.restore(mode, stored.entered(mode), stored.moments(mode)));
+            }
             reachability.run();
+            assertThat(reachability.completeHistory()).isEqualTo(seed % 3 == 0 && task.modes.size() > 1);
             if (!reachability.history.canGuide()) {
                 return false;
             }

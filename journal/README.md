@@ -44,6 +44,7 @@ packages as they were called at the time; [twelve-packages.md](twelve-packages.m
 - [Findings without a path, and findings of a job that gives up](findings-without-a-path.md)
 - [Guiding the witness search](guiding-the-witness-search.md)
 - [Counterexamples from composition](composed-counterexamples.md)
+- [Mistakes and other forms of property, by composition](mistakes-by-composition.md)
 
 ## Composition
 

@@ -16,6 +16,7 @@ Full size, 48aed045, with properties, `--memory 2500m`, whole command. None was 
 | Every window one unit wider | 152 | 1.7 GB |
 
 I expected the edits that multiply states to be the tail. They add one wide level, and cost little. Wider windows and watchdog margins, piled up, are the tail.
+With the changes below, and those to judging of the same day, the base takes 26 s, and the worst revision 101 s in 1.8 GB. The base and the large magazine hold more than before: 0.8 and 1.3 GB.
 
 ## The profile and the roofline
 
@@ -62,6 +63,7 @@ its slow clock gathers all paths that reach one phase, and they go on together. 
 | `agv_8` | 379 | 61 | 2.7; 3.1 |
 | `bottling_7`; `bottling_8`, which the rule was not drawn from | 153; 772 | 81; 325 | 2.0; 1.7, and 1.6; 1.5 |
 | `plc_7`; `plc_8`, likewise | 34; 393 | 22; 325 | 2.2; 2.1 for the second |
+| The generator's own vehicles of 1e8 states, tried afterwards; whole check | 154 | 76 | 1.3 at 6M |
 | A controller with four short cylinders | 58 | **80** | |
 | Transfer, safety, queues, pallets, supervisor, `modes.py` | | Not finished | 0.2 to 0.9 at 6M |
 

@@ -52,6 +52,15 @@ class ComposerCostTest {
         compose(plant(Family.PALLETS, 1e7), CompositionTuning.DEFAULT, PLENTY_BYTES, 1_100);
     }
 
+    /** The usual order takes over 4,600 polls. */
+    @Test
+    void putsTheMachinesAboveTheVehiclesThatServeThem() {
+        CompositionTuning usual = CompositionTuning.DEFAULT;
+        CompositionTuning earlyTrials = new CompositionTuning(
+                usual.grain(), usual.tidyBytes(), 12_000_000, usual.nearWitnessWork(), usual.guidedWitnessWork());
+        compose(plant(Family.AGV, 1e8), earlyTrials, PLENTY_BYTES, 4_400);
+    }
+
     /** Ticking only new parts takes seven times as many polls. */
     @Test
     void ticksWholeSetsWherePhasesMixFreely() {

@@ -6,7 +6,7 @@ import org.reachline.explore.shard.FiredTransitions;
 import org.reachline.explore.shard.SetOrder;
 import org.reachline.property.MoveFilter;
 
-/** Answers {@link SetOrder.Fired}. Each marking of the set has one turn, and so has each copy of those. */
+/** Answers {@link SetOrder.Fired}. Its turns only find the copies of the set's markings. */
 final class InnerStepsPass extends MarkingPass {
     private final StateColumn set;
     private final BitSet inner = new BitSet();
@@ -26,13 +26,16 @@ final class InnerStepsPass extends MarkingPass {
     @Override
     int takeTurn(int marking, BackwardMail mail) {
         announce(marking, mail);
-        LinkLists entering = markings.entering();
-        for (int move = entering.first(marking); move < entering.limit(marking); move++) {
-            if (set.has(entering.end(move))) {
-                inner.set(entering.label(move));
+        return 0; }
+
+    /** Is called for each own marking, once the pass is over. */
+    void collect(int marking) {
+        LinkLists leaving = markings.leaving();
+        for (int move = leaving.first(marking); set.has(marking) && move < leaving.limit(marking); move++) {
+            if (found.get(leaving.end(move))) {
+                inner.set(leaving.label(move));
             }
         }
-        return entering.countOf(marking);
     }
 
     List<SetOrder.Answer> answers() {

@@ -152,7 +152,8 @@ final class SetOwner implements ClockSets.Roots {
         if (last != null) {
             ending.add(last);
             if (last instanceof InnerStepsPass inner) {
-                sweeps.then(() -> answers.addAll(inner.answers()));
+                sweeps.forEach(inner::collect);
+ sweeps.then(() -> answers.addAll(inner.answers()));
             } else if (!(last instanceof PathPass)) {
                 sets.fill(passSet, last::result);
             }

@@ -46,9 +46,7 @@ final class SurePathPass extends FrugalPass {
             if (urgency.holdsIn(marking)) {
                 hurried.set(marking);
             }
-            if (!arriving.isEmpty()) {
-                turns.add(marking);
-            }
+            turns.add(marking);
         }
     }
 
@@ -59,7 +57,8 @@ final class SurePathPass extends FrugalPass {
         }
         found.set(marking);
         announce(marking, mail);
-        return wakeSources(marking);
+        // The markings that lead to an own part of the goal have their first turn anyway.
+ return marking < markings.ownCount() && goal.hasAllOf(marking) ? 0 : wakeSources(marking);
     }
 
     private boolean leadsOn(int marking) {

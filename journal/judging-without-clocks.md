@@ -20,6 +20,11 @@ These lines are of a full night that I had not tuned on at first. The vehicles a
 | Pallets | 7.2e7 | 25 | 40 | 9.5 | 399, 846, 473 |
 | Supervisor | 1.1e8 | 13 | 22 | 3.4 | 125, 229, 218 |
 
+A line of three vehicles in eight modes has 4.7e7 markings, and is counted in 77 s and 1.4 GB. It is now judged in 2.3 GB, by polling, in 155 s. The pass for cycles in no time took 39 of those, before the structure was asked first.
+
+The medium night of seed 7, by the default method, took 937 s against 171 without properties, in one run on a busy machine. That misses the aim by more than before. Only nine of its tasks were explored,
+and progress mostly showed the properties of the pallet loop and the controller. One such revision takes 45 s composed and 19 s explored, so the choice of method must learn of this entry.
+
 ## Each change
 
 | Change | Its own gain |
@@ -69,7 +74,7 @@ The others read about ten cache lines a marking, so they are within three times 
 
 1. Safety lines still take two passes on clocks, of 0.7 counts together. Their goal lies behind a choice, which headway does not make.
 2. A jam in a controller's line takes a pass on clocks, which owners of stretches run one after another. Headway could settle all that cannot reach the jam's markings.
-3. Rule out cycles in no time from the structure of all configurations together. That spares a pass.
+3. A local `leads to` needs a witness in each configuration. On the small line of modes the proof did not get all 69, and the pass followed: 22.8 s against 18.6 at the top level, and 11.8 against 10.2 composed.
 4. Keep the moves during the count, for lines that visit each marking about once.
 5. Backward searches still cannot use the disk, so samples and follow-up counts stay. The leaving lists are read in order while polling, so they could lie in a mapped file first.
 6. A group cannot grow once it has counted.

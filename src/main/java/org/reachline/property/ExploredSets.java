@@ -1,5 +1,6 @@
 package org.reachline.property;
 
+import org.reachline.semantics.warning.InstantCycles;
 import org.jspecify.annotations.Nullable;
 import org.reachline.model.Model;
 
@@ -21,7 +22,7 @@ public interface ExploredSets extends SampledSets {
 
     @Override
     default boolean timeGoesOn(Model model) {
-        return !mayStepForEver(ALL, MoveFilter.ALL.inNoTime(model));
+        return InstantCycles.areRuledOut(model) || !mayStepForEver(ALL, MoveFilter.ALL.inNoTime(model));
     }
 
     /**

@@ -1,5 +1,6 @@
 package org.reachline.explore.coordinator;
 
+import org.reachline.semantics.warning.InstantCycles;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -45,7 +46,7 @@ final class MarkingsFirst {
         boolean goesOn = seeksHeadway
                 && paths.moves().takesAllSteps()
                 && !sets.isEmpty(open)
-                && !sets.mayStepForEver(open, dueSteps.inNoTime(model));
+                && (InstantCycles.areRuledOut(model) || !sets.mayStepForEver(open, dueSteps.inNoTime(model)));
         while (goesOn) {
             BitSet settled = settled(open, sure);
             if (!settled.isEmpty()) {

@@ -1,5 +1,6 @@
 package org.reachline.explore.coordinator;
 
+import org.reachline.semantics.warning.InstantCycles;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.HashMultiset;
@@ -190,7 +191,21 @@ class OwnedSetsTest {
     }
 
     @Test
-    void aStationsResponseIsOftenProvedOnItsModulesAndAlwaysJudgedAsTheDefinitionsDo() {
+    void theStructureRulesOutCyclesInNoTimeOnlyWhereTheMarkingsHaveNone() {
+        int ruledOut = 0;
+        for (long seed = 0; seed < SEEDS; seed++) {
+            Task task = seed % 2 == 0 ? WatchedStations.task(seed) : DenseModels.sampleOfWholeLanguage(seed).task();
+            if (InstantCycles.areRuledOut(task.model())) {
+                ruledOut++;
+                try (Owners owners = Owners.drawn(task, seed)) {
+                    assertThat(owners.sets.mayStepForEver(OwnedSets.ALL, MoveFilter.ALL.inNoTime(task.model()))).as("seed " + seed).isFalse();
+                }
+            }
+        }
+        assertThat(ruledOut).isBetween(SEEDS / 20, SEEDS - SEEDS / 20);
+    }
+
+    @Test void aStationsResponseIsOftenProvedOnItsModulesAndAlwaysJudgedAsTheDefinitionsDo() {
         int proved = 0;
         int searched = 0;
         for (long seed = 0; seed < SEEDS / 2; seed++) {
@@ -296,6 +311,7 @@ class OwnedSetsTest {
 
             assertThat(verdicts).allMatch(Verdict::holds);
             assertThat(verdicts.getLast().value()).isEqualTo(2);
+ assertThat(owners.sets.mayStepForEver(OwnedSets.ALL, MoveFilter.undisturbed(task.model()))).isFalse();
         }
     }
 

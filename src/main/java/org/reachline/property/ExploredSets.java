@@ -1,8 +1,8 @@
 package org.reachline.property;
 
-import org.reachline.semantics.warning.InstantCycles;
 import org.jspecify.annotations.Nullable;
 import org.reachline.model.Model;
+import org.reachline.semantics.warning.InstantCycles;
 
 /** Sets that list the moves between their markings, and so have some quicker searches. */
 public interface ExploredSets extends SampledSets {

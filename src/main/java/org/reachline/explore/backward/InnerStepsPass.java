@@ -26,7 +26,8 @@ final class InnerStepsPass extends MarkingPass {
     @Override
     int takeTurn(int marking, BackwardMail mail) {
         announce(marking, mail);
-        return 0; }
+        return 0;
+    }
 
     /** Is called for each own marking, once the pass is over. */
     void collect(int marking) {

@@ -153,7 +153,7 @@ final class SetOwner implements ClockSets.Roots {
             ending.add(last);
             if (last instanceof InnerStepsPass inner) {
                 sweeps.forEach(inner::collect);
- sweeps.then(() -> answers.addAll(inner.answers()));
+                sweeps.then(() -> answers.addAll(inner.answers()));
             } else if (!(last instanceof PathPass)) {
                 sets.fill(passSet, last::result);
             }

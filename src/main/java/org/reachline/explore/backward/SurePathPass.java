@@ -58,7 +58,7 @@ final class SurePathPass extends FrugalPass {
         found.set(marking);
         announce(marking, mail);
         // The markings that lead to an own part of the goal have their first turn anyway.
- return marking < markings.ownCount() && goal.hasAllOf(marking) ? 0 : wakeSources(marking);
+        return marking < markings.ownCount() && goal.hasAllOf(marking) ? 0 : wakeSources(marking);
     }
 
     private boolean leadsOn(int marking) {

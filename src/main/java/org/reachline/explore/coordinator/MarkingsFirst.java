@@ -1,6 +1,5 @@
 package org.reachline.explore.coordinator;
 
-import org.reachline.semantics.warning.InstantCycles;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -18,6 +17,7 @@ import org.reachline.property.Headway;
 import org.reachline.property.MoveFilter;
 import org.reachline.property.ReachableSets;
 import org.reachline.property.SetOperation;
+import org.reachline.semantics.warning.InstantCycles;
 
 /**
  * Finds the states that have a path to a goal, and looks at clocks only for what the markings leave open.

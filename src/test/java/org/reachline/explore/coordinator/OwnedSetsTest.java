@@ -1,6 +1,5 @@
 package org.reachline.explore.coordinator;
 
-import org.reachline.semantics.warning.InstantCycles;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.HashMultiset;
@@ -44,6 +43,7 @@ import org.reachline.property.PlainVerdicts;
 import org.reachline.property.SetOperation;
 import org.reachline.property.TraceCheck;
 import org.reachline.semantics.interpreter.Interpreter;
+import org.reachline.semantics.warning.InstantCycles;
 import org.reachline.states.symbolic.marking.MarkingCodec;
 import org.reachline.testing.CyclingLines;
 import org.reachline.testing.DenseModels;
@@ -194,18 +194,23 @@ class OwnedSetsTest {
     void theStructureRulesOutCyclesInNoTimeOnlyWhereTheMarkingsHaveNone() {
         int ruledOut = 0;
         for (long seed = 0; seed < SEEDS; seed++) {
-            Task task = seed % 2 == 0 ? WatchedStations.task(seed) : DenseModels.sampleOfWholeLanguage(seed).task();
+            Task task = seed % 2 == 0
+                    ? WatchedStations.task(seed)
+                    : DenseModels.sampleOfWholeLanguage(seed).task();
             if (InstantCycles.areRuledOut(task.model())) {
                 ruledOut++;
                 try (Owners owners = Owners.drawn(task, seed)) {
-                    assertThat(owners.sets.mayStepForEver(OwnedSets.ALL, MoveFilter.ALL.inNoTime(task.model()))).as("seed " + seed).isFalse();
+                    assertThat(owners.sets.mayStepForEver(OwnedSets.ALL, MoveFilter.ALL.inNoTime(task.model())))
+                            .as("seed " + seed)
+                            .isFalse();
                 }
             }
         }
         assertThat(ruledOut).isBetween(SEEDS / 20, SEEDS - SEEDS / 20);
     }
 
-    @Test void aStationsResponseIsOftenProvedOnItsModulesAndAlwaysJudgedAsTheDefinitionsDo() {
+    @Test
+    void aStationsResponseIsOftenProvedOnItsModulesAndAlwaysJudgedAsTheDefinitionsDo() {
         int proved = 0;
         int searched = 0;
         for (long seed = 0; seed < SEEDS / 2; seed++) {
@@ -311,7 +316,8 @@ class OwnedSetsTest {
 
             assertThat(verdicts).allMatch(Verdict::holds);
             assertThat(verdicts.getLast().value()).isEqualTo(2);
- assertThat(owners.sets.mayStepForEver(OwnedSets.ALL, MoveFilter.undisturbed(task.model()))).isFalse();
+            assertThat(owners.sets.mayStepForEver(OwnedSets.ALL, MoveFilter.undisturbed(task.model())))
+                    .isFalse();
         }
     }
 

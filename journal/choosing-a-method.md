@@ -194,6 +194,27 @@ Composition has its own thread, and `MethodRace` watches both from outside. In a
 
 History had two faults. Its key summed the instances of all modes, so in a night of one line a third of the revisions had no forecast. And a task with one property took the forecast of one with 40.
 
+### Real runs, in cold JVMs
+
+Processor time of the default over that of the better method alone: whole commands with one thread and an empty store, on a quiet machine, the medians of three runs in turn.
+The engines changed between the two commits too. The night's seed was not tuned on.
+
+| Model | 48aed045 | 263a3e61 |
+|---|---|---|
+| `rotary_8`, `safety_8`, `transfer_8` | 1.0 to 1.06 | 1.0 to 1.04 |
+| The giant safety cell | 1.17 | 1.03 |
+| `plc_8`; `pallets_8` | 1.19; 1.20 | 1.11; 1.20 |
+| `bottling_8` | 1.38 | 1.32, once 1.9 |
+| `changeover_8` | 1.10 | 1.32 |
+| `fifo_8` | 1.26 | 1.43 |
+| Medium `modes.py` base | 1.27 | 1.37 |
+| Medium base of `night.py --properties --modes 8`, seed 12 | 1.52 | 1.30, once 1.5. On a busy machine it was 2.1. |
+
+So on cold checks of ten seconds the new rules gain nothing on the whole, and the aim of 1.3 is missed on several. Their gain is that no large composition is lost. The medium base was lost only on the busy machine.
+`changeover_8` and the medium base paid for compiling a search that began after their count. The allowance to finish then went from 3 to 5 times the count, and from 3 to 8 s at most.
+On the busy machine that left the first at 1.0, and took the second from 1.42 to 1.19. The night's base stayed at 2.1: one line counts quickly and judges slowly, and a cold search looks slower than it is.
+On a known line the other method takes no time at all.
+
 ### Next steps
 
 1. Estimate true states early, while the sets are small. Losers with a lead of 3 to 5 have 3 to 6 moments for each state.

@@ -37,9 +37,9 @@ record MethodPolicy(boolean timed, boolean hasClaims, Optional<Forecast> forecas
     private static final double LEAD_OVER_DOUBTFUL_GROUPS = 10;
 
     /** A quick composition may take this many times as long as its count in any case. In a cold process, a search takes as long to start. */
-    private static final int FINISHING_FACTOR = 3;
+    private static final int FINISHING_FACTOR = 5;
 
-    private static final long MOST_FINISHING_MILLIS = 3_000;
+    private static final long MOST_FINISHING_MILLIS = 8_000;
 
     /** With claims, a search takes about this many times as long as for its count. */
     private static final double JUDGING_FACTOR = 3;

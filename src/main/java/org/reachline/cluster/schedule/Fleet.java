@@ -100,7 +100,9 @@ final class Fleet {
                 .anyMatch(node -> nowMillis < node.untilMillis() && node.memoryBytes() > memoryBytes);
     }
 
-    boolean allMembersUp() {
+    boolean lacksAtMostOneNode() { return hosts.size() >= expectedNodes - 1; }
+
+boolean allMembersUp() {
         return hosts.keySet().containsAll(catalog);
     }
 

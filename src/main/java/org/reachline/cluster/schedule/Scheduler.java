@@ -132,7 +132,7 @@ public final class Scheduler {
     }
 
     /**
-     * Starts all that can start, and moves cores between the tasks. In a takeover, only new jobs start, in the express lane.
+     * Starts all that can start, and moves cores between the tasks. In a takeover, only new and short jobs start, in the express lane.
      * Returns false, and does nothing, if the last time is too recent.
      */
     public boolean dispatch() {
@@ -141,11 +141,12 @@ public final class Scheduler {
         }
         List<WorkerHost> usable = fleet.usable(now());
         dispatchAtMillis = now() + (runs.all().size() + RUNS_PER_NODE * usable.size()) / RUNS_PER_MILLI_OF_REST;
-        drivers.dispatch(() -> fleet.offCatalog(usable), job -> !takingOver || job.ofThisLead);
+        drivers.dispatch(() -> fleet.offCatalog(usable), job -> !takingOver || mayHurry(job));
         if (!takingOver) {
             sharing.share(usable, now());
         }
-        express.admit(drivers.owners(), run -> !takingOver || isOfThisLead(run), usable, now());
+        express.admit(drivers.owners(), run -> !takingOver || mayHurry(run), usable, now());
+if (takingOver) { attempts.all().forEach(attempt -> takeover.noteStarted(attempt.run.name())); }
         return true;
     }
 
@@ -206,8 +207,11 @@ public final class Scheduler {
     }
 
     /** Whether nothing suggests that an earlier leader has started an attempt at a run. */
-    private boolean isOfThisLead(Run run) {
-        return run.waiters.stream().allMatch(job -> job.ofThisLead) && !takeover.holds(run.name());
+    private boolean mayHurry(Run run) { return run.waiters.stream().allMatch(this::mayHurry) && !takeover.holds(run.name()); }
+
+    /** Whether a job need not wait for the takeover: it is new, or it is short and all nodes but the lost leader have said what they hold. */
+    private boolean mayHurry(ScheduledJob job) {
+        return job.ofThisLead || (fleet.lacksAtMostOneNode() && job.owner.expressJob().equals(Optional.of(job)));
     }
 
     private NodeLoss lossOf(WorkerHost host) {
@@ -286,7 +290,7 @@ public final class Scheduler {
     private void handleAttempt(WorkerHost host, Report.OfAttempt report) {
         switch (report) {
             case Report.Running(AttemptSpec spec) -> {
-                if (!takingOver || !takeOver(host, spec)) {
+                if (!takingOver || takeover.hasStarted(spec.task().run()) || !takeOver(host, spec)) {
                     host.send(new LeaderOrder.DropAttempt(spec.task().run(), spec.number()));
                 }
             }

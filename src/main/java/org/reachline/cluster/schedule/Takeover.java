@@ -1,5 +1,7 @@
 package org.reachline.cluster.schedule;
 
+import java.util.Set;
+import java.util.HashSet;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -20,7 +22,8 @@ final class Takeover {
 
     private final long startedMillis;
     private final List<Held> held = new ArrayList<>();
-    private long endMillis;
+    private final Set<String> startedRuns = new HashSet<>();
+private long endMillis;
 
     Takeover(long nowMillis) {
         startedMillis = nowMillis;
@@ -47,6 +50,11 @@ final class Takeover {
                 .anyMatch(one -> one.report() instanceof Report.Running(AttemptSpec attempt)
                         && attempt.task().run().equals(run));
     }
+
+    void noteStarted(String run) { startedRuns.add(run); }
+
+    /** Tells whether this lead has begun an attempt at a run. An earlier one is then stale, even if that has ended. */
+    boolean hasStarted(String run) { return startedRuns.contains(run); }
 
     void lose(WorkerHost host) {
         held.removeIf(report -> report.host().equals(host));

@@ -37,6 +37,20 @@ class ChangeOfLeaderTest {
         assertThat(cluster.attempts).hasSize(1);
     }
 
+    @Test
+    void aShortJobThatTheLostLeaderHadTakenDoesNotWaitForTheTakeover() {
+        Simulation cluster = Simulation.settled(6);
+        cluster.time.pass(20_000);
+        cluster.readingMillis = 500;
+        SimulatedClient client = cluster.submit("ann", NO_REUSE, List.of(SimulatedTask.of(0, 1)));
+        cluster.time.pass(300);
+        SimulatedNode lost = cluster.node(cluster.catalog.leader());
+        lost.kill();
+        cluster.catalog.elect(cluster.members.stream().filter(member -> !member.equals(lost.peer)).findFirst().orElseThrow());
+
+        assertThat(cluster.time.runUntil(client::done, 2_400)).isTrue();
+    }
+
     /** A power cut leaves the higher numbers only in the checkpoints' marks. Without one, only the workers have them. */
     @ParameterizedTest
     @ValueSource(booleans = {false, true})

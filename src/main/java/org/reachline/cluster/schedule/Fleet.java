@@ -100,9 +100,11 @@ final class Fleet {
                 .anyMatch(node -> nowMillis < node.untilMillis() && node.memoryBytes() > memoryBytes);
     }
 
-    boolean lacksAtMostOneNode() { return hosts.size() >= expectedNodes - 1; }
+    boolean lacksAtMostOneNode() {
+        return hosts.size() >= expectedNodes - 1;
+    }
 
-boolean allMembersUp() {
+    boolean allMembersUp() {
         return hosts.keySet().containsAll(catalog);
     }
 

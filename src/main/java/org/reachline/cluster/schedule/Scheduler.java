@@ -146,7 +146,9 @@ public final class Scheduler {
             sharing.share(usable, now());
         }
         express.admit(drivers.owners(), run -> !takingOver || mayHurry(run), usable, now());
-if (takingOver) { attempts.all().forEach(attempt -> takeover.noteStarted(attempt.run.name())); }
+        if (takingOver) {
+            attempts.all().forEach(attempt -> takeover.noteStarted(attempt.run.name()));
+        }
         return true;
     }
 
@@ -207,11 +209,14 @@ if (takingOver) { attempts.all().forEach(attempt -> takeover.noteStarted(attempt
     }
 
     /** Whether nothing suggests that an earlier leader has started an attempt at a run. */
-    private boolean mayHurry(Run run) { return run.waiters.stream().allMatch(this::mayHurry) && !takeover.holds(run.name()); }
+    private boolean mayHurry(Run run) {
+        return run.waiters.stream().allMatch(this::mayHurry) && !takeover.holds(run.name());
+    }
 
     /** Whether a job need not wait for the takeover: it is new, or it is short and all nodes but the lost leader have said what they hold. */
     private boolean mayHurry(ScheduledJob job) {
-        return job.ofThisLead || (fleet.lacksAtMostOneNode() && job.owner.expressJob().equals(Optional.of(job)));
+        return job.ofThisLead
+                || (fleet.lacksAtMostOneNode() && job.owner.expressJob().equals(Optional.of(job)));
     }
 
     private NodeLoss lossOf(WorkerHost host) {

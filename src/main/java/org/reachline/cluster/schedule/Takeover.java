@@ -1,10 +1,10 @@
 package org.reachline.cluster.schedule;
 
-import java.util.Set;
-import java.util.HashSet;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import org.reachline.cluster.protocol.AttemptSpec;
 import org.reachline.cluster.protocol.Report;
 
@@ -23,7 +23,7 @@ final class Takeover {
     private final long startedMillis;
     private final List<Held> held = new ArrayList<>();
     private final Set<String> startedRuns = new HashSet<>();
-private long endMillis;
+    private long endMillis;
 
     Takeover(long nowMillis) {
         startedMillis = nowMillis;
@@ -51,10 +51,14 @@ private long endMillis;
                         && attempt.task().run().equals(run));
     }
 
-    void noteStarted(String run) { startedRuns.add(run); }
+    void noteStarted(String run) {
+        startedRuns.add(run);
+    }
 
     /** Tells whether this lead has begun an attempt at a run. An earlier one is then stale, even if that has ended. */
-    boolean hasStarted(String run) { return startedRuns.contains(run); }
+    boolean hasStarted(String run) {
+        return startedRuns.contains(run);
+    }
 
     void lose(WorkerHost host) {
         held.removeIf(report -> report.host().equals(host));

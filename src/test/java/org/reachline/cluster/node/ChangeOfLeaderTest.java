@@ -46,7 +46,10 @@ class ChangeOfLeaderTest {
         cluster.time.pass(300);
         SimulatedNode lost = cluster.node(cluster.catalog.leader());
         lost.kill();
-        cluster.catalog.elect(cluster.members.stream().filter(member -> !member.equals(lost.peer)).findFirst().orElseThrow());
+        cluster.catalog.elect(cluster.members.stream()
+                .filter(member -> !member.equals(lost.peer))
+                .findFirst()
+                .orElseThrow());
 
         assertThat(cluster.time.runUntil(client::done, 2_400)).isTrue();
     }

@@ -70,6 +70,24 @@ its slow clock gathers all paths that reach one phase, and they go on together. 
 So it gets a trial of 6M when the usual order has had 24M, and a second of 24M if it leads. That costs a line that keeps its order 12M, and one that changes it 60M.
 Early leads can mislead: the largest line of queues takes 1,020M upside down against 1,722M, but trails by 2.5 times at 96M.
 
+## Whole commands on a quiet machine
+
+48aed045 and 84597131 took turns, three times each, with `--method compose --threads 1` and up to 26 checks side by side. Figures are the range of processor seconds, with start-up, compiler, trials and traces.
+The second commit has the day's other changes too.
+
+| Model | Before | After |
+|---|---|---|
+| `agv_8`; the giant of vehicles | 32.6 to 34.4; 39.7 to 41.5 | 12.5 to 13.0; 22.0 to 23.1 |
+| `plc_8`; `pallets_8` | 35.3 to 36.8; 29.0 to 30.6 | 25.5 to 27.6; 24.5 to 26.9 |
+| `fifo_8`; `transfer_8` | 13.6 to 15.4; 9.4 to 10.7 | 11.7 to 12.5; 7.9 to 8.6 |
+| `supervisor_7`; the full `modes.py` without properties | 16.4 to 18.3; 21.5 to 23.6 | 15.1 to 15.9; 20.1 to 21.1 |
+| `bottling_8` | 23.6 to 25.8 | **24.0 to 25.1** |
+| The giant transfer line | Stopped at 40 s | Stopped at 40 s |
+| 59 contest nets: answered within 8 s | 47, 47, 48 | 48, 49, 48 |
+
+So a command gains far less than the composing thread does. A few small nets take about half a second more. `bottling_8` gains nothing, and I did not find out why. Its knockout comes at 288M, when 325M would finish
+the search, and may start it again in another order. Look there first.
+
 ## What did not pay, or was not built
 
 | Idea | Figures |

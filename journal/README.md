@@ -82,6 +82,7 @@ packages as they were called at the time; [twelve-packages.md](twelve-packages.m
 - [Spreading sets of clock values](spreading-sets.md)
 - [Free owners](free-owners.md)
 - [One table for the threads of a node](shared-tables.md)
+- [A team's pauses and extra work](a-teams-pauses.md)
 - [Exploring without barriers](exploring-without-barriers.md)
 - [Moving tables](moving-tables.md)
 - [Dealing shards without a survey](dealing-without-a-survey.md)

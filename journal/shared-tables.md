@@ -85,3 +85,5 @@ The controller collects nodes for 2.4 s in 110 collections, and transfer for 1.1
 3. Admit new markings once a round is tiny, after trying it on other families. Scouts' seeds would widen the controller's rounds too.
 4. Tables of markings off the heap.
 5. `SpeedUp` still prices a team's cores as those of separate owners.
+
+[A team's pauses and extra work](a-teams-pauses.md) has what came next.

@@ -25,7 +25,22 @@ Seating express jobs before all others moved drivers about in simulated nights, 
 
 With the leader killed the median was 1.0 s and p99 4.0 s. In an earlier run, with a client that waits 30 s for a member, submissions waited up to 5.6 s for the election, and were then answered in 0.4 s. The takeover no longer holds new short jobs back.
 
-A large model with little to compute is not helped while the nodes read a night: the express threads go by the size of the files.
+### Large models, and the change of leader
+
+Jobs of 300 kB with nothing to compute, in single runs:
+
+| Step | p99, s |
+|---|---|
+| No fault. Before; with a thread for each job's first 5 s, newest first. These models had a typing error, so only reading was timed. | 7.2; 1.0 |
+| The leader is killed. The new one seats the night again, which fills all seats of four nodes. | 9.0 |
+| An owner's only job gets an extra seat, whatever its size | 4.5 |
+| A short job of the lost leader goes on once all other nodes are back | 3.6; with tiny models 2.8 and 2.8 |
+
+Before the last two steps, three runs each on a machine of their own gave 5.4, 5.7 and 18 s at 48aed045, and 3.0, 4.7 and 5.8 s with the extra thread.
+What is left is the night's first seconds on cold nodes, and the election. A follower in Ratis sleeps for a whole timeout before it looks, so by a simulation two of them notice a death after 2.0 s at the median,
+and 3.2 s once in a hundred. A window of 1.2 to 1.5 s would give 1.6 and 2.5 s. It was left, since a busy leader would also be replaced sooner.
+
+The last step failed the fault simulation at first: a guest began and was stopped within the takeover, and a late node's older attempt was then adopted. Such an attempt is now dropped.
 
 ## Measuring a node
 
@@ -33,7 +48,7 @@ A node is slow in three ways, and no one measure sees all. A timed sum sees a ho
 Late naps see a process that stands still. Linux's count of each thread's wait for a core sees rivals. `SpeedMeter` multiplies the three. Only late naps were tried on real processes.
 
 - Excusing all of the collector's time called a stuttering node well for 6 s, probably because a pause had fallen into a collection. Now no more is excused than the process has worked.
-- An idle node cannot see rivals. So on one overloaded machine the busy nodes may look slow beside the idle ones, until those have had work too. At most half are set aside, and a run gives up work for it only once.
+- An idle node cannot see rivals. So on one overloaded machine the busy nodes looked slow beside the idle ones, and their exercises slowed each other. Nodes that share an address now leave rivals out. At most half are set aside, and a run gives up work for it only once.
 
 ## Moving off a node
 

@@ -14,7 +14,7 @@ All was tuned on single mistakes in the base, on seed 7's r081 and seed 2's r281
 | Backwards among all moments, towards the declared marking | No path after 20M and 82,000 moments. Emptying a line backwards is as hard as filling it. |
 | **The same, among the sets that the count knew after each of its 1,000 turns** | 60 to 1,500 moments for a goal; all of r081's invariants in 33M. The sets add up to about 70 MB. |
 
-The price is length. The median trace of r081 went from 30 moves to between 30 and 40 in the last variants that I measured, but that of a tag which stays on its conveyor from 32 to about 115.
+The price is length. The median trace of r081 went from 30 moves to 40, that of the worn electrode from 98 to 174, and that of a tag which stays on its conveyor from 32 to about 115.
 
 | To shorten them | Outcome |
 |---|---|
@@ -67,8 +67,9 @@ One thread, `--method compose --memory 2500m`, on a machine with a load of 30 to
 
 | Check | 48aed045 | Now |
 |---|---|---|
-| A tool change that does not renew the electrode, in turns | 130, 134 | 39, 39, 36 |
-| r081, in turns | 173 | 79, 79 |
+| A tool change that does not renew the electrode, in turns | 130, 134, 131 | 39, 39, 36 |
+| r081, in turns, while its funnel still gave up after 32 slow rounds | 173, 174, 172 | 79, 79, 78 |
+| r081 with 96 such rounds and twice the work, once | | 51 |
 | Seed 21's r223, once | 698 on a machine of the cluster, with the new traces | 126 |
 | Seed 2's r281, once | 229 | 104 |
 | All added properties at once; all bounds cut to a third | neither ended in 150 s | 34; 39 |

@@ -18,6 +18,9 @@ import org.reachline.property.MoveFilter;
 final class Funnel implements AutoCloseable {
     private static final long FIRST_TURN_WORK = 100_000;
 
+    /** It stops anyway once its set stops shrinking. Until then it may take this many times its work, since to give up wastes all. */
+    private static final int OVERDRAFT = 2;
+
     /** A moment that has no path must not use up all the work. */
     private static final int LONGEST_TURNS_IN_WORK = 12;
 
@@ -25,7 +28,7 @@ final class Funnel implements AutoCloseable {
     private static final double SLOWEST_SHRINKING = 0.9;
 
     /** A nudged line may need this many units of time before its set shrinks again. */
-    private static final int MOST_SLOW_ROUNDS = 32;
+    private static final int MOST_SLOW_ROUNDS = 96;
 
     /** The moments that are known to lead to the goal. */
     final TaskSet leading;
@@ -65,7 +68,7 @@ final class Funnel implements AutoCloseable {
         walks = new ConfinedWalks(task, through);
         leading = new TaskSet(task, goal::in);
         trapped = new TaskSet(task, _ -> Forest.EMPTY);
-        workLimit = forest.meter.work() + work;
+        workLimit = forest.meter.work() + OVERDRAFT * work;
     }
 
     /** Runs a set on in place. However it ends, each of the set's first moments leads to the goal or to one that it has then. */
@@ -115,7 +118,7 @@ final class Funnel implements AutoCloseable {
     /** Seeks a path to the goal from one of the moments left. Others that run into that path then need none. */
     private boolean leadOne(TaskSet left, WaitingMoves all) {
         Visit start = left.typical(random::nextInt);
-        long most = workLeft() / LONGEST_TURNS_IN_WORK;
+        long most = workLeft() / OVERDRAFT / LONGEST_TURNS_IN_WORK;
         for (long turn = Math.min(FIRST_TURN_WORK, most); turn > 0 && turn <= most; turn *= 2) {
             Visit far = walks.towards(leading, start, turn);
             if (leading.contains(far)

@@ -85,8 +85,8 @@ The second commit has the day's other changes too.
 | The giant transfer line | Stopped at 40 s | Stopped at 40 s |
 | 59 contest nets: answered within 8 s | 47, 47, 48 | 48, 49, 48 |
 
-So a command gains far less than the composing thread does. A few small nets take about half a second more. `bottling_8` gains nothing, and I did not find out why. Its knockout comes at 288M, when 325M would finish
-the search, and may start it again in another order. Look there first.
+So a command gains far less than the composing thread does. A few small nets take about half a second more. `bottling_8` gained nothing, because a knockout started it again at 288M, when 325M would have finished
+the search. After a change to the slowest on top, the knockout now comes four times later. That was not timed on the quiet machine.
 
 ## What did not pay, or was not built
 

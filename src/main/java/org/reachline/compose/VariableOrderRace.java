@@ -175,6 +175,8 @@ final class VariableOrderRace {
             boolean first = nextChallenge == workshop.tuning().challengeWork();
             nextChallenge = work * COMPONENTS_INTERVAL_GROWTH;
             if (first && favourite != TaskLayouts.SLOWEST_FIRST && slowestFirstLeads(attempt)) {
+                // It has just won a trial, and another fresh start so soon would cost more than it gains.
+                nextKnockout = LongMath.saturatedMultiply(nextKnockout, INTERVAL_GROWTH);
                 return TaskLayouts.SLOWEST_FIRST;
             }
             long trial = Math.max(

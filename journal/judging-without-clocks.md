@@ -25,6 +25,15 @@ A line of three vehicles in eight modes has 4.7e7 markings, and is counted in 77
 The medium night of seed 7, by the default method, took 937 s against 171 without properties, in one run on a busy machine. That misses the aim by more than before. Only nine of its tasks were explored,
 and progress mostly showed the properties of the pallet loop and the controller. One such revision takes 45 s composed and 19 s explored, so the choice of method must learn of this entry.
 
+On an idle machine, 48aed045 and 35f55533 took turns three times on the medium bases of three untuned nights, explored on four threads. The commits also differ by other work. All verdicts and times were equal.
+Most of these lines are small, so much of the processor time is compiling.
+
+| Seconds, median (range) | Clock before | Now | Processor before | Now | Now without properties |
+|---|---|---|---|---|---|
+| Seed 13 | 17.2 (16.7 to 19.5) | 13.1 (12.4 to 13.9) | 67 | 55 | 42 |
+| Seed 14, eight modes | 14.3 (14.0 to 17.0) | 12.0 (11.8 to 12.9) | 47 | 49 | 40 |
+| Seed 15 | 13.2 (13.1 to 14.5) | 9.4 (9.2 to 9.9) | 38 | 38 | 29 |
+
 ## Each change
 
 | Change | Its own gain |

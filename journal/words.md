@@ -79,7 +79,7 @@ One core turns only at a third, since a night that is short of processors or mem
 ## What they replace
 
 - **The search of [thin sets](thin-sets.md) is gone.** A chain costs words 1.0 µs a state, where that search took 0.5, since each state passes through stages that are made for batches. In whole checks beside 0.4.0, four such chains took 1.2 to 1.3 times
-  the processor time, and one event that drives 20 timed valves 1.5 times. All 59 models of that comparison took 1.1 times.
+  the processor time, and one event that drives 20 timed valves 1.5 times (2.3 times in a later comparison with the commit before words; its steps are worked out anew for each state, at 12 µs). All 59 models of that comparison took 1.1 times.
 - **The untimed engine stays**, and with it `states.encoding.part`. An untimed state is a marking with one word, and so pays for a record, a table and a tray. The first 4e6 states of a line of eight stations took 3,900 ns and 237 bytes each,
   against 130 ns and 7.6 bytes. That is without the home rule, which made it over four times slower still. It is so far from 1.3 times that it was not tried on several nodes.
 - `states.numbered` serves the export, and has nothing to do with thin sets.

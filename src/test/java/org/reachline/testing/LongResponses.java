@@ -6,7 +6,7 @@ import org.reachline.model.language.ModelReader;
 import org.reachline.model.language.ParsedModel;
 import org.reachline.model.task.Task;
 
-/** Seeded lines whose response takes many steps, and which can change modes in no time meanwhile. It is asked for without a limit, and with one. Its trigger is more than a marking, so no proof on modules spares the search. */
+/** Seeded lines whose response takes many steps, and which can change modes in no time meanwhile. It is asked for without a limit, and with one. */
 public final class LongResponses {
     private static final List<String> WINDOWS = List.of("", "[1, inf]", "[1, inf]", "[0, 1]", "[1, 2]");
     private static final List<String> GUARDS =
@@ -14,7 +14,16 @@ public final class LongResponses {
 
     private LongResponses() {}
 
+    /** Its trigger is more than a marking, so no proof on modules spares the search. */
     public static Task task(long seed) {
+        return task(seed, "and not deadlock");
+    }
+
+    public static Task withPlainTrigger(long seed) {
+        return task(seed, "");
+    }
+
+    private static Task task(long seed, String restOfTrigger) {
         Dice dice = new Dice(seed);
         String keep = dice.of(List.of("all", "all", "o"));
         String text = """
@@ -29,9 +38,9 @@ public final class LongResponses {
                 switch ba : B -> A %s keep %s
                 switch bc : B -> C %s keep o, t
                 switch ca : C -> A %s keep o, t
-                property p : o.todo > %d and not deadlock leads to not o.todo
+                property p : o.todo > %d %s leads to not o.todo
                 """.formatted(
-                        dice.of(WINDOWS), dice.of(GUARDS), keep, dice.of(GUARDS), dice.of(GUARDS), dice.between(0, 15));
+                        dice.of(WINDOWS), dice.of(GUARDS), keep, dice.of(GUARDS), dice.of(GUARDS), dice.between(0, 15), restOfTrigger);
         ParsedModel parsed = ModelReader.parse(Models.sources(text));
         Claim.LeadsTo open = (Claim.LeadsTo) parsed.properties().getFirst().claim();
         return new Task(

@@ -18,7 +18,7 @@ import org.reachline.model.Transition;
 
 /** The stored form of a space and of its key. Written by hand since it is read on the way to every first answer. */
 final class SpaceFormat {
-    private static final byte[] KIND_AND_VERSION = "space 2\n".getBytes(StandardCharsets.US_ASCII);
+    private static final byte[] KIND_AND_VERSION = "space 3\n".getBytes(StandardCharsets.US_ASCII);
     private static final List<ComponentAction.Kind> KINDS =
             List.of(ComponentAction.Kind.START, ComponentAction.Kind.REACT, ComponentAction.Kind.WAIT);
 

@@ -331,6 +331,29 @@ final class MethodRaceTest {
         assertThat(run.outOfRoom()).isCompletedWithValue(full);
     }
 
+    @Test
+    void aForcedCompositionThatFindsFewStatesEndsAfterTwoMinutes() {
+        assertThatThrownBy(() -> composeAloneForThreeMinutes(10))
+                .isInstanceOf(NoVerdictException.class)
+                .hasMessageContaining("122 s");
+    }
+
+    @Test
+    void aForcedCompositionThatIsAheadOfExplorationGoesOn() {
+        assertThat(composeAloneForThreeMinutes(33_000_000)).isEqualTo(COMPOSED);
+    }
+
+    private Answer composeAloneForThreeMinutes(long statesPerPoll) {
+        Function<Budget, Answer> compose = budget -> {
+            for (int poll = 1; poll <= 90; poll++) {
+                budget.poll(poll * statesPerPoll);
+            }
+            return COMPOSED;
+        };
+        return new MethodRace(run, new MethodPolicy(true, false, Optional.empty()), _ -> new SteppedComposition(run, compose).neverPaused(), () -> false)
+                .composeAlone();
+    }
+
     private Answer decide(Function<Budget, Answer> compose) {
         return decide(Optional.empty(), compose);
     }

@@ -25,6 +25,7 @@ final class SteppedComposition implements Composing {
     private boolean lacksPaths;
     private boolean mayGoOn;
     private boolean stopped;
+    private boolean neverPaused;
 
     SteppedComposition(PlannedRun run, Function<Budget, Answer> compose) {
         this.run = run;
@@ -34,9 +35,15 @@ final class SteppedComposition implements Composing {
         hasWorked.acquireUninterruptibly();
     }
 
+    /** Makes it take a step at every look, for a race that shares out no cores. */
+    Composing neverPaused() {
+        neverPaused = true;
+        return this;
+    }
+
     @Override
     public CompletableFuture<Answer> answer() {
-        if (mayGoOn && !answer.isDone()) {
+        if ((mayGoOn || neverPaused) && !answer.isDone()) {
             mayGoOn = false;
             mayWork.release();
             hasWorked.acquireUninterruptibly();

@@ -86,6 +86,8 @@ final class Coverage {
     private final Set<Long> judging = new HashSet<>();
     private final Map<Long, WaveOrder.Assign> assignments = new HashMap<>();
 
+    boolean hadFreeOwners;
+
     Coverage(Simulation world) {
         this.world = world;
     }
@@ -205,6 +207,7 @@ final class Coverage {
             note(Feature.SCOUTED, poll.starved() && world.space.gainsByScouts() && runsFreely(envelope));
         } else if (order instanceof WaveOrder.Assign next) {
             WaveOrder.Assign last = assignments.put(envelope.attempt(), next);
+            hadFreeOwners |= next.map().hasFreeOwners();
             if (next.epoch() > 1 && (last == null || last.epoch() != next.epoch())) {
                 int growth =
                         next.owners().size() - (last == null ? 1 : last.owners().size());

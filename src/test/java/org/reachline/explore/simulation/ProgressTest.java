@@ -6,15 +6,17 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.LongStream;
-import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.reachline.explore.Exploration;
 
 class ProgressTest {
     /** These searches move shards, outgrow their encodings and change to stretches. */
-    @Test
-    void theCountNeverFallsWhenNothingFails() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void theCountNeverFallsWhenNothingFails(boolean free) {
         LongStream.range(0, 24).parallel().forEach(seed -> {
-            Simulation world = new Simulation(seed, SmallLines.task(seed), 0, 2 + (int) (seed % 5), true);
+            Simulation world = new Simulation(seed, SmallLines.task(seed), 0, 2 + (int) (seed % 5), true, free);
             Exploration exploration = world.startCalmly(world.peers, List.of());
             List<Long> shown = new ArrayList<>(List.of(0L));
             world.timeline.runUntil(

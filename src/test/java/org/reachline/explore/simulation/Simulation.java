@@ -68,6 +68,11 @@ final class Simulation {
 
     /** With {@code scouts}, a deep graph is searched in stretches. */
     Simulation(long seed, Task task, long bytesPerState, int nodeCount, boolean scouts) {
+        this(seed, task, bytesPerState, nodeCount, scouts, false);
+    }
+
+    /** With {@code free}, owners on any two machines may leave their rounds. */
+    Simulation(long seed, Task task, long bytesPerState, int nodeCount, boolean scouts, boolean free) {
         random = new SplittableRandom(seed);
         timeline = new Timeline(random);
         uneven = random.nextBoolean();
@@ -75,7 +80,7 @@ final class Simulation {
         limits = new SearchLimits(
                 8 << random.nextInt(8),
                 2 << random.nextInt(4),
-                seed % 7 < 3 ? 0 : Integer.MAX_VALUE,
+                free ? 0 : Integer.MAX_VALUE,
                 timeline.delayNanos(100),
                 timeline.delayNanos(1000),
                 Integer.MAX_VALUE,

@@ -11,6 +11,8 @@ import java.util.Optional;
 import java.util.function.Supplier;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.reachline.explore.forward.ClockSetSpace;
 import org.reachline.explore.forward.WordEncodings;
 import org.reachline.model.task.Task;
@@ -185,13 +187,14 @@ class SimulationTest {
     }
 
     /** The owners run out of memory while they search or judge. That may cost verdicts, but none is wrong. */
-    @Test
-    void noVerdictIsWrongWhenMemoryIsShort() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void noVerdictIsWrongWhenMemoryIsShort(boolean free) {
         List<Simulation> runs = LongStream.range(FIRST_SEED, FIRST_SEED + SEEDS / 16)
                 .parallel()
                 .mapToObj(seed -> {
                     Task task = withClaims(4 * seed);
-                    return simulate(seed, task, bytesPerState(task, 1) / (1 + seed % 2));
+                    return simulate(seed, task, bytesPerState(task, 1) / (1 + seed % 2), free);
                 })
                 .toList();
         for (Simulation run : runs) {
@@ -217,6 +220,13 @@ class SimulationTest {
                 .isPositive();
         assertThat(reached.count(Coverage.Feature.STAYED_IN_A_CONE_ON_SEVERAL_NODES))
                 .isPositive();
+    }
+
+    @Test
+    void aLongResponseToAPlainMarkingIsJudgedRightWhateverFails() {
+        LongStream.range(FIRST_SEED, FIRST_SEED + SEEDS / 64)
+                .parallel()
+                .forEach(seed -> assertThat(failureOf(seed, () -> simulate(seed, LongResponses.withPlainTrigger(seed), 0), ConcurrentHashMultiset.create())).isEmpty());
     }
 
     /** Simulated messages are slow, and a trace needs some for each move. So there are only a few claims. */
@@ -257,7 +267,7 @@ class SimulationTest {
         Task task = seed % 5 == 2 ? withClaims(seed) : taskOf(seed);
         long bytesPerState = seed % 5 == 4 ? bytesPerState(task, 3 + seed / 5 % 5) : 0;
         Simulation simulation =
-                new Simulation(seed, task, bytesPerState, seed % 50 == 3 ? MANY_NODES / 3 : 1 + (int) (seed % 7));
+                new Simulation(seed, task, bytesPerState, seed % 50 == 3 ? MANY_NODES / 3 : 1 + (int) (seed % 7), false, seed % 7 < 3);
         if (simulation.space.real() instanceof ClockSetSpace) {
             simulation.space = simulation.space.beginningWith(
                     List.of(new byte[0], WordEncodings.first(), WordEncodings.last())
@@ -299,11 +309,26 @@ class SimulationTest {
                 / PlainExplorer.explore(task).work().exploredStates();
     }
 
+    /** Some seeds let the owners leave their rounds. If they do, the seed must also pass in rounds. */
     private static Simulation simulate(long seed, Task task, long bytesPerState) {
+        Simulation simulation = simulate(seed, task, bytesPerState, seed % 7 < 3 || seed % 49 == 48);
+        if (simulation.coverage.hadFreeOwners) {
+            assertRight(simulate(seed, task, bytesPerState, false));
+        }
+        return simulation;
+    }
+
+    private static Simulation simulate(long seed, Task task, long bytesPerState, boolean free) {
         Simulation simulation =
-                new Simulation(seed, task, bytesPerState, seed % 49 == 48 ? MANY_NODES : 1 + (int) (seed % 6), true);
+                new Simulation(seed, task, bytesPerState, seed % 49 == 48 ? MANY_NODES : 1 + (int) (seed % 6), true, free);
         simulation.run();
         return simulation;
+    }
+
+    private static void assertRight(Simulation simulation) {
+        assertThat(simulation.breaches).as("breaches").isEmpty();
+        assertThat(simulation.answers).as("answers").isNotEmpty();
+        simulation.answers.forEach(answer -> Outcomes.assertRight(simulation.space.task(), answer));
     }
 
     private static Optional<String> failureOf(long seed, Multiset<Coverage.Feature> reached) {
@@ -313,9 +338,7 @@ class SimulationTest {
     private static Optional<String> failureOf(long seed, Supplier<Simulation> run, Multiset<Coverage.Feature> reached) {
         try {
             Simulation simulation = run.get();
-            assertThat(simulation.breaches).as("breaches").isEmpty();
-            assertThat(simulation.answers).as("answers").isNotEmpty();
-            simulation.answers.forEach(answer -> Outcomes.assertRight(simulation.space.task(), answer));
+            assertRight(simulation);
             reached.addAll(simulation.coverage.reached);
             return Optional.empty();
         } catch (AssertionError | RuntimeException e) {

@@ -125,7 +125,7 @@ packages as they were called at the time; [twelve-packages.md](twelve-packages.m
 - [Twelve packages, and one name for each class](twelve-packages.md)
 - [Running the tests in four minutes](quick-tests.md)
 - [Tests of known issues, and three loosened assertions](strict-tests.md)
-- [A check of the tests that changed with the catalog, the comparison and the export](changed-tests.md)
+- [Checks of changed tests](changed-tests.md)
 - [Starting the JVM](starting-the-jvm.md)
 - [Warming up a new node](warming-up.md)
 - [What the code assumes of its libraries](library-assumptions.md)

@@ -41,3 +41,27 @@ Each marked test has its row. One had lost it, a configuration that counts as ch
 ## What it teaches
 
 A test can be loosened without a line of it changing. A new way round (an extra seat, a merge, a cone) lets it pass without reaching the code that it was written for. Only the test that asserted its coverage noticed.
+
+## A second check, from 48aed045
+
+Another model that wrote none of the changes read the tests that changed with words, teams, free owners and the new race of methods. Every restored test passes.
+
+| Weaker | What had been given up | Now |
+|---|---|---|
+| `Simulation`, and so every test on it | Three seeds in seven could leave their rounds, the fixed seeds 0 and 1 among them, though rounds are the usual way. The runs on 72 nodes never could, since `seed % 49 == 48` fixes `seed % 7`. | Rounds are the default. A seed of `SimulationTest` that leaves them also runs in them, and the runs on 72 nodes may leave them. |
+| `LongResponses` | Its trigger changed, so that no proof on modules spares the search | The old trigger runs under faults too |
+| `CompositionAloneTest` | Only the policy's rule was still tested, and not that a forced composition ends, or its message | In `MethodRaceTest` |
+| `SingleStateSearchTest`, a counter that outgrows its field | Deleted with its class, with no such test of words | In `WordShardsTest` |
+
+| Test | Judgement |
+|---|---|
+| `StarvationTest`: 50 owners for 40 | Stricter. The known issue keeps its mark. |
+| `StarvationTest`, turns of spread tasks | Stricter in all: the small task has 20 s for 700. The suspended one has 20 s for 1 to resume, since it now waits for its turn. |
+| `DroppedClaimsTest`, `TracingMemoryTest`: less memory | As strict. They test a lack of memory, and the old amounts now suffice. |
+| `OwnedSetsTest`: a fifth of the seeds on a team | As strict. It also passes with the old owners. |
+| `FunnelTest`, `MethodAgreementTest`, `Compositions`, `ImperfectClusterTest`, the marks dropped from `LackOfMemoryTest` and `ComposerCostTest` | Stricter |
+| `ThinSetsTest`, `TokensTest` | As strict. The first keeps its models, memory and answers. The second needs a job that does not end. |
+| `MethodPolicyTest`, `MethodRaceTest`: 11 s for 6, 90 s for 9, a lead of 3 for 2.5 | These restate the policy's constants, and are still exact. The bounds on a race's whole cost are unchanged. The race now runs on a stand-in, so `ComposingThread` is tested only through whole checks. |
+| Two tests of dropped compositions in `MethodPolicyTest`; the rest of `SingleStateSearchTest` | Obsolete with their code. `WordShardsTest` compares the same family of models. |
+
+Of the stored formats, that of module spaces had gained `and` and `or` under its old version, and now has version 3. Results and stages keep theirs, since their keys hold the task's raised version.

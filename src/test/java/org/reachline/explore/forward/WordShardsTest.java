@@ -1,6 +1,7 @@
 package org.reachline.explore.forward;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.collect.Lists;
 import java.util.ArrayList;
@@ -30,6 +31,7 @@ import org.reachline.model.task.Task;
 import org.reachline.model.task.Witness;
 import org.reachline.platform.failure.NoVerdictException;
 import org.reachline.platform.memory.MemoryPool;
+import org.reachline.states.graph.OutgrownException;
 import org.reachline.states.graph.Tally;
 import org.reachline.states.part.GraphPart;
 import org.reachline.states.symbolic.marking.MarkingCodec;
@@ -125,6 +127,14 @@ class WordShardsTest {
         assertThat(Owners.tally(owners.subList(1, 2)).states()).isPositive();
         assertRight(owners, LOOP, LOOP_OUTCOME, "the loop");
         owners.forEach(Shards::close);
+    }
+
+    @Test
+    void aCounterThatOutgrowsItsFieldIsReported() {
+        Task task = Task.of(Models.parse("""
+                module M { place p = 1, parts transition t : p[2, inf] -> p + parts }
+                configuration C { instance m : M }"""));
+        assertThatThrownBy(() -> search(task, WordEncodings.first(), 1)).isInstanceOf(OutgrownException.class);
     }
 
     @Test

@@ -40,7 +40,13 @@ public final class LongResponses {
                 switch ca : C -> A %s keep o, t
                 property p : o.todo > %d %s leads to not o.todo
                 """.formatted(
-                        dice.of(WINDOWS), dice.of(GUARDS), keep, dice.of(GUARDS), dice.of(GUARDS), dice.between(0, 15), restOfTrigger);
+                        dice.of(WINDOWS),
+                        dice.of(GUARDS),
+                        keep,
+                        dice.of(GUARDS),
+                        dice.of(GUARDS),
+                        dice.between(0, 15),
+                        restOfTrigger);
         ParsedModel parsed = ModelReader.parse(Models.sources(text));
         Claim.LeadsTo open = (Claim.LeadsTo) parsed.properties().getFirst().claim();
         return new Task(

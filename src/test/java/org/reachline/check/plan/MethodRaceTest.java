@@ -350,7 +350,11 @@ final class MethodRaceTest {
             }
             return COMPOSED;
         };
-        return new MethodRace(run, new MethodPolicy(true, false, Optional.empty()), _ -> new SteppedComposition(run, compose).neverPaused(), () -> false)
+        return new MethodRace(
+                        run,
+                        new MethodPolicy(true, false, Optional.empty()),
+                        _ -> new SteppedComposition(run, compose).neverPaused(),
+                        () -> false)
                 .composeAlone();
     }
 

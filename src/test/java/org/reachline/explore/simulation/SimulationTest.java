@@ -226,7 +226,11 @@ class SimulationTest {
     void aLongResponseToAPlainMarkingIsJudgedRightWhateverFails() {
         LongStream.range(FIRST_SEED, FIRST_SEED + SEEDS / 64)
                 .parallel()
-                .forEach(seed -> assertThat(failureOf(seed, () -> simulate(seed, LongResponses.withPlainTrigger(seed), 0), ConcurrentHashMultiset.create())).isEmpty());
+                .forEach(seed -> assertThat(failureOf(
+                                seed,
+                                () -> simulate(seed, LongResponses.withPlainTrigger(seed), 0),
+                                ConcurrentHashMultiset.create()))
+                        .isEmpty());
     }
 
     /** Simulated messages are slow, and a trace needs some for each move. So there are only a few claims. */
@@ -266,8 +270,8 @@ class SimulationTest {
     private static Simulation simulateWords(long seed) {
         Task task = seed % 5 == 2 ? withClaims(seed) : taskOf(seed);
         long bytesPerState = seed % 5 == 4 ? bytesPerState(task, 3 + seed / 5 % 5) : 0;
-        Simulation simulation =
-                new Simulation(seed, task, bytesPerState, seed % 50 == 3 ? MANY_NODES / 3 : 1 + (int) (seed % 7), false, seed % 7 < 3);
+        Simulation simulation = new Simulation(
+                seed, task, bytesPerState, seed % 50 == 3 ? MANY_NODES / 3 : 1 + (int) (seed % 7), false, seed % 7 < 3);
         if (simulation.space.real() instanceof ClockSetSpace) {
             simulation.space = simulation.space.beginningWith(
                     List.of(new byte[0], WordEncodings.first(), WordEncodings.last())
@@ -319,8 +323,8 @@ class SimulationTest {
     }
 
     private static Simulation simulate(long seed, Task task, long bytesPerState, boolean free) {
-        Simulation simulation =
-                new Simulation(seed, task, bytesPerState, seed % 49 == 48 ? MANY_NODES : 1 + (int) (seed % 6), true, free);
+        Simulation simulation = new Simulation(
+                seed, task, bytesPerState, seed % 49 == 48 ? MANY_NODES : 1 + (int) (seed % 6), true, free);
         simulation.run();
         return simulation;
     }

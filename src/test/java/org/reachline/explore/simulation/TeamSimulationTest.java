@@ -21,7 +21,8 @@ class TeamSimulationTest {
     void everyAnswerOfATeamIsRightWhateverFails() {
         Multiset<String> askedOfTeams = HashMultiset.create();
         for (long seed = 0; seed < SEEDS; seed++) {
-            Simulation world = new Simulation(seed, SmallLines.task(seed), 0, 1 + (int) (seed % 12), false, seed % 7 < 3);
+            Simulation world =
+                    new Simulation(seed, SmallLines.task(seed), 0, 1 + (int) (seed % 12), false, seed % 7 < 3);
             world.threadsOfNodes = 4;
             world.space = world.space.around(watched(world.space.real(), askedOfTeams));
 

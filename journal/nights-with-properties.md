@@ -49,3 +49,10 @@ Seed 21 on 65 machines, with the code of 651312cc, one run each:
 
 No verdict was lost for lack of memory. I had expected the edits that multiply the states to end last in the night of modes, but composition hardly feels them.
 The last base was judged twice, because one of its 34 nodes was taken for slow and the group was suspended.
+
+## On 400 machines
+
+By 44dd4c53, twenty mistakes of the untuned seed 22 took 24 to 156 processor seconds on one thread, which promises the 15 minutes.
+
+**Question:** how long does each night take on 400 machines, on untuned seeds and with a node killed every minute? There every revision starts at once, and the last tasks can have hundreds of nodes, which 64 machines cannot show.
+And what does one exploration of the 40 modes gain from all of them?

@@ -22,9 +22,9 @@ So properties add a third to the medium line of modes, and two thirds to this ni
 On 59 models without properties and with known answers, one thread takes the same processor time as 0.4.0, with no wrong answer. On four node processes, 82 revisions of three generated nights
 had the counts, verdicts and longest times of 0.4.0.
 
-## What stands in the way of a full night
+## What stood in the way of a full night then
 
-No full night has run, on any number of machines. Known obstacles, the worst first:
+No full night had run. Known obstacles, the worst first:
 
 1. One full revision whose watchdog is too short was stopped after 348 s without an end ([composing-modes.md](composing-modes.md)). Its verdicts were known after 60 s; the traces and the race of the methods were not.
 2. A deep trace takes 30 to 40 s at full size, and a mistake fails many properties at once.
@@ -56,3 +56,32 @@ By 44dd4c53, twenty mistakes of the untuned seed 22 took 24 to 156 processor sec
 
 **Question:** how long does each night take on 400 machines, on untuned seeds and with a node killed every minute? There every revision starts at once, and the last tasks can have hundreds of nodes, which 64 machines cannot show.
 And what does one exploration of the 40 modes gain from all of them?
+
+One run each, on one cluster, with the code of 369d99f0. Seeds 22 to 25 were kept from all who tuned. The runs that say *stopped* met a limit that I set to spare the machines.
+
+| Night | Seed | Base, s | Revisions, s | What ended last |
+|---|---|---|---|---|
+| 40 modes | 22 | 21 | 160 | A mistake that fails six properties: 158 s. The next took 88 s, the median 22 s. |
+| 40 modes; the power of five workers and the leader was cut | 23 | 1.3, stored | 274 | Such a mistake again: 271 s. The next took 137 s. |
+| 26 lines with properties | 22 | 85 | Stopped at 240, 7 left | Transfer lines of 1e10 to over 3.6e10 states, at 2,000 to over 6,000 processor seconds each |
+| 26 lines with properties | 24 | 94 | Stopped at 200, 9 left | `E[U]` on a safety circuit, and `live` on a store. The cluster was 97% idle. |
+| 26 lines, plain | 23 | 54 | Stopped at 150, 37 left | Pallet loops of up to 1.7e10 states |
+| 26 lines, plain | 25 | 22 | 42 | A rotary table of 1.1e10 states |
+
+So the night of modes meets its 15 minutes three times over. The nights of lines miss 3 minutes and 60 s. The night with eight modes for each line was not run again.
+
+**One exploration of the 40 modes**, without properties, had 6.2e9 of its 1.2e10 states after 170 s on 389 nodes, at up to 4.9e7 a second, and had used over 40,000 processor seconds. That is 6.5 µs a state, where one thread takes 1.2 µs
+at medium size. So the gain is about 40 to 60 by extrapolation; the run did not end, and one thread was never timed at full size. Composition counts the same states in 20 s on one core.
+A machine of that group was lost after 23 s, either to its host or for lack of memory; its log went with it. The search resumed.
+
+### What I guessed wrong
+
+- The issue's hardest night turned out the easiest, since composition suits it. The nights of lines are harder, because one engineer's accumulated edits make a line of 2e9 states ten times as large, many times over.
+- I took these machines for half as fast as ours. A composition takes about as long on either.
+
+### Next, in order of worth
+
+1. A composition that judges for minutes keeps one core while hundreds idle (seed 24). Exploration now judges most lines in less than a count, so it should get the idle nodes. Changes that landed after this run (24e7c2f5, dd7f61fb) may have mended a part.
+2. Large groups use several times one thread's processor time, and on seed 22 were resized every few seconds. Where a night is short of processors, that decides it. Work out the bound of seeds 22 and 23 from one thread's cost.
+3. The night with eight modes for each line: judging its vehicles.
+4. A second source for verdicts at full size.

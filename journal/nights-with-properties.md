@@ -85,3 +85,17 @@ A machine of that group was lost after 23 s, either to its host or for lack of m
 2. Large groups use several times one thread's processor time, and on seed 22 were resized every few seconds. Where a night is short of processors, that decides it. Work out the bound of seeds 22 and 23 from one thread's cost.
 3. The night with eight modes for each line: judging its vehicles.
 4. A second source for verdicts at full size.
+
+## On one machine, after all of this
+
+The code of 09d25a4e, as the median and range of three runs.
+
+| Seconds on 16 threads, in turns on an idle machine | Transfer | Pallets | Safety | Vehicles | Controller |
+|---|---|---|---|---|---|
+| 48aed045 | 9.5 (8.9 to 12.2) | 16.0 (15.1 to 26.5) | 9.5 (9.0 to 10.6) | 12.1 (11.1 to 12.3) | 24.0 (23.3 to 24.3) |
+| Now | 7.7 (7.2 to 7.9) | 14.3 (12.4 to 14.3) | 10.0 (8.9 to 10.2) | 10.5 (9.7 to 10.7) | 14.1 (14.0 to 15.0) |
+
+That is 6.5 times one thread in the geometric mean, with equal counts. The safety cells gained nothing.
+
+Properties make a medium night of 100 revisions 1.5 times as dear with seed 7, and 2.5 times with the untuned seed 26. Their answers equal those of 48aed045.
+Seven full revisions of the modes have the counts of ca673bfc, and 24 traces drawn from the 198 of that night replay.

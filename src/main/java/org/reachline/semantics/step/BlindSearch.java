@@ -15,11 +15,13 @@ import org.reachline.model.State;
  * never does. Every state that it gives is reachable. One thread uses it at a time.
  */
 public final class BlindSearch {
-    private static final int MET_BITS = 22;
+    private static final int FIRST_SLOTS = 1 << 12;
+    private static final int MOST_SLOTS = 1 << 22;
+    private static final int SLOTS_PER_STATE = 16;
     private static final long STACK_BYTES = 16 << 20;
 
     /** The most memory that it holds. */
-    public static final long BYTES = ((long) Integer.BYTES << MET_BITS) + STACK_BYTES;
+    public static final long BYTES = (long) Integer.BYTES * MOST_SLOTS + STACK_BYTES;
 
     private static final int MOST_EDGES = 32;
 
@@ -30,7 +32,9 @@ public final class BlindSearch {
     private final Deque<State> open = new ArrayDeque<>();
 
     /** Fingerprints of the states that it has met. A later one takes the place of an earlier one. */
-    private final int[] met = new int[1 << MET_BITS];
+    private int[] met = new int[FIRST_SLOTS];
+
+    private long metStates;
 
     // What a token and a unit of time on each place add to a state's hash. The latter is 0 where it is blind.
     private final long[] tokenWeights;
@@ -84,9 +88,19 @@ public final class BlindSearch {
             sum += state.marking()[place] * tokenWeights[place] + state.clocks()[place] * clockWeights[place];
         }
         long hash = HashCommon.murmurHash3(sum);
-        int slot = (int) (hash >>> (Long.SIZE - MET_BITS));
+        int slot = (int) (hash >>> (Long.SIZE - Integer.numberOfTrailingZeros(met.length)));
         boolean isNew = met[slot] != (int) hash;
         met[slot] = (int) hash;
+        if (isNew && ++metStates * SLOTS_PER_STATE > met.length && met.length < MOST_SLOTS) {
+            doubleSlots();
+        }
         return isNew;
+    }
+
+    /** A fingerprint does not tell which half of its slot it belongs to, so it goes to both. */
+    private void doubleSlots() {
+        int[] fewer = met;
+        met = new int[2 * fewer.length];
+        Arrays.setAll(met, slot -> fewer[slot / 2]);
     }
 }

@@ -2,6 +2,7 @@ package org.reachline.explore.coordinator;
 
 /**
  * Says when a search's next checkpoint is due. A timed one holds every state, so large ones are further apart than the user asked.
+ * A search on several nodes is the likeliest to lose one, so its cheap ones are closer. The first never is, since most searches end before it.
  * Used by the coordinator's thread.
  */
 final class CheckpointSpacing {
@@ -14,15 +15,15 @@ final class CheckpointSpacing {
     /** A search whose frontier has shrunk by this factor is probably about to end, so its checkpoint may wait twice as long. */
     private static final int EBB = 8;
 
-    private final long leastNanos;
+    private final long askedNanos;
     private long widestFrontier;
     private boolean ebbing;
     private long savedNanos;
     private long costNanos;
     private long earlierCostNanos;
 
-    CheckpointSpacing(long leastNanos, long nowNanos) {
-        this.leastNanos = leastNanos;
+    CheckpointSpacing(long askedNanos, long nowNanos) {
+        this.askedNanos = askedNanos;
         savedNanos = nowNanos;
     }
 
@@ -47,16 +48,27 @@ final class CheckpointSpacing {
         return nowNanos - savedNanos;
     }
 
+    /**
+     * @param alone whether no other machine could take the search over
+     * @param spread whether its states are on several nodes
+     */
+    boolean isDue(boolean alone, boolean spread, long nowNanos) {
+        return sinceSavedNanos(nowNanos) / (ebbing ? 2 : 1) >= intervalNanos(alone, spread);
+    }
+
     /** One slow member must not leave a group without a checkpoint for long, so the quicker of the last two counts. */
-    boolean isDue(boolean alone, long nowNanos) {
-        long nanos = alone
-                ? SEARCHING_PER_SAVING_ALONE * costNanos
-                : SEARCHING_PER_SAVING * Math.min(costNanos, earlierCostNanos);
-        return sinceSavedNanos(nowNanos) / (ebbing ? 2 : 1) >= Math.max(leastNanos, nanos);
+    private long intervalNanos(boolean alone, boolean spread) {
+        if (alone || costNanos == 0) {
+            return Math.max(askedNanos, SEARCHING_PER_SAVING_ALONE * costNanos);
+        }
+        long affordableNanos = Math.min(
+                SEARCHING_PER_SAVING * costNanos,
+                earlierCostNanos == 0 ? askedNanos : SEARCHING_PER_SAVING * earlierCostNanos);
+        return Math.max(spread ? askedNanos / 2 : askedNanos, affordableNanos);
     }
 
     /** Claims may take as long again as the search, and a fault meanwhile should cost no more than they do. */
     boolean isDueBeforeClaims(long nowNanos) {
-        return sinceSavedNanos(nowNanos) >= Math.max(leastNanos, SEARCHING_PER_SAVING * costNanos);
+        return sinceSavedNanos(nowNanos) >= Math.max(askedNanos, SEARCHING_PER_SAVING * costNanos);
     }
 }

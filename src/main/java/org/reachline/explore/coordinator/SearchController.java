@@ -160,10 +160,7 @@ final class SearchController {
     private void restore(Manifest from, List<StoredFile> unread, ReaderPatience patience) {
         List<SearchParty> owners = balancer.current().owners();
         int end = Math.min(unread.size(), FILES_PER_ORDER);
-        List<WaveOrder.Reading> readings = IntStream.range(0, end)
-                .mapToObj(index ->
-                        new WaveOrder.Reading(owners.get(index % owners.size()).number(), unread.get(index)))
-                .toList();
+        List<WaveOrder.Reading> readings = FileDealer.deal(unread.subList(0, end), owners);
         parts.waves()
                 .send(
                         owners,
@@ -369,12 +366,13 @@ final class SearchController {
     }
 
     private boolean checkpointDue() {
-        boolean alone = session.plan().spares().isEmpty()
-                && balancer.current().owners().stream().allMatch(session::isLocal);
+        List<SearchParty> owners = balancer.current().owners();
+boolean alone = session.plan().spares().isEmpty() && owners.stream().allMatch(session::isLocal);
+boolean spread = SearchParty.nodesOf(owners).size() > 1;
         return !parts.checkpoints().busy()
                 && (parts.handle().suspending()
                         || (saveWanted && !savedAsWanted)
-                        || spacing.isDue(alone, session.nanoTime()));
+                        || spacing.isDue(alone, spread, session.nanoTime()));
     }
 
     private void save() {

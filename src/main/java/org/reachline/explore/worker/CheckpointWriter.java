@@ -1,5 +1,6 @@
 package org.reachline.explore.worker;
 
+import org.reachline.explore.message.SearchParty;
 import java.util.Iterator;
 import java.util.List;
 import java.util.function.Consumer;
@@ -18,7 +19,7 @@ final class CheckpointWriter {
     private final FileSeries log;
     private final FileSeries snapshot;
     private final Iterator<Batch> batches;
-    private final List<Peer> copyTargets;
+    private final List<SearchParty> owners;
     private final Consumer<Note> notes;
     private final LongSupplier clock;
     private final long startNanos;
@@ -29,7 +30,7 @@ final class CheckpointWriter {
             FileSeries log,
             FileSeries snapshot,
             Iterator<Batch> batches,
-            List<Peer> copyTargets,
+            List<SearchParty> owners,
             Consumer<Note> notes,
             LongSupplier clock) {
         this.clock = clock;
@@ -38,7 +39,7 @@ final class CheckpointWriter {
         this.log = log;
         this.snapshot = snapshot;
         this.batches = batches;
-        this.copyTargets = copyTargets;
+        this.owners = owners;
         this.notes = notes;
     }
 
@@ -59,7 +60,7 @@ final class CheckpointWriter {
         if (!snapshot.writing() && !log.writing()) {
             holding = false;
             notes.accept(new Note.Written(clock.getAsLong() - startNanos));
-            log.secure(log.size(), copyTargets, this::secureSnapshot, this::giveUp);
+            log.secure(log.size(), owners, this::secureSnapshot, this::giveUp);
         }
         return false;
     }
@@ -67,7 +68,7 @@ final class CheckpointWriter {
     private void secureSnapshot(List<FileRange> logged) {
         snapshot.secure(
                 snapshot.size(),
-                copyTargets,
+                owners,
                 files -> notes.accept(new Note.Saved(checkpoint, logged, files)),
                 this::giveUp);
     }

@@ -1,5 +1,11 @@
 package org.reachline.explore.worker;
 
+import java.util.Map;
+import java.util.stream.IntStream;
+import java.util.concurrent.CompletableFuture;
+import org.reachline.explore.group.CopyTargets;
+import org.reachline.explore.message.SearchParty;
+import com.google.common.collect.Maps;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Iterator;
@@ -20,6 +26,9 @@ import org.reachline.platform.transport.Peer;
  */
 final class FileSeries {
     private static final int MOST_WRITES = 4;
+
+/** A file waits for two syncs and a round trip, so a node's workers have about this many on the way between them. */
+private static final int COPIES_AT_ONCE = 8;
 
     private final SearchSession session;
     private final Actor worker;
@@ -66,11 +75,13 @@ final class FileSeries {
     }
 
     /**
-     * Syncs and copies the first {@code count} files, which are written, one at a time. Those that an earlier checkpoint
+     * Syncs and copies the first {@code count} files, which are written, a few at a time. Those that an earlier checkpoint
      * secured are copied again if their copy has been lost since, or was made while there was no better place. Then it gives all that are secured, which are more
      * only if a later checkpoint has replaced the caller's.
      */
-    void secure(int count, List<Peer> copyTargets, Consumer<List<FileRange>> then, Consumer<Throwable> onFailure) {
+    void secure(int count, List<SearchParty> owners, Consumer<List<FileRange>> then, Consumer<Throwable> onFailure) {
+List<Peer> copyTargets = CopyTargets.of(session.environment().self(), owners, session.plan());
+int atOnce = Math.ceilDiv(COPIES_AT_ONCE, (int) owners.stream().filter(session::isLocal).count());
         session.files().firstKeeper(copyTargets).ifPresent(keeper -> {
             for (int number = 0; number < secured.size(); number++) {
                 if (isSaferOn(keeper, secured.get(number))) {
@@ -82,7 +93,7 @@ final class FileSeries {
                 .flatMap(holders -> holders.stream().skip(1))
                 .distinct()
                 .toList();
-        new Securing(count, new ArrayList<>(copyTargets), then, onFailure).check(keepers.iterator());
+        new Securing(count, atOnce, new ArrayList<>(copyTargets), then, onFailure).check(keepers.iterator());
     }
 
     private static boolean isSaferOn(Peer keeper, List<Peer> holders) {
@@ -102,13 +113,13 @@ final class FileSeries {
 
     /** One checkpoint's way through the files. One that was given up may still be on its way. */
     private final class Securing {
-        private final int count;
+        private final int count; private final int atOnce;
         private final List<Peer> targets;
         private final Consumer<List<FileRange>> then;
         private final Consumer<Throwable> onFailure;
 
-        Securing(int count, List<Peer> targets, Consumer<List<FileRange>> then, Consumer<Throwable> onFailure) {
-            this.count = count;
+        Securing(int count, int atOnce, List<Peer> targets, Consumer<List<FileRange>> then, Consumer<Throwable> onFailure) {
+            this.count = count; this.atOnce = atOnce;
             this.targets = targets;
             this.then = then;
             this.onFailure = onFailure;
@@ -147,23 +158,30 @@ final class FileSeries {
                 secured.forEach(holders -> FileRange.append(ranges, prefix, holders));
                 then.accept(List.copyOf(ranges));
             } else {
-                copy(alone.isEmpty() ? secured.size() : alone.nextSetBit(0));
+                copy(IntStream.concat(alone.stream(), IntStream.range(secured.size(), count)).limit(atOnce).boxed().toList());
             }
         }
 
-        private void copy(int number) {
+        /** The numbers ascend. */
+        private void copy(List<Integer> numbers) {
+            Map<Integer, CompletableFuture<List<Peer>>> copies =
+                    Maps.toMap(numbers, number -> session.files().secure(prefix + number, List.copyOf(targets)));
             worker.await(
-                    session.files().secure(prefix + number, List.copyOf(targets)),
-                    holders -> {
-                        if (number == secured.size()) {
-                            secured.add(holders);
-                        } else if (alone.get(number)) {
-                            secured.set(number, holders);
-                            alone.clear(number);
-                        }
+                    CompletableFuture.allOf(copies.values().toArray(CompletableFuture<?>[]::new)),
+                    _ -> {
+                        copies.forEach((number, holders) -> record(number, holders.join()));
                         copyNext();
                     },
                     onFailure);
+        }
+
+        private void record(int number, List<Peer> holders) {
+            if (number == secured.size()) {
+                secured.add(holders);
+            } else if (alone.get(number)) {
+                secured.set(number, holders);
+                alone.clear(number);
+            }
         }
     }
 }

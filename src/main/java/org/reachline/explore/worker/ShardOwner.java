@@ -373,7 +373,7 @@ final class ShardOwner implements AutoCloseable {
                     log,
                     new FileSeries(session, worker, prefix),
                     shards.snapshot(Compression::compressed),
-                    CopyTargets.of(seat.node(), owners, session.plan()),
+                    owners,
                     notes::add,
                     session::nanoTime);
         }

@@ -1,5 +1,6 @@
 package org.reachline.cli;
 
+import org.reachline.tools.bench.PastNights;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import java.io.IOException;
@@ -102,7 +103,7 @@ final class BenchCommand {
         @Option(
                 names = "--fault",
                 paramLabel = "KIND",
-                description = "Do this to a node on this machine: slow, stutter, stop or kill.")
+                description = "Do this to a node on this machine: half, slow, stutter, stop or kill.")
         private @Nullable NodeFault kind;
 
         @Option(names = "--fault-after", paramLabel = "SECONDS", description = "When. Default: 15.")
@@ -189,10 +190,11 @@ final class BenchCommand {
                             names = "--jobs",
                             paramLabel = "N",
                             defaultValue = "3000",
-                            description = "How many, of eight tasks each. Default: 3000.")
-                    int jobs)
+                            description = "How many, of eight tasks each. Default: 3000.") int jobs,
+@Option(names = "--after", paramLabel = "DIR", description = "First fill the catalog with nights of as many jobs, made from this night's revisions.") @Nullable Path night,
+@Option(names = "--nights", paramLabel = "N", defaultValue = "30", description = "How many, with --after. Default: 30.") int nights)
             throws IOException, InterruptedException {
-        new LeaderBench(List.of(Main.launcher().toAbsolutePath().toString()), out()).run(nodes, jobs);
+        new LeaderBench(List.of(Main.launcher().toAbsolutePath().toString()), out()).run(nodes, jobs, night == null ? Optional.empty() : Optional.of(new PastNights(night, nights, out())));
     }
 
     private PrintWriter out() {

@@ -1,5 +1,7 @@
 package org.reachline.cli;
 
+import static com.google.common.io.Files.fileTraverser;
+import com.google.common.collect.Streams;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -110,6 +112,26 @@ class ImperfectClusterTest {
         assertLostNothing(job);
     }
 
+    @Test
+    void aSpreadSearchThatLosesANodeGoesOnFromItsCheckpoint() throws Exception {
+        String job = submit("ann", LINES, new CheckOptions(false, CheckOptions.Method.EXPLORE, NODES, Long.MAX_VALUE, false, 100));
+        while (!hasCommittedACheckpoint()) {
+            assertThat(client.result(job, Duration.ZERO)).isInstanceOf(Result.Pending.class);
+            Thread.sleep(50);
+        }
+        process(busyNodes().getLast()).destroyForcibly();
+
+        Result.Complete result = await(job);
+        assertThat(result.states()).isEqualTo(LINES_STATES);
+        assertThat(result.work().resumedStates()).isPositive();
+    }
+
+    /** A checkpoint is begun only once the one before it is committed. */
+    private boolean hasCommittedACheckpoint() {
+        return Streams.stream(fileTraverser().breadthFirst(folder.resolve("cluster").toFile()))
+                .anyMatch(file -> file.getName().matches("manifest-\\d+-(?![12]$)\\d+"));
+    }
+
     /** It takes no checkpoint by itself, so a search that lost a node would start again. */
     private String startSearchOnSeveralNodes() throws Exception {
         String job = submit("ann", LINES, CheckOptions.Method.EXPLORE);
@@ -163,7 +185,10 @@ class ImperfectClusterTest {
     }
 
     private String submit(String owner, String model, CheckOptions.Method method) {
-        CheckOptions options = new CheckOptions(true, method, 0, Long.MAX_VALUE, false, HOUR_MILLIS);
+        return submit(owner, model, new CheckOptions(true, method, 0, Long.MAX_VALUE, false, HOUR_MILLIS));
+}
+
+private String submit(String owner, String model, CheckOptions options) {
         Sources sources = new Sources("m.tnces", Map.of("m.tnces", model.getBytes(UTF_8)));
         return client.submit(JobSpec.of(new Submission(UUID.randomUUID().toString(), owner, "m", sources, options)))
                 .join();

@@ -1,5 +1,7 @@
 package org.reachline.tools.bench;
 
+import org.reachline.model.task.Progress;
+import java.util.Map;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.base.Stopwatch;
@@ -25,26 +27,23 @@ public record FaultPlan(
         @Nullable NodeFault fault, Duration after, @Nullable String node) {
     private static final Duration POLL = Duration.ofMillis(100);
 
-    /** Does some work, and prints when the fault struck and when its node was named as slow, or had ended. */
+    /** Does some work, and prints when the fault's node was named as slow or had ended, or what its death cost a search. */
     <T> T during(Testbed testbed, PrintWriter out, Callable<T> work) throws IOException, InterruptedException {
         checkArgument(fault == null || testbed.clusterFile().isPresent(), "--fault needs --nodes or --cluster");
-        FutureTask<T> task = new FutureTask<>(work);
+        Map<String, ProcessHandle> processes = fault == null ? Map.of() : testbed.processes();
+FutureTask<T> task = new FutureTask<>(work);
         Thread worker = Thread.ofPlatform().daemon().start(task);
         if (fault != null && !worker.join(after)) {
             try (ClusterClient client = testbed.client()) {
-                String victim = victimIn(client.status());
-                ProcessHandle process = testbed.process(victim);
-                try (var _ = fault.begin(process)) {
-                    Stopwatch watch = Stopwatch.createStarted();
-                    while (process.isAlive() && !isSlow(victim, client) && !worker.join(POLL)) {
-                        // The cluster has not yet done anything about it.
-                    }
-                    out.println("%s of %s: %s after %s"
-                            .formatted(
-                                    fault,
-                                    victim,
-                                    !process.isAlive() ? "ended" : task.isDone() ? "not noticed" : "named as slow",
-                                    watch));
+ClusterStatus before = client.status();
+String victim = victimIn(before);
+ProcessHandle process = processes.get(victim);
+checkArgument(process != null, "%s is not a node that 'cluster up' runs on this machine", victim);
+try (var _ = fault.begin(process)) {
+    String outcome = fault == NodeFault.KILL && hasOnlyASearch(before)
+        ? new Setback(client, worker).describe(victim, before.progress().states())
+        : awaitNotice(victim, process, client, worker);
+    out.println("%s of %s: %s".formatted(fault, victim, outcome));
                     worker.join();
                 }
             }
@@ -58,8 +57,20 @@ public record FaultPlan(
         }
     }
 
-    private boolean isSlow(String victim, ClusterClient client) {
-        return (fault == NodeFault.SLOW || fault == NodeFault.STUTTER)
+    private static boolean hasOnlyASearch(ClusterStatus status) {
+    return status.backlog().runningTasks() == 1 && status.progress().phase() == Progress.Phase.SEARCHING;
+}
+
+private String awaitNotice(String victim, ProcessHandle process, ClusterClient client, Thread worker) throws InterruptedException {
+    Stopwatch watch = Stopwatch.createStarted();
+    while (process.isAlive() && !isSlow(victim, client) && !worker.join(POLL)) {
+        // The cluster has not yet done anything about it.
+    }
+    return (!process.isAlive() ? "ended" : worker.isAlive() ? "named as slow" : "still in use") + " after " + watch;
+}
+
+private boolean isSlow(String victim, ClusterClient client) {
+        return fault != NodeFault.STOP && fault != NodeFault.KILL
                 && client.status().nodes().stream()
                         .anyMatch(one -> one.slow() && one.peer().name().equals(victim));
     }

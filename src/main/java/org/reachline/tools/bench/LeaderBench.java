@@ -1,5 +1,6 @@
 package org.reachline.tools.bench;
 
+import static java.util.Objects.requireNonNull;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.base.Stopwatch;
@@ -28,11 +29,16 @@ public final class LeaderBench {
     /** With fewer nodes the leader would itself take jobs and tasks. */
     private static final int FEWEST_NODES = 24;
 
-    private static final int OWNERS = 120;
+/** With fewer nodes the other members would take tasks, so the catalog then has only one. */
+private static final int FEWEST_FOR_MEMBERS = 200;
+
+private static final int MEMBERS = 3;
+
+    
     private static final Duration SAMPLE = Duration.ofSeconds(3);
     private static final Duration JOINING = Duration.ofMinutes(2);
 
-    private final Setup setup;
+    private final List<String> launcher;
     private final PrintWriter out;
 
     /** The leader's metrics at one moment. */
@@ -59,22 +65,31 @@ public final class LeaderBench {
     }
 
     public LeaderBench(List<String> launcher, PrintWriter out) {
-        setup = new Setup(launcher, null, 1, 1, "2g", List.of());
+        this.launcher = launcher;
         this.out = out;
     }
 
-    public void run(int nodes, int jobs) throws IOException, InterruptedException {
+    public void run(int nodes, int jobs, Optional<PastNights> past) throws IOException, InterruptedException {
         checkArgument(nodes >= FEWEST_NODES, "--nodes must be at least %s", FEWEST_NODES);
         checkArgument(jobs > 0, "--jobs must be at least 1");
         List<SleepingNode> sleepers = new ArrayList<>();
-        try (Testbed testbed = Testbed.open(setup);
+        int members = nodes < FEWEST_FOR_MEMBERS ? 1 : MEMBERS;
+try (Testbed testbed = Testbed.open(new Setup(launcher, null, members, 1, "2g", List.of()));
                 ClusterClient client = testbed.client()) {
             ClusterFile cluster = ClusterFile.read(testbed.clusterFile().orElseThrow());
-            for (int port = ClusterFile.apiPort(cluster.catalog().getFirst()) + 1; sleepers.size() < nodes; port++) {
+            for (int port = ClusterFile.apiPort(cluster.catalog().getLast()) + 1; sleepers.size() < nodes; port++) {
                 startIfFree(cluster, port).ifPresent(sleepers::add);
             }
-            awaitNodes(client, nodes + 1);
-            measure(client, nodes, jobs);
+            awaitNodes(client, nodes + members);
+if (past.isPresent()) {
+    past.get().fill(client, jobs);
+    if (members > 1) {
+        killLeader(testbed, client);
+        awaitNodes(client, nodes + members - 1);
+    }
+    past.get().requireOldest(client);
+}
+measure(client, nodes, jobs);
         } finally {
             try (ExecutorService closing = Executors.newVirtualThreadPerTaskExecutor()) {
                 sleepers.forEach(node -> closing.execute(node::close));
@@ -82,14 +97,23 @@ public final class LeaderBench {
         }
     }
 
-    private void measure(ClusterClient client, int nodes, int jobs) throws InterruptedException {
+    private void killLeader(Testbed testbed, ClusterClient client) throws IOException {
+    ProcessHandle leader = requireNonNull(testbed.processes().get(client.status().leader()));
+    Stopwatch watch = Stopwatch.createStarted();
+    leader.destroyForcibly();
+    leader.onExit().join();
+    int jobs = client.status().backlog().endedJobs();
+    out.println("The leader was killed. The next served %d jobs after %s".formatted(jobs, watch));
+}
+
+private void measure(ClusterClient client, int nodes, int jobs) throws InterruptedException {
         Reading first = new Reading(client);
         List<CompletableFuture<String>> submitted =
                 IntStream.range(0, jobs).mapToObj(job -> submit(client, job)).toList();
         submitted.forEach(CompletableFuture::join);
         Reading last = first;
         double busiest = 0;
-        while (last.of("jobs_ended_seconds_count") < jobs) {
+        while (last.of("jobs_ended_seconds_count") < first.of("jobs_ended_seconds_count") + jobs) {
             Thread.sleep(SAMPLE);
             Reading now = new Reading(client);
             busiest = Math.max(busiest, now.busyPercentSince(last));
@@ -138,6 +162,6 @@ public final class LeaderBench {
         String name = "r" + job + ".tnces";
         Sources sources = new Sources(name, Map.of(name, new byte[1]));
         return client.submit(
-                JobSpec.of(new Submission(name, "bench-" + job % OWNERS, name, sources, CheckOptions.DEFAULT)));
+                JobSpec.of(new Submission(name, NightFolder.ownerOf(job), name, sources, CheckOptions.DEFAULT)));
     }
 }

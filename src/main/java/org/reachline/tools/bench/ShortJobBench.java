@@ -28,7 +28,7 @@ import org.reachline.tools.generate.night.NightManifest;
 
 /** Times small jobs, one a second, behind a night whose revisions belong to many owners. Use an instance once. */
 public final class ShortJobBench {
-    private static final int OWNERS = 120;
+    
     private static final Duration GIVE_UP = Duration.ofSeconds(45);
 
     private final NightFolder night;
@@ -60,7 +60,7 @@ public final class ShortJobBench {
                 ClusterClient client = testbed.client()) {
             List<CompletableFuture<String>> backlog = new ArrayList<>();
             for (Path model : night.models(night.revisions(), NightManifest.MAIN)) {
-                backlog.add(submit(client, "bench-" + backlog.size() % OWNERS, Sources.collectUpToFault(model)));
+                backlog.add(submit(client, NightFolder.ownerOf(backlog.size()), Sources.collectUpToFault(model)));
             }
             backlog.forEach(CompletableFuture::join);
             try {

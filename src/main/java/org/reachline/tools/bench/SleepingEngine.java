@@ -1,5 +1,6 @@
 package org.reachline.tools.bench;
 
+import java.util.Base64;
 import com.google.common.base.Stopwatch;
 import com.google.common.hash.Hashing;
 import java.time.Duration;
@@ -26,12 +27,13 @@ import org.reachline.platform.transport.Peer;
 
 /**
  * An engine that checks nothing, so that one process can load a leader as a thousand busy nodes would. Each job asks for tasks of its own,
- * and each task sleeps for as long as its forecast says. Tasks and answers are random bytes, about as many as a night's have.
+ * and each task sleeps for as long as its forecast says. Tasks, answers and results are random bytes, about as many as a night's have.
  */
 final class SleepingEngine implements Engine {
     static final int TASKS_PER_JOB = 8;
 
     private static final int CARGO_BYTES = 4_000;
+private static final int RESULT_BYTES = 10_000;
 
     /** Half of the tasks take under a second, and one in twenty over ten. */
     private static final double SPREAD_OF_TIMES = 1.4;
@@ -66,18 +68,19 @@ final class SleepingEngine implements Engine {
     public Driver drive(JobSpec job, Duration age, Duration spent, TaskRequests requests) {
         Random random =
                 new Random(Hashing.sha256().hashUnencodedChars(job.model()).asLong());
-        CompletableFuture<?>[] replies = new CompletableFuture<?>[TASKS_PER_JOB];
+        CompletableFuture<?>[] replies = new CompletableFuture<?>[job.model().startsWith(PastNights.FOLDER) ? 0 : TASKS_PER_JOB];
         Arrays.setAll(replies, _ -> {
             long millis = Math.min(LONGEST_MILLIS, (long) (1_000 * Math.exp(random.nextGaussian(0, SPREAD_OF_TIMES))));
-            return requests.ask(TaskSpec.of(cargo(random), job.options(), "", new Estimate(millis, 1)), true);
+            return requests.ask(TaskSpec.of(cargo(random, CARGO_BYTES), job.options(), "", new Estimate(millis, 1)), true);
         });
-        Result result = new Result.Unanswered(job.model(), job.id(), Status.FAILED, "a benchmark checks nothing");
+        String filling = Base64.getEncoder().encodeToString(cargo(random, RESULT_BYTES));
+Result result = new Result.Unanswered(job.model(), job.id(), Status.FAILED, "a benchmark checks nothing: " + filling);
         return new Driver(CompletableFuture.allOf(replies).thenApply(_ -> JobEnding.of(result)), () -> {});
     }
 
     @Override
     public Coordinator start(AttemptSpec attempt, CheckpointLog checkpoints) {
-        TaskEnding answer = new TaskEnding.Answered(0, new Packed(cargo(new Random(attempt.number()))));
+        TaskEnding answer = new TaskEnding.Answered(0, new Packed(cargo(new Random(attempt.number()), CARGO_BYTES)));
         long millis = attempt.task().estimate().cpuMillis();
         return new Sleep(
                 new CompletableFuture<TaskEnding>().completeOnTimeout(answer, millis, TimeUnit.MILLISECONDS),
@@ -118,8 +121,7 @@ final class SleepingEngine implements Engine {
         return false;
     }
 
-    private static byte[] cargo(Random random) {
-        byte[] bytes = new byte[CARGO_BYTES];
+    private static byte[] cargo(Random random, int length) { byte[] bytes = new byte[length];
         random.nextBytes(bytes);
         return bytes;
     }

@@ -65,7 +65,7 @@ final class Testbed implements AutoCloseable {
         arguments.addAll(setup.checkOptions());
         models.forEach(model -> arguments.add(model.toAbsolutePath().toString()));
         List<ProcessHandle> nodes =
-                cluster.isPresent() ? List.copyOf(visibleNodes(cluster.get()).values()) : List.of();
+                cluster.isPresent() ? List.copyOf(processes().values()) : List.of();
         TimedRun run = TimedRun.of(command(arguments), nodes);
         if (run.output().size() != models.size()) {
             throw new IOException("check ended with exit code " + run.exitCode() + " after "
@@ -85,13 +85,6 @@ final class Testbed implements AutoCloseable {
         return new ClusterClient(ClusterFile.read(clusterFile().orElseThrow()));
     }
 
-    /** Returns the process of a node that {@code cluster up} has started on this machine. */
-    ProcessHandle process(String node) throws IOException {
-        ProcessHandle process = visibleNodes(clusterFile().orElseThrow()).get(node);
-        checkArgument(process != null, "%s is not a node that 'cluster up' runs on this machine", node);
-        return process;
-    }
-
     Optional<Path> clusterFile() {
         return setup.nodes() > 0
                 ? Optional.of(scratch.resolve("cluster.json"))
@@ -108,8 +101,8 @@ final class Testbed implements AutoCloseable {
     }
 
     /** Returns the cluster's processes if {@code cluster up} started it on this machine, and none otherwise. */
-    private Map<String, ProcessHandle> visibleNodes(Path clusterFile) throws IOException {
-        String data = String.valueOf(clusterFile.toAbsolutePath().getParent());
+    Map<String, ProcessHandle> processes() throws IOException {
+        String data = String.valueOf(clusterFile().orElseThrow().toAbsolutePath().getParent());
         TimedRun listing = TimedRun.of(
                 command(List.of("cluster", "ps", "--json", "--data", data)).redirectError(Redirect.DISCARD), List.of());
         Map<String, ProcessHandle> nodes = new HashMap<>();

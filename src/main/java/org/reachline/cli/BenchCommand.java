@@ -1,6 +1,5 @@
 package org.reachline.cli;
 
-import org.reachline.tools.bench.PastNights;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import java.io.IOException;
@@ -20,6 +19,7 @@ import org.reachline.tools.bench.LeaderBench;
 import org.reachline.tools.bench.ModelBench;
 import org.reachline.tools.bench.NightBench;
 import org.reachline.tools.bench.NodeFault;
+import org.reachline.tools.bench.PastNights;
 import org.reachline.tools.bench.SavedAnswers;
 import org.reachline.tools.bench.Setup;
 import org.reachline.tools.bench.ShortJobBench;
@@ -190,11 +190,24 @@ final class BenchCommand {
                             names = "--jobs",
                             paramLabel = "N",
                             defaultValue = "3000",
-                            description = "How many, of eight tasks each. Default: 3000.") int jobs,
-@Option(names = "--after", paramLabel = "DIR", description = "First fill the catalog with nights of as many jobs, made from this night's revisions.") @Nullable Path night,
-@Option(names = "--nights", paramLabel = "N", defaultValue = "30", description = "How many, with --after. Default: 30.") int nights)
+                            description = "How many, of eight tasks each. Default: 3000.")
+                    int jobs,
+            @Option(
+                            names = "--after",
+                            paramLabel = "DIR",
+                            description =
+                                    "First fill the catalog with nights of as many jobs, made from this night's revisions.")
+                    @Nullable
+                    Path night,
+            @Option(
+                            names = "--nights",
+                            paramLabel = "N",
+                            defaultValue = "30",
+                            description = "How many, with --after. Default: 30.")
+                    int nights)
             throws IOException, InterruptedException {
-        new LeaderBench(List.of(Main.launcher().toAbsolutePath().toString()), out()).run(nodes, jobs, night == null ? Optional.empty() : Optional.of(new PastNights(night, nights, out())));
+        new LeaderBench(List.of(Main.launcher().toAbsolutePath().toString()), out())
+                .run(nodes, jobs, night == null ? Optional.empty() : Optional.of(new PastNights(night, nights, out())));
     }
 
     private PrintWriter out() {

@@ -20,7 +20,8 @@ class BenchCommandTest {
     @Test
     @Timeout(600)
     void aNewLeaderServesAllPastNightsAndAnotherOne(@TempDir Path folder) throws Exception {
-        Run.of("generate", "night", "--largest", "1e6", "--revisions", 3, "-o", folder.resolve("night")).expect(0);
+        Run.of("generate", "night", "--largest", "1e6", "--revisions", 3, "-o", folder.resolve("night"))
+                .expect(0);
         assertThat(Run.reachline(folder, "bench", "leader", "--nodes", 200, "--jobs", 10, "--after", "night")
                         .expect(0)
                         .out())

@@ -1,10 +1,10 @@
 package org.reachline.cli;
 
 import static com.google.common.io.Files.fileTraverser;
-import com.google.common.collect.Streams;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Streams;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -114,7 +114,8 @@ class ImperfectClusterTest {
 
     @Test
     void aSpreadSearchThatLosesANodeGoesOnFromItsCheckpoint() throws Exception {
-        String job = submit("ann", LINES, new CheckOptions(false, CheckOptions.Method.EXPLORE, NODES, Long.MAX_VALUE, false, 100));
+        String job = submit(
+                "ann", LINES, new CheckOptions(false, CheckOptions.Method.EXPLORE, NODES, Long.MAX_VALUE, false, 100));
         while (!hasCommittedACheckpoint()) {
             assertThat(client.result(job, Duration.ZERO)).isInstanceOf(Result.Pending.class);
             Thread.sleep(50);
@@ -128,7 +129,8 @@ class ImperfectClusterTest {
 
     /** A checkpoint is begun only once the one before it is committed. */
     private boolean hasCommittedACheckpoint() {
-        return Streams.stream(fileTraverser().breadthFirst(folder.resolve("cluster").toFile()))
+        return Streams.stream(
+                        fileTraverser().breadthFirst(folder.resolve("cluster").toFile()))
                 .anyMatch(file -> file.getName().matches("manifest-\\d+-(?![12]$)\\d+"));
     }
 
@@ -186,9 +188,9 @@ class ImperfectClusterTest {
 
     private String submit(String owner, String model, CheckOptions.Method method) {
         return submit(owner, model, new CheckOptions(true, method, 0, Long.MAX_VALUE, false, HOUR_MILLIS));
-}
+    }
 
-private String submit(String owner, String model, CheckOptions options) {
+    private String submit(String owner, String model, CheckOptions options) {
         Sources sources = new Sources("m.tnces", Map.of("m.tnces", model.getBytes(UTF_8)));
         return client.submit(JobSpec.of(new Submission(UUID.randomUUID().toString(), owner, "m", sources, options)))
                 .join();

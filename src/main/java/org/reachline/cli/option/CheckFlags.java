@@ -37,7 +37,8 @@ public final class CheckFlags {
     @Option(
             names = "--checkpoint-every",
             paramLabel = "SECONDS",
-            description = "The least time between the checkpoints of an exploration, halved on several nodes. Default: 5.")
+            description =
+                    "The least time between the checkpoints of an exploration, halved on several nodes. Default: 5.")
     private @Nullable Double checkpointSeconds;
 
     @Option(

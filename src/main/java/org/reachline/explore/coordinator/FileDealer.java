@@ -1,15 +1,15 @@
 package org.reachline.explore.coordinator;
 
 import com.google.common.collect.HashMultiset;
-import java.util.Comparator;
-import org.reachline.explore.message.WaveOrder;
-import org.reachline.explore.message.StoredFile;
-import com.google.common.collect.Multimaps;
-import java.util.ArrayList;
-import com.google.common.collect.Multiset;
-import org.reachline.explore.message.SearchParty;
-import java.util.List;
 import com.google.common.collect.ListMultimap;
+import com.google.common.collect.Multimaps;
+import com.google.common.collect.Multiset;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import org.reachline.explore.message.SearchParty;
+import org.reachline.explore.message.StoredFile;
+import org.reachline.explore.message.WaveOrder;
 
 /** Chooses who reads each file of a checkpoint. */
 final class FileDealer {
@@ -17,7 +17,8 @@ final class FileDealer {
 
     /** A file is read on a node that holds it, if one of those has an owner. Among the candidates, the one with the fewest files so far gets it. */
     static List<WaveOrder.Reading> deal(List<StoredFile> files, List<SearchParty> owners) {
-        ListMultimap<String, SearchParty> byNode = Multimaps.index(owners, owner -> owner.node().name());
+        ListMultimap<String, SearchParty> byNode =
+                Multimaps.index(owners, owner -> owner.node().name());
         Multiset<SearchParty> dealt = HashMultiset.create();
         List<WaveOrder.Reading> readings = new ArrayList<>();
         for (StoredFile file : files) {

@@ -9,7 +9,6 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
-import java.util.stream.IntStream;
 import org.reachline.explore.InterruptedAttemptException;
 import org.reachline.explore.group.SearchSession;
 import org.reachline.explore.message.Note;
@@ -367,8 +366,8 @@ final class SearchController {
 
     private boolean checkpointDue() {
         List<SearchParty> owners = balancer.current().owners();
-boolean alone = session.plan().spares().isEmpty() && owners.stream().allMatch(session::isLocal);
-boolean spread = SearchParty.nodesOf(owners).size() > 1;
+        boolean alone = session.plan().spares().isEmpty() && owners.stream().allMatch(session::isLocal);
+        boolean spread = SearchParty.nodesOf(owners).size() > 1;
         return !parts.checkpoints().busy()
                 && (parts.handle().suspending()
                         || (saveWanted && !savedAsWanted)

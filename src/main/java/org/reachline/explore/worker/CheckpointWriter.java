@@ -1,6 +1,5 @@
 package org.reachline.explore.worker;
 
-import org.reachline.explore.message.SearchParty;
 import java.util.Iterator;
 import java.util.List;
 import java.util.function.Consumer;
@@ -8,7 +7,7 @@ import java.util.function.LongSupplier;
 import org.reachline.explore.message.Batch;
 import org.reachline.explore.message.FileRange;
 import org.reachline.explore.message.Note;
-import org.reachline.platform.transport.Peer;
+import org.reachline.explore.message.SearchParty;
 
 /**
  * Saves one worker's part of one checkpoint: its log so far, and a snapshot. The worker holds only until the files are

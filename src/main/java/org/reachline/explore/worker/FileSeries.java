@@ -1,21 +1,21 @@
 package org.reachline.explore.worker;
 
-import java.util.Map;
-import java.util.stream.IntStream;
-import java.util.concurrent.CompletableFuture;
-import org.reachline.explore.group.CopyTargets;
-import org.reachline.explore.message.SearchParty;
 import com.google.common.collect.Maps;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.reachline.explore.group.Actor;
+import org.reachline.explore.group.CopyTargets;
 import org.reachline.explore.group.SearchSession;
 import org.reachline.explore.message.Batch;
 import org.reachline.explore.message.FileRange;
+import org.reachline.explore.message.SearchParty;
 import org.reachline.platform.store.Cbor;
 import org.reachline.platform.transport.Peer;
 
@@ -27,8 +27,8 @@ import org.reachline.platform.transport.Peer;
 final class FileSeries {
     private static final int MOST_WRITES = 4;
 
-/** A file waits for two syncs and a round trip, so a node's workers have about this many on the way between them. */
-private static final int COPIES_AT_ONCE = 8;
+    /** A file waits for two syncs and a round trip, so a node's workers have about this many on the way between them. */
+    private static final int COPIES_AT_ONCE = 8;
 
     private final SearchSession session;
     private final Actor worker;
@@ -80,8 +80,9 @@ private static final int COPIES_AT_ONCE = 8;
      * only if a later checkpoint has replaced the caller's.
      */
     void secure(int count, List<SearchParty> owners, Consumer<List<FileRange>> then, Consumer<Throwable> onFailure) {
-List<Peer> copyTargets = CopyTargets.of(session.environment().self(), owners, session.plan());
-int atOnce = Math.ceilDiv(COPIES_AT_ONCE, (int) owners.stream().filter(session::isLocal).count());
+        List<Peer> copyTargets = CopyTargets.of(session.environment().self(), owners, session.plan());
+        int atOnce = Math.ceilDiv(
+                COPIES_AT_ONCE, (int) owners.stream().filter(session::isLocal).count());
         session.files().firstKeeper(copyTargets).ifPresent(keeper -> {
             for (int number = 0; number < secured.size(); number++) {
                 if (isSaferOn(keeper, secured.get(number))) {
@@ -113,13 +114,20 @@ int atOnce = Math.ceilDiv(COPIES_AT_ONCE, (int) owners.stream().filter(session::
 
     /** One checkpoint's way through the files. One that was given up may still be on its way. */
     private final class Securing {
-        private final int count; private final int atOnce;
+        private final int count;
+        private final int atOnce;
         private final List<Peer> targets;
         private final Consumer<List<FileRange>> then;
         private final Consumer<Throwable> onFailure;
 
-        Securing(int count, int atOnce, List<Peer> targets, Consumer<List<FileRange>> then, Consumer<Throwable> onFailure) {
-            this.count = count; this.atOnce = atOnce;
+        Securing(
+                int count,
+                int atOnce,
+                List<Peer> targets,
+                Consumer<List<FileRange>> then,
+                Consumer<Throwable> onFailure) {
+            this.count = count;
+            this.atOnce = atOnce;
             this.targets = targets;
             this.then = then;
             this.onFailure = onFailure;
@@ -158,7 +166,10 @@ int atOnce = Math.ceilDiv(COPIES_AT_ONCE, (int) owners.stream().filter(session::
                 secured.forEach(holders -> FileRange.append(ranges, prefix, holders));
                 then.accept(List.copyOf(ranges));
             } else {
-                copy(IntStream.concat(alone.stream(), IntStream.range(secured.size(), count)).limit(atOnce).boxed().toList());
+                copy(IntStream.concat(alone.stream(), IntStream.range(secured.size(), count))
+                        .limit(atOnce)
+                        .boxed()
+                        .toList());
             }
         }
 

@@ -8,7 +8,6 @@ import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.reachline.explore.group.Actor;
-import org.reachline.explore.group.CopyTargets;
 import org.reachline.explore.group.FileFinder;
 import org.reachline.explore.group.SearchSession;
 import org.reachline.explore.message.CheckpointId;

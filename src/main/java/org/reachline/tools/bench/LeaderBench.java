@@ -1,7 +1,7 @@
 package org.reachline.tools.bench;
 
-import static java.util.Objects.requireNonNull;
 import static com.google.common.base.Preconditions.checkArgument;
+import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Stopwatch;
 import java.io.IOException;
@@ -29,12 +29,11 @@ public final class LeaderBench {
     /** With fewer nodes the leader would itself take jobs and tasks. */
     private static final int FEWEST_NODES = 24;
 
-/** With fewer nodes the other members would take tasks, so the catalog then has only one. */
-private static final int FEWEST_FOR_MEMBERS = 200;
+    /** With fewer nodes the other members would take tasks, so the catalog then has only one. */
+    private static final int FEWEST_FOR_MEMBERS = 200;
 
-private static final int MEMBERS = 3;
+    private static final int MEMBERS = 3;
 
-    
     private static final Duration SAMPLE = Duration.ofSeconds(3);
     private static final Duration JOINING = Duration.ofMinutes(2);
 
@@ -74,22 +73,22 @@ private static final int MEMBERS = 3;
         checkArgument(jobs > 0, "--jobs must be at least 1");
         List<SleepingNode> sleepers = new ArrayList<>();
         int members = nodes < FEWEST_FOR_MEMBERS ? 1 : MEMBERS;
-try (Testbed testbed = Testbed.open(new Setup(launcher, null, members, 1, "2g", List.of()));
+        try (Testbed testbed = Testbed.open(new Setup(launcher, null, members, 1, "2g", List.of()));
                 ClusterClient client = testbed.client()) {
             ClusterFile cluster = ClusterFile.read(testbed.clusterFile().orElseThrow());
             for (int port = ClusterFile.apiPort(cluster.catalog().getLast()) + 1; sleepers.size() < nodes; port++) {
                 startIfFree(cluster, port).ifPresent(sleepers::add);
             }
             awaitNodes(client, nodes + members);
-if (past.isPresent()) {
-    past.get().fill(client, jobs);
-    if (members > 1) {
-        killLeader(testbed, client);
-        awaitNodes(client, nodes + members - 1);
-    }
-    past.get().requireOldest(client);
-}
-measure(client, nodes, jobs);
+            if (past.isPresent()) {
+                past.get().fill(client, jobs);
+                if (members > 1) {
+                    killLeader(testbed, client);
+                    awaitNodes(client, nodes + members - 1);
+                }
+                past.get().requireOldest(client);
+            }
+            measure(client, nodes, jobs);
         } finally {
             try (ExecutorService closing = Executors.newVirtualThreadPerTaskExecutor()) {
                 sleepers.forEach(node -> closing.execute(node::close));
@@ -98,15 +97,16 @@ measure(client, nodes, jobs);
     }
 
     private void killLeader(Testbed testbed, ClusterClient client) throws IOException {
-    ProcessHandle leader = requireNonNull(testbed.processes().get(client.status().leader()));
-    Stopwatch watch = Stopwatch.createStarted();
-    leader.destroyForcibly();
-    leader.onExit().join();
-    int jobs = client.status().backlog().endedJobs();
-    out.println("The leader was killed. The next served %d jobs after %s".formatted(jobs, watch));
-}
+        ProcessHandle leader =
+                requireNonNull(testbed.processes().get(client.status().leader()));
+        Stopwatch watch = Stopwatch.createStarted();
+        leader.destroyForcibly();
+        leader.onExit().join();
+        int jobs = client.status().backlog().endedJobs();
+        out.println("The leader was killed. The next served %d jobs after %s".formatted(jobs, watch));
+    }
 
-private void measure(ClusterClient client, int nodes, int jobs) throws InterruptedException {
+    private void measure(ClusterClient client, int nodes, int jobs) throws InterruptedException {
         Reading first = new Reading(client);
         List<CompletableFuture<String>> submitted =
                 IntStream.range(0, jobs).mapToObj(job -> submit(client, job)).toList();

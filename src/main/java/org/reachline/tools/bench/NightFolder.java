@@ -21,12 +21,14 @@ import org.reachline.tools.generate.night.NightManifest;
  */
 record NightFolder(Path path, List<String> revisions, Optional<NightManifest> manifest) {
     private static final int OWNERS = 120;
-private static final List<String> BASES = List.of(NightManifest.YESTERDAY, "base");
+    private static final List<String> BASES = List.of(NightManifest.YESTERDAY, "base");
 
     /** Returns the engineer who submits the job with a number. */
-static String ownerOf(int job) { return "bench-" + job % OWNERS; }
+    static String ownerOf(int job) {
+        return "bench-" + job % OWNERS;
+    }
 
-static NightFolder read(Path path) throws IOException {
+    static NightFolder read(Path path) throws IOException {
         try (Stream<Path> entries = Files.list(path)) {
             List<String> revisions = entries.filter(Files::isDirectory)
                     .map(entry -> String.valueOf(entry.getFileName()))

@@ -8,8 +8,8 @@ import java.time.Duration;
 /** What can be done to a node's process on this machine. */
 public enum NodeFault {
     /** It runs for 20 ms in every 40, which is not slow enough to be set aside. */
-HALF,
-/** It runs for 20 ms in every 100, as under a quota of a fifth. */
+    HALF,
+    /** It runs for 20 ms in every 100, as under a quota of a fifth. */
     SLOW,
     /** It runs for 0.1 s in every 2, as when it swaps. */
     STUTTER,
@@ -26,7 +26,7 @@ HALF,
     public Ongoing begin(ProcessHandle node) throws IOException {
         return switch (this) {
             case HALF -> throttle(node, Duration.ofMillis(20), Duration.ofMillis(20));
-case SLOW -> throttle(node, Duration.ofMillis(20), Duration.ofMillis(80));
+            case SLOW -> throttle(node, Duration.ofMillis(20), Duration.ofMillis(80));
             case STUTTER -> throttle(node, Duration.ofMillis(100), Duration.ofMillis(1_900));
             case STOP -> {
                 node.destroy();

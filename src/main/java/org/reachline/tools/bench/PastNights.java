@@ -1,27 +1,28 @@
 package org.reachline.tools.bench;
 
-import org.reachline.cluster.protocol.JobSpec;
-import java.util.HashMap;
-import java.io.IOException;
-import java.io.PrintWriter;
-import org.reachline.cluster.protocol.SourcePacker;
-import org.reachline.model.task.CheckOptions;
-import java.util.concurrent.CompletableFuture;
-import org.reachline.model.language.Sources;
-import java.util.ArrayList;
-import java.util.List;
-import org.reachline.check.Result;
-import org.reachline.tools.generate.night.NightManifest;
-import java.util.Map;
-import com.google.common.collect.Iterables;
-import java.util.SplittableRandom;
-import com.google.common.base.Stopwatch;
-import java.nio.file.Path;
-import java.time.Duration;
-import org.reachline.cluster.web.ClusterClient;
-import org.apache.commons.lang3.ArrayUtils;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.base.Stopwatch;
+import com.google.common.collect.Iterables;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import org.apache.commons.lang3.ArrayUtils;
+import org.reachline.check.Result;
+import org.reachline.cluster.protocol.JobSpec;
+import org.reachline.cluster.protocol.SourcePacker;
+import org.reachline.cluster.web.ClusterClient;
+import org.reachline.model.language.Sources;
+import org.reachline.model.task.CheckOptions;
+import org.reachline.tools.generate.night.NightManifest;
 
 /**
  * Fills a catalog as some weeks of work would. Each job is one of a night's revisions with an edit of its own, and is compared with
@@ -39,7 +40,9 @@ public final class PastNights {
     public PastNights(Path folder, int nights, PrintWriter out) throws IOException {
         checkArgument(nights > 0, "--nights must be at least 1");
         NightFolder night = NightFolder.read(folder);
-        revisions = night.models(night.revisions(), NightManifest.MAIN).stream().map(Sources::collectUpToFault).toList();
+        revisions = night.models(night.revisions(), NightManifest.MAIN).stream()
+                .map(Sources::collectUpToFault)
+                .toList();
         this.nights = nights;
         this.out = out;
     }
@@ -56,7 +59,8 @@ public final class PastNights {
             while (client.status().backlog().endedJobs() < night * jobsPerNight) {
                 Thread.sleep(Duration.ofMillis(200));
             }
-            out.println("Night %d took %s, and the catalog holds %d jobs".formatted(night, watch, night * jobsPerNight));
+            out.println(
+                    "Night %d took %s, and the catalog holds %d jobs".formatted(night, watch, night * jobsPerNight));
         }
     }
 
@@ -79,9 +83,12 @@ public final class PastNights {
     /** Puts some text into one of the files, at a place that depends on the text. */
     private static Sources edited(Sources sources, String text) {
         SplittableRandom random = new SplittableRandom(text.hashCode());
-        Map.Entry<String, byte[]> file = Iterables.get(sources.files().entrySet(), random.nextInt(sources.files().size()));
+        Map.Entry<String, byte[]> file = Iterables.get(
+                sources.files().entrySet(), random.nextInt(sources.files().size()));
         Map<String, byte[]> files = new HashMap<>(sources.files());
-        files.put(file.getKey(), ArrayUtils.insert(random.nextInt(file.getValue().length + 1), file.getValue(), text.getBytes(UTF_8)));
+        files.put(
+                file.getKey(),
+                ArrayUtils.insert(random.nextInt(file.getValue().length + 1), file.getValue(), text.getBytes(UTF_8)));
         return new Sources(sources.main(), files, sources.links());
     }
 }

@@ -1,12 +1,12 @@
 package org.reachline.tools.bench;
 
-import org.reachline.cluster.ClusterStatus;
-import org.reachline.model.task.Progress;
-import java.util.function.Predicate;
-import java.util.Locale;
 import com.google.common.base.Stopwatch;
 import java.time.Duration;
+import java.util.Locale;
+import java.util.function.Predicate;
+import org.reachline.cluster.ClusterStatus;
 import org.reachline.cluster.web.ClusterClient;
+import org.reachline.model.task.Progress;
 
 /** Times the stages by which a cluster's only search gets over a killed node. Each is as exact as a heartbeat. Use an instance once. */
 final class Setback {
@@ -25,13 +25,17 @@ final class Setback {
 
     /** Blocks until the search again has as many states as it had. */
     String describe(String victim, long states) throws InterruptedException {
-        double noticing = secondsUntil(status -> status.nodes().stream().noneMatch(node -> node.peer().name().equals(victim)));
+        double noticing = secondsUntil(status ->
+                status.nodes().stream().noneMatch(node -> node.peer().name().equals(victim)));
         double loading = secondsUntil(status -> status.progress().phase() == Progress.Phase.SEARCHING);
         double repeating = secondsUntil(status -> status.progress().states() >= states);
         return String.format(
                 Locale.ROOT,
                 "set the search back by %.1f s: %.1f to notice, %.1f to start and load, %.1f to repeat",
-                passedSeconds, noticing, loading, repeating);
+                passedSeconds,
+                noticing,
+                loading,
+                repeating);
     }
 
     private double secondsUntil(Predicate<ClusterStatus> reached) throws InterruptedException {

@@ -28,7 +28,7 @@ import org.reachline.tools.generate.night.NightManifest;
 
 /** Times small jobs, one a second, behind a night whose revisions belong to many owners. Use an instance once. */
 public final class ShortJobBench {
-    
+
     private static final Duration GIVE_UP = Duration.ofSeconds(45);
 
     private final NightFolder night;

@@ -1,10 +1,10 @@
 package org.reachline.tools.bench;
 
-import java.util.Base64;
 import com.google.common.base.Stopwatch;
 import com.google.common.hash.Hashing;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.Base64;
 import java.util.List;
 import java.util.Random;
 import java.util.Set;
@@ -33,7 +33,7 @@ final class SleepingEngine implements Engine {
     static final int TASKS_PER_JOB = 8;
 
     private static final int CARGO_BYTES = 4_000;
-private static final int RESULT_BYTES = 10_000;
+    private static final int RESULT_BYTES = 10_000;
 
     /** Half of the tasks take under a second, and one in twenty over ten. */
     private static final double SPREAD_OF_TIMES = 1.4;
@@ -68,13 +68,16 @@ private static final int RESULT_BYTES = 10_000;
     public Driver drive(JobSpec job, Duration age, Duration spent, TaskRequests requests) {
         Random random =
                 new Random(Hashing.sha256().hashUnencodedChars(job.model()).asLong());
-        CompletableFuture<?>[] replies = new CompletableFuture<?>[job.model().startsWith(PastNights.FOLDER) ? 0 : TASKS_PER_JOB];
+        CompletableFuture<?>[] replies =
+                new CompletableFuture<?>[job.model().startsWith(PastNights.FOLDER) ? 0 : TASKS_PER_JOB];
         Arrays.setAll(replies, _ -> {
             long millis = Math.min(LONGEST_MILLIS, (long) (1_000 * Math.exp(random.nextGaussian(0, SPREAD_OF_TIMES))));
-            return requests.ask(TaskSpec.of(cargo(random, CARGO_BYTES), job.options(), "", new Estimate(millis, 1)), true);
+            return requests.ask(
+                    TaskSpec.of(cargo(random, CARGO_BYTES), job.options(), "", new Estimate(millis, 1)), true);
         });
         String filling = Base64.getEncoder().encodeToString(cargo(random, RESULT_BYTES));
-Result result = new Result.Unanswered(job.model(), job.id(), Status.FAILED, "a benchmark checks nothing: " + filling);
+        Result result =
+                new Result.Unanswered(job.model(), job.id(), Status.FAILED, "a benchmark checks nothing: " + filling);
         return new Driver(CompletableFuture.allOf(replies).thenApply(_ -> JobEnding.of(result)), () -> {});
     }
 
@@ -121,7 +124,8 @@ Result result = new Result.Unanswered(job.model(), job.id(), Status.FAILED, "a b
         return false;
     }
 
-    private static byte[] cargo(Random random, int length) { byte[] bytes = new byte[length];
+    private static byte[] cargo(Random random, int length) {
+        byte[] bytes = new byte[length];
         random.nextBytes(bytes);
         return bytes;
     }

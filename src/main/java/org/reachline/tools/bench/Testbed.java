@@ -1,7 +1,5 @@
 package org.reachline.tools.bench;
 
-import static com.google.common.base.Preconditions.checkArgument;
-
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.lang.ProcessBuilder.Redirect;
@@ -102,7 +100,8 @@ final class Testbed implements AutoCloseable {
 
     /** Returns the cluster's processes if {@code cluster up} started it on this machine, and none otherwise. */
     Map<String, ProcessHandle> processes() throws IOException {
-        String data = String.valueOf(clusterFile().orElseThrow().toAbsolutePath().getParent());
+        String data =
+                String.valueOf(clusterFile().orElseThrow().toAbsolutePath().getParent());
         TimedRun listing = TimedRun.of(
                 command(List.of("cluster", "ps", "--json", "--data", data)).redirectError(Redirect.DISCARD), List.of());
         Map<String, ProcessHandle> nodes = new HashMap<>();

@@ -83,8 +83,7 @@ public final class PastNights {
     /** Puts some text into one of the files, at a place that depends on the text. */
     private static Sources edited(Sources sources, String text) {
         SplittableRandom random = new SplittableRandom(text.hashCode());
-        Map.Entry<String, byte[]> file = Iterables.get(
-                sources.files().entrySet(), random.nextInt(sources.files().size()));
+        Map.Entry<String, byte[]> file = List.copyOf(sources.files().entrySet()).get(random.nextInt(sources.files().size()));
         Map<String, byte[]> files = new HashMap<>(sources.files());
         files.put(
                 file.getKey(),

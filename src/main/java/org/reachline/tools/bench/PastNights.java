@@ -4,7 +4,6 @@ import static com.google.common.base.Preconditions.checkArgument;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.base.Stopwatch;
-import com.google.common.collect.Iterables;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;
@@ -83,7 +82,8 @@ public final class PastNights {
     /** Puts some text into one of the files, at a place that depends on the text. */
     private static Sources edited(Sources sources, String text) {
         SplittableRandom random = new SplittableRandom(text.hashCode());
-        Map.Entry<String, byte[]> file = List.copyOf(sources.files().entrySet()).get(random.nextInt(sources.files().size()));
+        Map.Entry<String, byte[]> file = List.copyOf(sources.files().entrySet())
+                .get(random.nextInt(sources.files().size()));
         Map<String, byte[]> files = new HashMap<>(sources.files());
         files.put(
                 file.getKey(),

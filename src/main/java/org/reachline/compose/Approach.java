@@ -28,7 +28,7 @@ final class Approach implements AutoCloseable {
         forest.tidy();
         rounds.add(task.holdEach(mode -> {
             int ends = rounds.isEmpty() ? meetingGoal(mode) : oneRoundFurther(mode);
-            return mode.backward().close(reachability.moments(mode), ends);
+            return mode.saturation().closeBackwards(reachability.moments(mode), ends);
         }));
         return task.modes.stream().anyMatch(mode -> onTheWay(0, mode, task.start(mode)) != Forest.EMPTY);
     }

@@ -10,6 +10,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -18,16 +19,15 @@ import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
-import org.reachline.compose.diagram.Arc;
 import org.reachline.compose.diagram.Forest;
-import org.reachline.compose.diagram.Relation;
-import org.reachline.compose.diagram.Relations;
-import org.reachline.compose.layout.Level;
 import org.reachline.model.Formula;
 import org.reachline.model.Model;
 import org.reachline.model.Move;
 import org.reachline.model.State;
+import org.reachline.model.StateFormula;
+import org.reachline.model.Switch;
 import org.reachline.model.task.Goal;
+import org.reachline.model.task.Share;
 import org.reachline.model.task.Witness;
 import org.reachline.platform.concurrent.Interruption;
 import org.reachline.property.ForwardSets;
@@ -42,7 +42,6 @@ final class ComposedSets implements ForwardSets {
     private static final int MOST_PLACES_IN_A_FILTER = 64;
 
     private static final int WALKS_PER_PASS = 16;
-    private static final int PASSES_PER_COUNT = 10;
     private static final int INTERPRETED_WORK_PER_UNIT = 8;
 
     final SymbolicTask task;
@@ -51,6 +50,7 @@ final class ComposedSets implements ForwardSets {
     final CompositionTuning tuning;
 
     private final Forest forest;
+    private final List<Share> shares;
     private final Map<Integer, TaskSet> sets = new HashMap<>();
 
     private final RememberedSearches searches;
@@ -59,7 +59,8 @@ final class ComposedSets implements ForwardSets {
     private final Supplier<Boolean> waitsTakeTime;
     private final Supplier<Long> passWork = Suppliers.memoize(this::measurePass);
 
-    ComposedSets(SymbolicTask task, Reachability reachability, CompositionTuning tuning) {
+    ComposedSets(SymbolicTask task, Reachability reachability, List<Share> shares, CompositionTuning tuning) {
+        this.shares = shares;
         this.task = task;
         this.tuning = tuning;
         forest = task.forest;
@@ -67,12 +68,12 @@ final class ComposedSets implements ForwardSets {
         paths = new SetPaths(task, reachability, preimages, tuning);
         searches = new RememberedSearches(task, tuning.nearWitnessWork());
         sets.put(ALL, preimages.states);
-        // A search backwards costs about as much as the count, which may have been spared by reuse.
+        // The count may have been spared by reuse.
         long countWork = forest.meter.work();
-        stranded = Suppliers.memoize(
-                () -> new StrandedStates(this, Math.max(countWork, PASSES_PER_COUNT * passWork.get())));
+        stranded =
+                Suppliers.memoize(() -> new StrandedStates(task, preimages, Math.max(countWork / 4, passWork.get())));
         resting = Suppliers.memoize(() -> new TaskSet(task, this::resting));
-        waitsTakeTime = Suppliers.memoize(() -> InstantLoops.areHarmless(task, preimages, resting()));
+        waitsTakeTime = Suppliers.memoize(() -> InstantLoops.areHarmless(task, preimages));
     }
 
     /** Returns about the work of following one property's waits: that of so many walks over the diagrams. */
@@ -172,15 +173,40 @@ final class ComposedSets implements ForwardSets {
     }
 
     @Override
-    public boolean tryStranded(int set, int starts, List<Formula> through, List<Formula> unmet, int goal) {
-        if (task.modes.stream().noneMatch(mode -> mode.dynamics().timed()) || isEmpty(goal) || !canGoForwards(unmet)) {
+    public boolean tryStranded(
+            int set, int starts, List<Formula> through, List<Formula> goal, StateFormula.Fires steps) {
+        if (task.modes.stream().noneMatch(mode -> mode.dynamics().timed()) || !waitsTakeTime.get()) {
             return false;
         }
-        try (TaskSet allowed = satisfying(preimages.moments, through)) {
-            Optional<TaskSet> found = stranded.get().someOf(get(starts), allowed, unmet, get(goal));
+        try (TaskSet allowed = satisfying(preimages.moments, through);
+                TaskSet met = satisfying(preimages.moments, goal)) {
+            Optional<TaskSet> found = met.isEmpty() && !everFires(steps)
+                    ? Optional.of(new TaskSet(task, get(starts)::in))
+                    : stranded.get().someOf(get(starts), allowed, met, steps);
             found.ifPresent(states -> put(set, states));
             return found.isPresent();
         }
+    }
+
+    @Override
+    public Optional<Boolean> holdsSomewhere(StateFormula formula) {
+        return switch (formula) {
+            case StateFormula.Fires steps -> Optional.of(everFires(steps));
+            // An urgent exit would keep a state without edges from coming to rest.
+            case StateFormula.Deadlock _
+            when task.model.switches().stream().noneMatch(exit -> exit.urgent() && exit.target() == Switch.OUTSIDE) ->
+                Optional.of(task.modes.stream().anyMatch(mode -> {
+                    int stuck = task.stuck(mode, preimages.moments.in(mode));
+                    return stuck != preimages.switchingInto(mode, stuck, preimages.moments);
+                }));
+            default -> Optional.empty();
+        };
+    }
+
+    private boolean everFires(StateFormula.Fires steps) {
+        return task.modes.stream()
+                .anyMatch(mode -> !Set.copyOf(shares.get(mode.index()).neverFired())
+                        .containsAll(steps.transitions().get(mode.index())));
     }
 
     @Override
@@ -304,26 +330,8 @@ final class ComposedSets implements ForwardSets {
         int moments = preimages.moments.in(mode);
         int held = forest.difference(
                 task.images.image(moments, mode.patient()), preimages.unitBefore(mode, moments, moments));
-        int frozen = forest.difference(held, withClocksStopped(mode, held));
-        return forest.difference(among, mode.backward().close(moments, forest.difference(moments, frozen)));
-    }
-
-    private int withClocksStopped(SymbolicConfiguration mode, int moments) {
-        long[] stops = mode.configuration().clockStops();
-        try (Relations scratch = new Relations(forest)) {
-            Relation stopped = Relation.IDENTITY;
-            for (Level level : mode.layout().levels().reversed()) {
-                Relation below = stopped;
-                stopped = scratch.of(value ->
-                        anyClockRuns(level.state(value), level.places(), stops) ? Arc.END : Arc.to(value, below));
-            }
-            return task.images.image(moments, stopped);
-        }
-    }
-
-    private static boolean anyClockRuns(State local, List<Integer> places, long[] stops) {
-        return IntStream.range(0, places.size())
-                .anyMatch(place -> local.marking()[place] > 0 && local.clocks()[place] < stops[places.get(place)]);
+        int frozen = forest.difference(held, task.withClocksStopped(mode, held, _ -> true));
+        return forest.difference(among, mode.saturation().closeBackwards(moments, forest.difference(moments, frozen)));
     }
 
     private TaskSet taking(MoveFilter moves, Function<EdgePreimages, TaskSet> search) {

@@ -53,7 +53,7 @@ public final class Composer {
     }
 
     /** The last moment of a wait would then no longer tell whether a state has a step. */
-    private static boolean hasAnytimeWithDeadline(Model model) {
+    static boolean hasAnytimeWithDeadline(Model model) {
         return model.configurations().stream()
                 .flatMap(configuration -> configuration.transitions().stream())
                 .filter(Transition::anytime)

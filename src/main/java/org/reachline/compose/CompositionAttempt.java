@@ -142,7 +142,8 @@ final class CompositionAttempt {
             List<Integer> suspects = TimeLockProof.suspects(task, shares);
             untracedLocks = suspects.isEmpty() ? Optional.of(List.of()) : Optional.empty();
             boolean locksFirst = !suspects.isEmpty() && tuning.timeLocksFirst();
-            Supplier<ComposedSets> sets = Suppliers.memoize(() -> new ComposedSets(symbolic, reachability, tuning));
+            Supplier<ComposedSets> sets =
+                    Suppliers.memoize(() -> new ComposedSets(symbolic, reachability, shares, tuning));
             ClaimJudge.Observer observer = new ClaimJudge.Observer() {
                 @Override
                 public void judging(ClaimAtHand claim, List<Verdict> soFar) {

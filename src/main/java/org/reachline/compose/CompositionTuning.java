@@ -28,11 +28,6 @@ record CompositionTuning(
         this(grain, tidyBytes, challengeWork, nearWitnessWork, guidedWitnessWork, true, true);
     }
 
-    /** Returns how many moments are few enough to be led to a goal one by one. */
-    long fewMoments() {
-        return guidedWitnessWork / 1_000;
-    }
-
     /** Leaves paths to the searches that go state by state, which keep within the memory but may find none. */
     CompositionTuning withoutTracingOnSets() {
         return new CompositionTuning(

@@ -50,6 +50,9 @@ final class EdgePreimages implements AutoCloseable {
 
     /** Returns those of some moments that have a step with one of some transitions, whatever the filter. */
     int firing(SymbolicConfiguration mode, int among, List<Integer> transitions) {
+        if (transitions.isEmpty()) {
+            return Forest.EMPTY;
+        }
         try (Relations scratch = new Relations(forest)) {
             Relation steps = LabelledPaths.of(mode.dynamics().step(), transitions, scratch);
             return task.images.image(among, scratch.test(steps, (_, value) -> value));
@@ -93,17 +96,8 @@ final class EdgePreimages implements AutoCloseable {
                 actingInto(mode, among, targets), firing(mode, among, actions.filter.avoidedIn(mode.index())));
     }
 
-    boolean anyActsInto(TaskSet among, TaskSet targets) {
-        return task.modes.stream().anyMatch(mode -> actingInto(mode, among.in(mode), targets) != Forest.EMPTY);
-    }
-
     int steppingInto(SymbolicConfiguration mode, int among, TaskSet targets) {
         return task.images.sources(among, actions.step(mode), targets.in(mode));
-    }
-
-    boolean takesAllDueSteps(SymbolicConfiguration mode) {
-        return actions.filter.avoidedIn(mode.index()).stream()
-                .allMatch(index -> mode.configuration().transitions().get(index).anytime());
     }
 
     int withoutSteps(SymbolicConfiguration mode, int among) {
@@ -112,10 +106,8 @@ final class EdgePreimages implements AutoCloseable {
 
     int switchingInto(SymbolicConfiguration mode, int among, TaskSet targets) {
         int sources = Forest.EMPTY;
-        for (SymbolicSwitch passage : task.leaving(mode)) {
-            if (passage.carry().isPresent() && actions.filter.takesSwitch(passage.index())) {
-                sources = forest.union(sources, task.uncross(passage, among, targets.in(passage.target())));
-            }
+        for (SymbolicSwitch passage : task.leaving(mode, actions.filter)) {
+            sources = forest.union(sources, task.uncross(passage, among, targets.in(passage.target())));
         }
         return sources;
     }
@@ -145,24 +137,40 @@ final class EdgePreimages implements AutoCloseable {
      * moment from an equal state. So it keeps off the states outside {@code through}, and single moves add what it misses.
      */
     TaskSet somePath(TaskSet through, TaskSet goal) {
-        TaskSet found = new TaskSet(task, goal::in);
         try (TaskSet candidates = through == states ? new TaskSet(task, moments::in) : waitingFrom(through);
                 TaskSet safe = new TaskSet(
                         task,
                         mode -> forest.difference(
-                                candidates.in(mode), forest.difference(states.in(mode), through.in(mode))));
-                TaskSet leading = new TaskSet(task, _ -> Forest.EMPTY)) {
+                                candidates.in(mode), forest.difference(states.in(mode), through.in(mode))))) {
+            return somePath(through, goal, candidates, safe, _ -> Forest.EMPTY);
+        }
+    }
+
+    /** Returns some targets, and the moments of a set that lead to them within it. The last move may be a wait. */
+    TaskSet momentsLeadingInto(TaskSet among, TaskSet targets) {
+        return somePath(among, targets, among, among, mode -> unitBefore(mode, among.in(mode), targets.in(mode)));
+    }
+
+    private TaskSet somePath(
+            TaskSet through,
+            TaskSet goal,
+            TaskSet candidates,
+            TaskSet safe,
+            ToIntFunction<SymbolicConfiguration> known) {
+        TaskSet found = new TaskSet(task, goal::in);
+        try (TaskSet leading = new TaskSet(task, _ -> Forest.EMPTY)) {
             task.turns.backwardsFrom(index -> goal.in(index) != Forest.EMPTY).run((mode, _) -> {
                 boolean grew = false;
                 int left = forest.difference(candidates.in(mode), leading.in(mode));
-                for (int more = actingInto(mode, left, found); leading.add(mode, more); ) {
+                int more = forest.union(known.applyAsInt(mode), actingInto(mode, left, found));
+                while (leading.add(mode, more)) {
                     leading.add(
                             mode,
-                            new BackwardTimeSaturation(forest, actions.backward(mode))
+                            new BackwardTimeSaturation(forest, actions.saturation(mode))
                                     .close(
                                             safe.in(mode),
                                             forest.intersection(safe.in(mode), leading.in(mode)),
-                                            actions.tick(mode)));
+                                            mode.dynamics().tick()));
                     grew |= found.add(mode, forest.intersection(through.in(mode), leading.in(mode)));
                     forest.tidy();
                     left = forest.difference(candidates.in(mode), leading.in(mode));
@@ -225,7 +233,7 @@ final class EdgePreimages implements AutoCloseable {
 
     /** Adds states that step into a set with no wait. Steps may leave {@code through}, so it can miss some. */
     private void saturate(SymbolicConfiguration mode, int through, TaskSet set) {
-        set.add(mode, actions.backward(mode).close(forest.union(through, set.in(mode)), set.in(mode)));
+        set.add(mode, actions.saturation(mode).closeBackwards(forest.union(through, set.in(mode)), set.in(mode)));
     }
 
     /** Returns whether the set grew. {@code more} may tidy the forest. */

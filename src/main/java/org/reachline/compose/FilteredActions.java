@@ -4,10 +4,10 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import org.reachline.compose.diagram.BackwardSaturation;
 import org.reachline.compose.diagram.LabelledPaths;
 import org.reachline.compose.diagram.Relation;
 import org.reachline.compose.diagram.Relations;
+import org.reachline.compose.diagram.Saturation;
 import org.reachline.property.MoveFilter;
 
 /** The steps and switches that a filter takes, whatever their waits. Its relations are made when first needed, and last until it is closed. */
@@ -17,8 +17,7 @@ final class FilteredActions implements AutoCloseable {
     private final SymbolicTask task;
     private final Relations relations;
     private final Map<Integer, Relation> steps = new HashMap<>();
-    private final Map<Integer, Relation> ticks = new HashMap<>();
-    private final Map<Integer, BackwardSaturation> saturations = new HashMap<>();
+    private final Map<Integer, Saturation> saturations = new HashMap<>();
 
     FilteredActions(SymbolicTask task, MoveFilter filter) {
         this.task = task;
@@ -34,11 +33,11 @@ final class FilteredActions implements AutoCloseable {
     }
 
     /** The filter only avoids some transitions and switches. */
-    BackwardSaturation backward(SymbolicConfiguration mode) {
+    Saturation saturation(SymbolicConfiguration mode) {
         return takesAllSteps(mode)
-                ? mode.backward()
+                ? mode.saturation()
                 : saturations.computeIfAbsent(
-                        mode.index(), _ -> new BackwardSaturation(task.forest, stepsByLevel(mode)));
+                        mode.index(), _ -> new Saturation(task.forest, relations, stepsByLevel(mode)));
     }
 
     /** The filter only avoids some transitions and switches. */
@@ -48,14 +47,7 @@ final class FilteredActions implements AutoCloseable {
                 .toList();
     }
 
-    /** What a saturation finds is cached under its relations, so one with fewer steps needs a tick of its own. */
-    Relation tick(SymbolicConfiguration mode) {
-        return ticks.computeIfAbsent(
-                mode.index(),
-                _ -> LabelledPaths.without(mode.dynamics().tick(), filter.avoidedIn(mode.index()), relations));
-    }
-
-    boolean takesAllSteps(SymbolicConfiguration mode) {
+    private boolean takesAllSteps(SymbolicConfiguration mode) {
         return filter.steps()
                 && filter.fired().isEmpty()
                 && filter.avoidedIn(mode.index()).isEmpty();

@@ -3,6 +3,7 @@ package org.reachline.compose;
 import java.util.BitSet;
 import org.reachline.compose.diagram.Forest;
 import org.reachline.property.MoveFilter;
+import org.reachline.semantics.warning.InstantCycles;
 
 /**
  * Rules out, once for all properties, that a wait can fail while no time passes. That takes a cycle with a step and no wait,
@@ -11,22 +12,18 @@ import org.reachline.property.MoveFilter;
 final class InstantLoops {
     private InstantLoops() {}
 
-    static boolean areHarmless(SymbolicTask task, EdgePreimages preimages, TaskSet resting) {
-        return !canOnlySwitch(task, preimages, resting) && !hasStepCycle(task, preimages);
+    static boolean areHarmless(SymbolicTask task, EdgePreimages preimages) {
+        return InstantCycles.areRuledOut(task.model)
+                || (!canOnlySwitch(task, preimages) && !hasStepCycle(task, preimages));
     }
 
-    /** Whether the actions that are followed lead from some moment to none that has a step, a wait or an exit, or is at rest. */
-    static boolean canOnlySwitch(SymbolicTask task, EdgePreimages preimages, TaskSet resting) {
+    /** Whether switches lead from some moment to none that has a step, a wait or an exit, or is at rest. */
+    private static boolean canOnlySwitch(SymbolicTask task, EdgePreimages preimages) {
         Forest forest = task.forest;
         try (TaskSet caught = new TaskSet(task, mode -> {
             int all = preimages.moments.in(mode);
-            // Unless a step is held back that falls due, only an urgent switch keeps a moment without steps from
-            // waiting.
-            int left = forest.difference(
-                    all,
-                    preimages.takesAllDueSteps(mode)
-                            ? task.images.image(all, mode.patient())
-                            : forest.union(resting.in(mode), preimages.unitBefore(mode, all, all)));
+            // Only an urgent switch keeps a moment without steps from waiting.
+            int left = forest.difference(all, task.images.image(all, mode.patient()));
             return preimages.withoutSteps(mode, forest.difference(left, task.leavable(mode, left)));
         })) {
             for (boolean shrank = true; shrank && !caught.isEmpty(); forest.tidy()) {
@@ -44,16 +41,21 @@ final class InstantLoops {
         }
     }
 
+    private static MoveFilter repeatable(SymbolicTask task, BitSet configurations) {
+        MoveFilter inner = MoveFilter.stepsAnd(
+                task.model, index -> configurations.get(task.passages.get(index).source()));
+        return new RepeatableMoves(task, inner.inNoTime(task.model)).moves;
+    }
+
     /** After n rounds, it has the states that n steps in a row lead to, with only switches between them. */
     private static boolean hasStepCycle(SymbolicTask task, EdgePreimages preimages) {
-        MoveFilter instant = MoveFilter.ALL.inNoTime(task.model);
-        SpentTransitions spent = new SpentTransitions(task);
+        MoveFilter instant = MoveFilter.ALL;
         try (TaskSet left = new TaskSet(task, preimages.moments::in)) {
             BitSet before = new BitSet();
             for (boolean shrank = true; shrank && !left.isEmpty(); ) {
                 BitSet entered = new BitSet();
                 task.modes.forEach(mode -> entered.set(mode.index(), left.in(mode) != Forest.EMPTY));
-                instant = entered.equals(before) ? instant : MoveFilter.ALL.avoiding(spent.among(instant, entered));
+                instant = entered.equals(before) ? instant : repeatable(task, entered);
                 before = entered;
                 try (FilteredActions actions = new FilteredActions(task, instant);
                         TaskSet next =

@@ -1,111 +1,98 @@
 package org.reachline.compose;
 
 import com.google.common.base.Suppliers;
+import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
-import java.util.function.Function;
 import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
 import org.reachline.compose.diagram.Forest;
-import org.reachline.model.Formula;
+import org.reachline.model.StateFormula.Fires;
 import org.reachline.property.MoveFilter;
 
 /**
- * Seeks states that have no path to a goal, with a {@link Funnel}. The only entry of a task leads to every goal. So all moments are
- * run towards it once, and a goal for all states concerns only those that were left. The task's {@link InstantLoops} must be harmless.
+ * Seeks states that have no path to a goal, with {@link TrapSearch}es. It remembers what it has found, since a line's goals mostly hold,
+ * or fail, for one reason. The task's {@link InstantLoops} must be harmless.
  */
 final class StrandedStates {
-    private static final int TRIALS_IN_WORK = 8;
+    /** About the work of showing that one moment of a hub leads home. */
+    private static final long WORK_PER_WALK = 5_000;
 
-    private final ComposedSets sets;
     private final SymbolicTask task;
-    private final TaskSet moments;
-    private final MoveFilter undisturbed;
-    private final boolean canRun;
-    private final Supplier<Remainder> notHome = Suppliers.memoize(this::runHome);
+    private final Forest forest;
+    private final EdgePreimages preimages;
+    private final long walkWork;
+    /** Goals that every moment leads to. */
+    private final List<TaskSet> reachedByAll = new ArrayList<>();
+    /** The traps found so far that no move at all leaves. */
+    private final TaskSet jams;
 
-    private @Nullable TaskSet reachedByAll;
+    private final Supplier<Boolean> allLeadHomeOrJam = Suppliers.memoize(this::leadThroughHub);
 
-    /** What the next funnel gets. A task that does not suit them soon has none left. */
-    private long work;
-
-    /** No move leaves the trap, which may be empty. */
-    private record Remainder(TaskSet moments, Funnel.End end, TaskSet trap) {}
-
-    /** The funnels that cannot tell take about this much work together. */
-    StrandedStates(ComposedSets sets, long work) {
-        this.sets = sets;
-        this.work = work;
-        task = sets.task;
-        moments = sets.preimages.moments;
-        undisturbed = MoveFilter.undisturbed(task.model);
-        canRun = neverStalls(undisturbed);
+    /** {@code walkWork} is what it may spend on {@link HomewardWalks}. */
+    StrandedStates(SymbolicTask task, EdgePreimages preimages, long walkWork) {
+        this.task = task;
+        this.preimages = preimages;
+        this.walkWork = walkWork;
+        forest = task.forest;
+        jams = new TaskSet(task, _ -> Forest.EMPTY);
     }
 
-    private boolean neverStalls(MoveFilter moves) {
-        try (EdgePreimages taken = sets.preimages.taking(moves)) {
-            return !InstantLoops.canOnlySwitch(task, taken, sets.resting());
-        }
-    }
-
-    /** Returns some of the starts that have no path, which are none only if all have one; or nothing if it cannot tell. */
-    Optional<TaskSet> someOf(TaskSet starts, TaskSet through, List<Formula> unmet, TaskSet goal) {
-        boolean unguarded = through.containsAll(moments);
-        if (unguarded && reachedByAll != null && goal.containsAll(reachedByAll)) {
-            return Optional.of(new TaskSet(task, _ -> Forest.EMPTY));
-        }
-        long begun = task.forest.meter.work();
-        Optional<TaskSet> found = canRun && work > 0 ? seek(starts, through, unmet, goal) : Optional.empty();
-        work -= found.isPresent() ? 0 : 2 * (task.forest.meter.work() - begun);
-        if (reachedByAll == null
-                && found.filter(TaskSet::isEmpty).isPresent()
-                && starts.containsAll(sets.preimages.states)) {
-            reachedByAll = new TaskSet(task, goal::in);
-        }
-        return found;
-    }
-
-    private Optional<TaskSet> seek(TaskSet starts, TaskSet through, List<Formula> unmet, TaskSet goal) {
-        boolean hasHome = task.entries.size() == 1
-                && task.passages.stream().allMatch(passage -> passage.carry().isPresent())
-                && through.containsAll(moments);
-        if (hasHome && notHome.get().end == Funnel.End.TOO_MANY) {
-            return Optional.empty();
-        }
-        if (hasHome && notHome.get().trap.meets(starts) && !notHome.get().trap.meets(goal)) {
-            return Optional.of(notHome.get().trap.within(starts));
-        }
-        TaskSet first = hasHome
-                        && (starts == sets.preimages.states
-                                || notHome.get().moments.isEmpty())
-                ? notHome.get().moments
-                : starts;
-        Function<MoveFilter, Optional<TaskSet>> attempt = moves -> {
-            try (TaskSet left = new TaskSet(task, first::in);
-                    Funnel funnel = new Funnel(sets, through, unmet, goal, work)) {
-                if (hasHome) {
-                    task.modes.forEach(mode -> funnel.leading.add(mode, task.start(mode)));
-                }
-                return left.isEmpty()
-                                || funnel.drain(left, moves) == Funnel.End.ALL_LEAD
-                                || funnel.trapped.meets(starts)
-                        ? Optional.of(funnel.trapped.within(starts))
-                        : Optional.empty();
+    /**
+     * Returns some of the starts that have no path, which are none only if all have one; or nothing if it cannot tell.
+     *
+     * @param through the moments with some markings
+     * @param goal likewise. It is also met where one of the steps is possible, and is met somewhere.
+     */
+    Optional<TaskSet> someOf(TaskSet starts, TaskSet through, TaskSet goal, Fires steps) {
+        try (TaskSet open = new TaskSet(task, mode -> forest.union(through.in(mode), goal.in(mode)))) {
+            boolean unguarded = open.containsAll(preimages.moments);
+            if (!open.containsAll(starts) || (unguarded && reachedByAll.stream().anyMatch(goal::containsAll))) {
+                return Optional.of(new TaskSet(task, mode -> forest.difference(starts.in(mode), open.in(mode))));
             }
-        };
-        return attempt.apply(undisturbed).or(() -> {
-            MoveFilter fewer = new Restraints(task, through, goal).narrow(undisturbed, first, work / TRIALS_IN_WORK);
-            return !fewer.equals(undisturbed) && neverStalls(fewer) ? attempt.apply(fewer) : Optional.empty();
-        });
+            boolean onlyJams = unguarded && allLeadHomeOrJam.get();
+            TrapSearch search = new TrapSearch(task, preimages, open, goal, steps);
+            try (TaskSet known = search.among(jams::in, MoveFilter.ALL)) {
+                if (onlyJams || known.meets(starts)) {
+                    return startsIn(known, starts);
+                }
+            }
+            try (TaskSet trap = search.after(starts)) {
+                if (unguarded) {
+                    jams.addAll(trap);
+                }
+                if (trap.isEmpty() && steps.isEmpty() && starts.containsAll(preimages.states)) {
+                    reachedByAll.add(new TaskSet(task, goal::in));
+                }
+                return startsIn(trap, starts);
+            }
+        }
     }
 
-    private Remainder runHome() {
-        TaskSet left = new TaskSet(task, moments::in);
-        try (TaskSet home = new TaskSet(task, task::start);
-                Funnel funnel = new Funnel(
-                        sets, moments, Collections.nCopies(task.modes.size(), Formula.always()), home, work)) {
-            return new Remainder(left, funnel.drain(left, undisturbed), new TaskSet(task, funnel.trapped::in));
+    private static Optional<TaskSet> startsIn(TaskSet trap, TaskSet starts) {
+        return trap.isEmpty() || trap.meets(starts) ? Optional.of(trap.within(starts)) : Optional.empty();
+    }
+
+    /**
+     * The only entry of a task leads to every goal. Tries to show that each moment leads there or to the jams, by way of a <i>hub</i>: a
+     * configuration with few moments, such as a line that is switched off.
+     */
+    private boolean leadThroughHub() {
+        TaskSet moments = preimages.moments;
+        SymbolicConfiguration hub = task.modes.stream()
+                .filter(mode -> moments.in(mode) != Forest.EMPTY)
+                .min(Comparator.comparing(mode -> task.counter.size(moments.in(mode))))
+                .orElseThrow();
+        if (task.entries.size() > 1 || task.counter.size(moments.in(hub)).doubleValue() * WORK_PER_WALK > walkWork) {
+            return false;
+        }
+        Fires none = new Fires(Collections.nCopies(task.modes.size(), List.of()));
+        try (TaskSet atHub = new TaskSet(task, mode -> mode.index() == hub.index() ? moments.in(mode) : Forest.EMPTY);
+                TaskSet leading = new TrapSearch(task, preimages, moments, atHub, none).after(moments)) {
+            jams.addAll(leading);
+            task.modes.forEach(mode -> leading.add(mode, task.start(mode)));
+            return new HomewardWalks(task).addAll(leading, hub, moments, walkWork);
         }
     }
 }

@@ -2,7 +2,6 @@ package org.reachline.compose;
 
 import com.google.common.primitives.Ints;
 import java.util.List;
-import org.reachline.compose.diagram.BackwardSaturation;
 import org.reachline.compose.diagram.Relation;
 import org.reachline.compose.diagram.Saturation;
 import org.reachline.compose.layout.LevelLayout;
@@ -25,7 +24,6 @@ record SymbolicConfiguration(
         LevelLayout layout,
         ConfigurationRelations dynamics,
         Saturation saturation,
-        BackwardSaturation backward,
         Relation still,
         Relation patient,
         FormulaFilters filters,

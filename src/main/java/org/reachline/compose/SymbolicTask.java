@@ -1,17 +1,19 @@
 package org.reachline.compose;
 
+import com.google.common.base.Suppliers;
 import com.google.common.collect.Lists;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.IntPredicate;
 import java.util.function.IntUnaryOperator;
 import java.util.function.Supplier;
 import java.util.function.ToIntBiFunction;
 import java.util.function.ToIntFunction;
+import java.util.stream.IntStream;
 import org.reachline.compose.diagram.Arc;
-import org.reachline.compose.diagram.BackwardSaturation;
 import org.reachline.compose.diagram.Counter;
 import org.reachline.compose.diagram.Forest;
 import org.reachline.compose.diagram.Relation;
@@ -26,6 +28,7 @@ import org.reachline.compose.relation.FormulaFilters;
 import org.reachline.model.Configuration;
 import org.reachline.model.Formula;
 import org.reachline.model.Model;
+import org.reachline.model.State;
 import org.reachline.model.Switch;
 import org.reachline.model.task.Task;
 import org.reachline.property.MoveFilter;
@@ -44,6 +47,7 @@ final class SymbolicTask {
     final ConfigurationTurns turns;
 
     private final List<List<Integer>> switchesBySource;
+    private final Supplier<PlaceLineages> lineages;
     private int openTracings;
 
     SymbolicTask(Task task, List<LevelLayout> layouts, Forest forest) {
@@ -54,6 +58,7 @@ final class SymbolicTask {
         entries = task.entries();
         seeksStandstill = task.seeksStandstill();
         model = task.model();
+        lineages = Suppliers.memoize(() -> new PlaceLineages(model));
         switchesBySource = model.switchesBySource();
         for (LevelLayout layout : layouts) {
             Configuration configuration = model.configurations().get(modes.size());
@@ -73,7 +78,6 @@ final class SymbolicTask {
                     layout,
                     dynamics,
                     saturation,
-                    new BackwardSaturation(forest, dynamics.stepsByLevel()),
                     relations.unchanging(dynamics.tick(), _ -> true),
                     patient,
                     filters,
@@ -112,6 +116,41 @@ final class SymbolicTask {
 
     List<SymbolicSwitch> leaving(SymbolicConfiguration mode) {
         return Lists.transform(switchesBySource.get(mode.index()), passages::get);
+    }
+
+    /** Returns those that a filter takes, and that stay within the task. */
+    List<SymbolicSwitch> leaving(SymbolicConfiguration mode, MoveFilter moves) {
+        return leaving(mode).stream()
+                .filter(passage -> passage.carry().isPresent() && moves.takesSwitch(passage.index()))
+                .toList();
+    }
+
+    /** See {@link PlaceLineages}. */
+    int lineage(int configuration, int place) {
+        return lineages.get().of(configuration, place);
+    }
+
+    /** Returns those of some moments in which each of some places is empty, or has a clock that has stopped. */
+    int withClocksStopped(SymbolicConfiguration mode, int moments, IntPredicate places) {
+        long[] stops = mode.configuration().clockStops();
+        Arrays.setAll(stops, place -> places.test(place) ? stops[place] : 0);
+        try (Relations scratch = new Relations(forest)) {
+            Relation stopped = Relation.IDENTITY;
+            for (Level level : mode.layout().levels().reversed()) {
+                Relation below = stopped;
+                stopped = level.places().stream().allMatch(place -> stops[place] == 0)
+                        ? scratch.above(below)
+                        : scratch.of(value -> anyClockRuns(level.state(value), level.places(), stops)
+                                ? Arc.END
+                                : Arc.to(value, below));
+            }
+            return images.image(moments, stopped);
+        }
+    }
+
+    private static boolean anyClockRuns(State local, List<Integer> places, long[] stops) {
+        return IntStream.range(0, places.size())
+                .anyMatch(place -> local.marking()[place] > 0 && local.clocks()[place] < stops[places.get(place)]);
     }
 
     /** Returns the declared state of a configuration that the task starts in, and the empty set for any other. */

@@ -52,6 +52,14 @@ final class TaskSet implements AutoCloseable {
         return in(mode) != before;
     }
 
+    void addAll(TaskSet other) {
+        task.modes.forEach(mode -> add(mode, other.in(mode)));
+    }
+
+    void remove(SymbolicConfiguration mode, int moments) {
+        root(mode).set(task.forest.difference(in(mode), moments));
+    }
+
     /** Returns a new set. */
     TaskSet within(TaskSet other) {
         return new TaskSet(task, mode -> task.forest.intersection(in(mode), other.in(mode)));
@@ -69,7 +77,7 @@ final class TaskSet implements AutoCloseable {
     }
 
     void removeAll(TaskSet other) {
-        task.modes.forEach(mode -> root(mode).set(task.forest.difference(in(mode), other.in(mode))));
+        task.modes.forEach(mode -> remove(mode, other.in(mode)));
     }
 
     /** Returns a moment of the configuration that has the most. The set must not be empty. */

@@ -77,14 +77,11 @@ final class WaitingMoves implements AutoCloseable {
      * changes.
      */
     private Saturation saturation(SymbolicConfiguration mode) {
-        if (filter(mode) == Relation.IDENTITY && actions.takesAllSteps(mode)) {
-            return mode.saturation();
+        if (filter(mode) == Relation.IDENTITY) {
+            return actions.saturation(mode);
         }
         return saturations.computeIfAbsent(mode.index(), _ -> {
             List<Optional<Relation>> byLevel = actions.stepsByLevel(mode);
-            if (filter(mode) == Relation.IDENTITY) {
-                return new Saturation(forest, relations, byLevel);
-            }
             Optional<Relation> fromTop = relations.fromTop(byLevel);
             List<Optional<Relation>> guarded = new ArrayList<>();
             byLevel.forEach(_ -> guarded.add(Optional.empty()));

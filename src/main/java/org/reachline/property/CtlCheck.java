@@ -1,5 +1,6 @@
 package org.reachline.property;
 
+import java.util.Optional;
 import org.reachline.model.Claim;
 import org.reachline.model.ClaimScope;
 import org.reachline.model.StateFormula;
@@ -84,11 +85,15 @@ public final class CtlCheck {
                         .holds(trace.end().marking());
             case StateFormula.Not not -> !holds(not.operand());
             case StateFormula.And and -> and.operands().stream().allMatch(this::holds);
-            case StateFormula.ExistsUntil until
-            when reachesAll(until) ->
-                !algebra.isEmpty(formulas.someSatisfying(ReachableSets.ALL, until.goal(), algebra));
+            case StateFormula.ExistsUntil until when reachesAll(until) -> holdsSomewhere(until.goal());
             default -> trace.endsIn(formulas.satisfying(formula));
         };
+    }
+
+    private boolean holdsSomewhere(StateFormula formula) {
+        Optional<Boolean> known =
+                algebra.sets instanceof ForwardSets sets ? sets.holdsSomewhere(formula) : Optional.empty();
+        return known.orElseGet(() -> !algebra.isEmpty(formulas.someSatisfying(ReachableSets.ALL, formula, algebra)));
     }
 
     private boolean reachesAll(StateFormula.ExistsUntil until) {

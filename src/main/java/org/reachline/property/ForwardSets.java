@@ -5,6 +5,7 @@ import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import org.reachline.model.ClaimScope;
 import org.reachline.model.Formula;
+import org.reachline.model.StateFormula;
 
 /** Sets that can follow moves forwards, and so touch only the states that a question is about. */
 public interface ForwardSets extends SampledSets {
@@ -22,10 +23,13 @@ public interface ForwardSets extends SampledSets {
      * Tries to make a set with some of the starts that have no path to a goal, whose states before the last all satisfy {@code
      * through}. It is empty only if all have one. Returns false, and makes no set, if it cannot tell.
      *
-     * @param unmet for each configuration, a formula that fails only in the goal
-     * @param goal the states with some markings, or with an edge that fires some transitions
+     * @param goal for each configuration, the markings that meet it
+     * @param steps a state also meets it if it has an edge that fires one of these. Unless there are none, all states satisfy {@code through}.
      */
-    boolean tryStranded(int set, int starts, List<Formula> through, List<Formula> unmet, int goal);
+    boolean tryStranded(int set, int starts, List<Formula> through, List<Formula> goal, StateFormula.Fires steps);
+
+    /** Tells whether any state satisfies a formula, if that is known without making its set. */
+    Optional<Boolean> holdsSomewhere(StateFormula formula);
 
     /** Makes the largest part of a set in which each state has one of some switches, with no wait, to one of that part. */
     void computeEndlessSwitches(int set, int within, MoveFilter moves);

@@ -57,11 +57,6 @@ public record MoveFilter(
         return new MoveFilter(List.of(), List.of(), true, barred, Delay.ANY);
     }
 
-    /** Takes what a line does when it is left alone: no {@code anytime} transition, and only urgent switches. */
-    public static MoveFilter undisturbed(Model model) {
-        return stepsAnd(model, index -> model.switches().get(index).urgent()).avoiding(model, Transition::anytime);
-    }
-
     /** Takes what can lie on a cycle that takes no time. A delayed transition resets a clock that is above 0, and only a wait raises one. */
     public MoveFilter inNoTime(Model model) {
         return avoiding(model, transition -> transition.takes().stream().anyMatch(take -> take.earliest() > 0));

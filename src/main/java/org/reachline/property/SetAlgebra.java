@@ -12,6 +12,7 @@ import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 import org.reachline.model.Formula;
 import org.reachline.model.StateFormula;
+import org.reachline.model.StateFormula.Fires;
 
 /** Makes the set of each operation once, and releases all that it has made when it is closed. */
 final class SetAlgebra implements AutoCloseable {
@@ -101,25 +102,36 @@ final class SetAlgebra implements AutoCloseable {
         }
         return stranded.computeIfAbsent(List.of(starts, through, goal), _ -> switch (goal) {
             case StateFormula.Marking ends ->
-                stranded(forward, starts, through, (StateFormula.Marking) StateFormula.not(ends), where(ends));
-            case StateFormula.Fires steps ->
                 stranded(
                         forward,
                         starts,
                         through,
-                        StateFormula.in(steps.transitions().size(), _ -> true),
-                        firing(steps));
+                        ends,
+                        new Fires(Collections.nCopies(ends.formulas().size(), List.of())));
+            case StateFormula _ when !through.equals(StateFormula.truth()) -> OptionalInt.empty();
+            case Fires steps ->
+                stranded(
+                        forward,
+                        starts,
+                        through,
+                        StateFormula.in(steps.transitions().size(), _ -> false),
+                        steps);
+            case StateFormula.Not(StateFormula.And(List<StateFormula> unmet))
+            when unmet.size() == 2
+                    && StateFormula.not(unmet.getFirst()) instanceof Fires steps
+                    && StateFormula.not(unmet.getLast()) instanceof StateFormula.Marking ends ->
+                stranded(forward, starts, through, ends, steps);
             default -> OptionalInt.empty();
         });
     }
 
     private OptionalInt stranded(
-            ForwardSets forward, int starts, StateFormula through, StateFormula.Marking unmet, int goal) {
+            ForwardSets forward, int starts, StateFormula through, StateFormula.Marking goal, Fires steps) {
         List<Formula> allowed = through instanceof StateFormula.Marking(List<Formula> formulas)
                 ? formulas
-                : Collections.nCopies(unmet.formulas().size(), Formula.always());
+                : Collections.nCopies(goal.formulas().size(), Formula.always());
         int set = numbers.getAsInt();
-        return forward.tryStranded(set, starts, allowed, unmet.formulas(), goal) && live.add(set)
+        return forward.tryStranded(set, starts, allowed, goal.formulas(), steps) && live.add(set)
                 ? OptionalInt.of(set)
                 : OptionalInt.empty();
     }

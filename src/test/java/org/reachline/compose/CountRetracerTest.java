@@ -50,7 +50,7 @@ class CountRetracerTest {
                 return false;
             }
             for (State goal :
-                    new ComposedSets(task, reachability, CompositionTuning.DEFAULT).sample(ReachableSets.ALL, 12)) {
+                    new ComposedSets(task, reachability, List.of(), CompositionTuning.DEFAULT).sample(ReachableSets.ALL, 12)) {
                 SymbolicConfiguration mode = task.modes.get(goal.configuration());
                 TaskSet own = TaskSet.of(task, Visit.at(mode, mode.vectorOf(goal)));
                 State end = interpreter.initial();

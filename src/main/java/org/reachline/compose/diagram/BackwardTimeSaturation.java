@@ -6,9 +6,9 @@ package org.reachline.compose.diagram;
  */
 public final class BackwardTimeSaturation {
     private final Forest forest;
-    private final BackwardSaturation steps;
+    private final Saturation steps;
 
-    public BackwardTimeSaturation(Forest forest, BackwardSaturation steps) {
+    public BackwardTimeSaturation(Forest forest, Saturation steps) {
         this.forest = forest;
         this.steps = steps;
     }
@@ -20,15 +20,20 @@ public final class BackwardTimeSaturation {
      * @param tick has at most one arc for each value, and reaches the identity only below the last level
      */
     public int close(int within, int targets, Relation tick) {
-        return close(within, steps.close(within, targets), tick, 0);
+        return close(
+                within,
+                steps.closeBackwards(within, targets),
+                tick,
+                steps.scopes().top());
     }
 
     /** The targets are closed under steps already. */
-    private int close(int within, int targets, Relation tick, int level) {
+    private int close(int within, int targets, Relation tick, SaturationScope scope) {
         if (targets == within || targets == Forest.EMPTY || tick == Relation.IDENTITY) {
             return targets;
         }
-        int operation = tick.operations + Relation.BACKWARD_CLOSURE;
+        ClosedSources ticking = steps.scopes().sources(tick, scope, scope);
+        int operation = ticking.operation + 1;
         int known = forest.cache.get(operation, within, targets);
         if (known != ResultCache.MISSING) {
             return known;
@@ -42,8 +47,8 @@ public final class BackwardTimeSaturation {
                 Forest.Root key = forest.hold(targets)) {
             boolean grew = true;
             while (grew) {
-                grew = tickBack(bound, result, tick, level);
-                grew |= steps.stepBack(bound.get(), result, level);
+                grew = tickBack(bound, result, tick, ticking, scope);
+                grew |= scope.stepBack(bound.get(), result);
                 forest.tidy();
             }
             return forest.cache.put(operation, bound.get(), key.get(), forest.finish(result));
@@ -51,17 +56,18 @@ public final class BackwardTimeSaturation {
     }
 
     /** Values are numbered as they are found, so going down through them follows most waits to their start in one pass. */
-    private boolean tickBack(Forest.Root within, NodeBuilder result, Relation tick, int level) {
+    private boolean tickBack(
+            Forest.Root within, NodeBuilder result, Relation tick, ClosedSources ticking, SaturationScope scope) {
         boolean grew = false;
         forest.meter.spend(forest.nodes.width(within.get()));
         for (int index = forest.nodes.width(within.get()) - 1; index >= 0; index--) {
             int value = forest.nodes.value(within.get(), index);
             int below = forest.nodes.child(within.get(), index);
             Arc wait = tick.arcs(value);
-            if (wait != Arc.END && result.child(value) != below) {
+            if (wait != Arc.END && result.child(value) != below && result.child(wait.target) != Forest.EMPTY) {
                 int earlier = wait.target == value
-                        ? close(below, result.child(value), wait.below, level + 1)
-                        : steps.closedSources(below, wait.below, result.child(wait.target), level + 1);
+                        ? close(below, result.child(value), wait.below, scope.below(value))
+                        : ticking.follow(value, below, result.child(wait.target));
                 grew |= result.add(value, earlier);
                 forest.tidy();
             }

@@ -1,6 +1,5 @@
 package org.reachline.compose.diagram;
 
-import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -128,10 +127,7 @@ final class ClosedImage {
             branches = new Branch(arc, branches);
             count++;
         }
-        if (value >= known.length) {
-            scopes.relations.charge((long) Integer.BYTES * (value + value / 2 + 2 - known.length));
-            known = Arrays.copyOf(known, value + value / 2 + 2);
-        }
+        known = scopes.withRoomFor(known, value);
         if (scopes.relations.keeps(count, BYTES_PER_BRANCH)) {
             known[value] = branches;
         }

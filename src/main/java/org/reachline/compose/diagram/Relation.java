@@ -18,9 +18,7 @@ public final class Relation {
 
     static final int SOURCES = 1;
     static final int COUNT = 2;
-    static final int CLOSED_SOURCES = 3;
-    static final int BACKWARD_CLOSURE = 4;
-    static final int OPERATIONS = 5;
+    static final int OPERATIONS = 3;
 
     private static final @Nullable Arc[] NOTHING_KNOWN = {};
 

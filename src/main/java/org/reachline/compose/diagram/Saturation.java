@@ -39,6 +39,12 @@ public final class Saturation {
         return image == null || set == Forest.EMPTY ? set : image.of(set);
     }
 
+    /** Returns the vectors of a set from which a path within it leads to some of them. If steps can leave the set, it may miss some. */
+    public int closeBackwards(int within, int targets) {
+        return scopes.sources(Relation.IDENTITY, scopes.top(), SaturationScope.NONE)
+                .of(within, targets);
+    }
+
     /** Returns the vectors of a set that none of the relations pairs with anything. */
     public int blocked(int set) {
         return blocked(set, 0);

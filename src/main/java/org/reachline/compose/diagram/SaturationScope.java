@@ -22,6 +22,7 @@ final class SaturationScope {
     private final Function<List<Relation>, SaturationScope> nextLevel;
     private @Nullable SaturationScope[] below = {};
     private @Nullable ClosedImage moves;
+    private @Nullable ClosedSources movesBack;
 
     /**
      * @param changing the steps that change this level's value; null if there can be none. The others belong to the scopes below.
@@ -34,8 +35,14 @@ final class SaturationScope {
         this.nextLevel = nextLevel;
     }
 
-    void setMoves(ClosedImage moves) {
+    void setMoves(ClosedImage moves, ClosedSources movesBack) {
         this.moves = moves;
+        this.movesBack = movesBack;
+    }
+
+    /** Follows the steps that change this level's value back once, within a set. Returns whether the node grew. */
+    boolean stepBack(int within, NodeBuilder result) {
+        return movesBack != null && movesBack.addTo(result, within);
     }
 
     /** Returns the steps that change this level's value. Call it only if some value {@link #canMove}. */

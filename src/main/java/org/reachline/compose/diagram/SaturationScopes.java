@@ -1,5 +1,6 @@
 package org.reachline.compose.diagram;
 
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -22,6 +23,7 @@ final class SaturationScopes {
     private final List<Optional<Relation>> byLevel;
     private final Map<Key, SaturationScope> scopes = new HashMap<>();
     private final Map<Passage, Optional<ClosedImage>> passages = new HashMap<>();
+    private final Map<Passage, ClosedSources> backwards = new HashMap<>();
 
     private record Passage(Relation relation, SaturationScope from, SaturationScope to) {}
 
@@ -55,6 +57,22 @@ final class SaturationScopes {
                 .orElse(null);
     }
 
+    ClosedSources sources(Relation relation, SaturationScope from, SaturationScope to) {
+        return backwards.computeIfAbsent(new Passage(relation, from, to), _ -> {
+            relations.charge(BYTES_PER_PASSAGE);
+            return new ClosedSources(forest, this, relation, from, to);
+        });
+    }
+
+    /** Returns a table by values, or a longer copy of it, that has a place for this one. */
+    <T extends @Nullable Object> T[] withRoomFor(T[] table, int value) {
+        if (value < table.length) {
+            return table;
+        }
+        relations.charge((long) Integer.BYTES * (value + value / 2 + 2 - table.length));
+        return Arrays.copyOf(table, value + value / 2 + 2);
+    }
+
     private SaturationScope at(int level, List<Relation> inherited) {
         if (level == byLevel.size()) {
             return SaturationScope.NONE;
@@ -72,7 +90,9 @@ final class SaturationScopes {
         Relation changing = members.isEmpty() ? null : merged.changing(members);
         SaturationScope scope = new SaturationScope(members, changing, inherited -> at(key.level() + 1, inherited));
         if (changing != null) {
-            scope.setMoves(new ClosedImage(forest, this, changing, scope, scope));
+            scope.setMoves(
+                    new ClosedImage(forest, this, changing, scope, scope),
+                    new ClosedSources(forest, this, changing, scope, scope));
         }
         return scope;
     }

@@ -1,5 +1,6 @@
 package org.reachline.explore.coordinator;
 
+import org.reachline.model.Transition;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.HashMultiset;
@@ -316,7 +317,7 @@ class OwnedSetsTest {
 
             assertThat(verdicts).allMatch(Verdict::holds);
             assertThat(verdicts.getLast().value()).isEqualTo(2);
-            assertThat(owners.sets.mayStepForEver(OwnedSets.ALL, MoveFilter.undisturbed(task.model())))
+            assertThat(owners.sets.mayStepForEver(OwnedSets.ALL, MoveFilter.stepsAnd(task.model(), index -> task.model().switches().get(index).urgent()).avoiding(task.model(), Transition::anytime)))
                     .isFalse();
         }
     }

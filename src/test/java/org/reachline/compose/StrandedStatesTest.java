@@ -1,5 +1,7 @@
 package org.reachline.compose;
 
+import java.util.stream.IntStream;
+import org.reachline.testing.RandomClaims;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
@@ -13,6 +15,8 @@ import org.reachline.compose.diagram.Meter;
 import org.reachline.compose.layout.TaskLayouts;
 import org.reachline.model.Formula;
 import org.reachline.model.Model;
+import org.reachline.model.StateFormula;
+import org.reachline.model.StateFormula.Fires;
 import org.reachline.model.task.Task;
 import org.reachline.platform.memory.MemoryPool;
 import org.reachline.platform.store.Store;
@@ -25,16 +29,12 @@ import org.reachline.semantics.space.Spaces;
 import org.reachline.testing.CyclingLines;
 
 /** Set {@code -Dreachline.seeds=10000} for a long run. */
-class FunnelTest {
-    private static final int SEEDS = Integer.getInteger("reachline.seeds", 60);
+class StrandedStatesTest {
+    private static final int SEEDS = Integer.getInteger("reachline.seeds", 300);
     private static final int QUESTIONS = 8;
 
-    /** A funnel gets a share of the work done before it, which for these small lines would be too little. */
-    private static final int WORK_BEFORE = 100_000;
-
-    /** Takes every set that stops shrinking for a large one. */
-    private static final CompositionTuning NUDGING =
-            new CompositionTuning(CompositionTuning.DEFAULT.grain(), 0, 1, 0, 0);
+    /** Walks get a share of the work done before them, which for these small lines would be too little. */
+    private static final int WORK_BEFORE = 10_000_000;
 
     @Test
     void showsOnlyWhatTheListedGraphHasAndShowsItOften() {
@@ -45,41 +45,46 @@ class FunnelTest {
                 .toList();
 
         assertThat(Collections.frequency(shown, true)).isGreaterThan(SEEDS);
-        assertThat(Collections.frequency(shown, false)).isGreaterThan(SEEDS / 30);
+        assertThat(Collections.frequency(shown, false)).isGreaterThan(SEEDS);
     }
 
     /** Returns, for each question that was answered, whether all starts lead to the goal. */
     private static List<Boolean> shown(long seed) {
-        Model model = CyclingLines.model(seed).model();
+        Model model = seed % 3 == 0 ? RandomClaims.task(seed).model() : CyclingLines.model(seed).model();
+        if (Composer.hasAnytimeWithDeadline(model)) {
+            return List.of();
+        }
         Interpreter interpreter = new Interpreter(model);
         InterpretedSets listed = new InterpretedSets(interpreter, interpreter.initial());
         SplittableRandom random = new SplittableRandom(seed);
         List<Formula> any = Collections.nCopies(model.configurations().size(), Formula.always());
         List<Boolean> shown = new ArrayList<>();
         try (Meter meter = new Meter(List.of(new MemoryPool(1 << 28)), () -> {})) {
-            ComposedSets composed = composed(model, meter, seed % 2 == 0 ? CompositionTuning.DEFAULT : NUDGING);
+            ComposedSets composed = composed(model, meter, seed % 2 == 0 ? 0 : WORK_BEFORE);
             for (int first = 1; first < 10 * QUESTIONS; first += 10) {
                 int starts = random.nextInt(4) == 0 ? ReachableSets.ALL : first;
                 SetOperation some = new SetOperation.Marking(marked(model, random));
                 List<Formula> through = random.nextBoolean() ? any : marked(model, random);
-                List<Formula> unmet = random.nextInt(4) == 0 ? any : marked(model, random);
-                SetOperation goal = unmet.equals(any)
-                        ? new SetOperation.Fires(Collections.nCopies(
-                                any.size(),
-                                List.of(random.nextInt(model.configurations()
-                                        .getFirst()
-                                        .transitions()
-                                        .size()))))
-                        : new SetOperation.Marking(
-                                unmet.stream().<Formula>map(Formula.Not::new).toList());
+                List<Formula> goal = marked(model, random);
+                Fires steps = new Fires(Collections.nCopies(any.size(), List.of()));
+                if (through.equals(any) && random.nextBoolean()) {
+                    steps = new Fires(model.configurations().stream()
+                            .map(net -> IntStream.range(0, net.transitions().size()).filter(_ -> random.nextInt(6) == 0).boxed().toList())
+                            .toList());
+                    goal = random.nextBoolean()
+                            ? goal
+                            : StateFormula.in(any.size(), _ -> false).formulas();
+                }
                 for (ReachableSets sets : List.of(listed, composed)) {
                     sets.compute(first, some);
                     sets.compute(first + 1, new SetOperation.Marking(through));
-                    sets.compute(first + 2, goal);
+                    sets.compute(first + 6, new SetOperation.Marking(goal));
+                    sets.compute(first + 7, new SetOperation.Fires(steps.transitions()));
+                    sets.compute(first + 2, new SetOperation.Union(first + 6, first + 7));
                     sets.compute(first + 3, new SetOperation.SomePath(first + 1, first + 2, MoveFilter.ALL));
                     sets.compute(first + 4, new SetOperation.Difference(starts, first + 3));
                 }
-                if (composed.tryStranded(first + 5, starts, through, unmet, first + 2) && !composed.isEmpty(starts)) {
+                if (composed.tryStranded(first + 5, starts, through, goal, steps) && !composed.isEmpty(starts)) {
                     String question = "seed " + seed + ", set " + first;
                     assertThat(composed.isEmpty(first + 5)).as(question).isEqualTo(listed.isEmpty(first + 4));
                     assertThat(composed.count(first + 4)).as(question).isEqualTo(listed.count(first + 4));
@@ -93,23 +98,32 @@ class FunnelTest {
         return shown;
     }
 
-    private static ComposedSets composed(Model model, Meter meter, CompositionTuning tuning) {
+    private static ComposedSets composed(Model model, Meter meter, int workBefore) {
         TaskLayouts layouts = new TaskLayouts(model, new Spaces(Store.NONE), CompositionTuning.DEFAULT.grain());
         SymbolicTask task =
                 new SymbolicTask(Task.of(model), layouts.build(0, meter, (_, _) -> {}), new Forest(meter, 0));
         Reachability reachability = new Reachability(task);
         reachability.run();
-        meter.spend(WORK_BEFORE);
-        return new ComposedSets(task, reachability, tuning);
+        meter.spend(workBefore);
+        return new ComposedSets(
+                task,
+                reachability,
+                task.modes.stream()
+                        .map(mode -> ConfigurationCounter.of(task, mode, reachability))
+                        .toList(),
+                CompositionTuning.DEFAULT);
     }
 
-    /** Returns for each configuration that one of its places is marked, or is not. */
+    /** Returns for each configuration that one of its places is marked, or is not; or else anything, or nothing. */
     private static List<Formula> marked(Model model, SplittableRandom random) {
         return model.configurations().stream()
-                .<Formula>map(net -> new Formula.Comparison(
-                        new Formula.Sum(List.of(random.nextInt(net.places().size())), 0),
-                        Formula.Relation.EQUAL,
-                        new Formula.Sum(List.of(), random.nextInt(2))))
+                .<Formula>map(net -> net.places().isEmpty() || random.nextInt(3) == 0
+                        ? (random.nextBoolean() ? Formula.always() : new Formula.Not(Formula.always()))
+                        : new Formula.Comparison(
+                                new Formula.Sum(
+                                        List.of(random.nextInt(net.places().size())), 0),
+                                Formula.Relation.EQUAL,
+                                new Formula.Sum(List.of(), random.nextInt(2))))
                 .toList();
     }
 }

@@ -1,0 +1,184 @@
+package org.reachline.compose;
+
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.ToIntFunction;
+import org.reachline.compose.diagram.Forest;
+import org.reachline.compose.diagram.LabelledPaths;
+import org.reachline.compose.diagram.Relations;
+import org.reachline.model.StateFormula.Fires;
+import org.reachline.property.MoveFilter;
+
+/**
+ * Finds a <i>trap</i>: moments that lack a goal, and that no move or wait leaves. If there is none, all moments lead to the goal.
+ *
+ * <p>Each trap holds an <i>end</i>, which is a trap whose moments all lead to each other. Whatever move is possible in an end lies on a cycle
+ * in it. So the search notes which moves are still possible among its moments, asks the structure which of those are {@link
+ * RepeatableMoves}, and drops every moment that has another. It also drops those with a running clock that nothing restarts. A station that must not
+ * finish thus stops its neighbours, and they stop theirs, in a few rounds whatever their times. What is left then is searched backwards.
+ *
+ * <p>No steps may go round in no time.
+ */
+final class TrapSearch {
+    /** After so many rounds in a row that rule out no further move, it searches backwards. */
+    private static final int MOST_IDLE_ROUNDS = 3;
+
+    private final SymbolicTask task;
+    private final Forest forest;
+    private final EdgePreimages all;
+    private final TaskSet open;
+    private final TaskSet goal;
+    private final Fires steps;
+
+    /**
+     * @param open the moments with some markings. A move to any other counts as impossible.
+     * @param goal likewise, within those. It is also met where one of the steps is possible.
+     */
+    TrapSearch(SymbolicTask task, EdgePreimages all, TaskSet open, TaskSet goal, Fires steps) {
+        this.task = task;
+        this.all = all;
+        this.open = open;
+        this.goal = goal;
+        this.steps = steps;
+        forest = task.forest;
+    }
+
+    /**
+     * Returns a trap such that each of the starts leads to it or to the goal. It tries the few {@link SwitchRoutes} first. If other switches lead out
+     * of the trap that those leave, it begins again with these too.
+     */
+    TaskSet after(TaskSet starts) {
+        SwitchRoutes routes = new SwitchRoutes(
+                task,
+                mode -> goal.in(mode) != Forest.EMPTY
+                        || !steps.transitions().get(mode).isEmpty(),
+                mode -> open.in(mode) != Forest.EMPTY);
+        while (true) {
+            BitSet passed = routes.configurationsAfter(mode -> starts.in(mode) != Forest.EMPTY);
+            TaskSet trap = among(mode -> passed.get(mode.index()) ? open.in(mode) : Forest.EMPTY, routes.moves());
+            if (!routes.add(switchesFrom(trap))) {
+                return trap;
+            }
+            trap.close();
+        }
+    }
+
+    /** Returns a trap that has all ends among some moments. The filter takes all steps. */
+    TaskSet among(ToIntFunction<SymbolicConfiguration> moments, MoveFilter moves) {
+        TaskSet left = new TaskSet(task, moments);
+        left.retainAll(open);
+        left.removeAll(goal);
+        task.modes.forEach(mode -> left.remove(
+                mode, all.firing(mode, left.in(mode), steps.transitions().get(mode.index()))));
+        try (EdgePreimages preimages = all.taking(moves)) {
+            MoveFilter known = moves;
+            for (int idle = 0; idle < MOST_IDLE_ROUNDS && !left.isEmpty(); ) {
+                dropLeaving(left, preimages, idle > 0);
+                MoveFilter possible = possibleMoves(left, moves);
+                RepeatableMoves repeatable = new RepeatableMoves(task, possible);
+                idle = repeatable.moves.equals(known) ? idle + 1 : 0;
+                known = repeatable.moves;
+                if (idle == 0) {
+                    task.modes.forEach(mode -> dropPassing(left, mode, possible, repeatable));
+                }
+            }
+            try (TaskSet outside = outside(left);
+                    TaskSet leaving = preimages.momentsLeadingInto(left, outside)) {
+                left.removeAll(leaving);
+            }
+        }
+        return left;
+    }
+
+    /** Returns the switches that are possible in some of these moments. */
+    private BitSet switchesFrom(TaskSet moments) {
+        BitSet switches = new BitSet();
+        task.passages.forEach(passage ->
+                switches.set(passage.index(), passage.carry().isPresent() && taking(passage, moments) != Forest.EMPTY));
+        return switches;
+    }
+
+    private TaskSet outside(TaskSet left) {
+        return new TaskSet(task, mode -> forest.difference(open.in(mode), left.in(mode)));
+    }
+
+    /** Drops the moments that one step or some switches lead out from, or else all that lead out within a unit of time. */
+    private void dropLeaving(TaskSet left, EdgePreimages preimages, boolean withinAUnit) {
+        try (TaskSet outside = outside(left)) {
+            BitSet begun = new BitSet();
+            task.turns.backwardsFrom(index -> outside.in(index) != Forest.EMPTY).run((mode, _) -> {
+                int own = left.in(mode);
+                int leaving = preimages.switchingInto(mode, own, outside);
+                if (!begun.get(mode.index())) {
+                    begun.set(mode.index());
+                    leaving = forest.union(leaving, preimages.steppingInto(mode, own, outside));
+                    leaving = withinAUnit
+                            ? forest.union(leaving, preimages.unitBefore(mode, own, outside.in(mode)))
+                            : leaving;
+                }
+                leaving = withinAUnit ? mode.saturation().closeBackwards(own, leaving) : leaving;
+                left.remove(mode, leaving);
+                boolean grew = outside.add(mode, leaving);
+                forest.tidy();
+                return grew;
+            });
+        }
+    }
+
+    private MoveFilter possibleMoves(TaskSet left, MoveFilter moves) {
+        List<List<Integer>> impossible = new ArrayList<>();
+        for (SymbolicConfiguration mode : task.modes) {
+            BitSet fired = new BitSet();
+            try (Relations scratch = new Relations(forest)) {
+                var _ = task.counter.pairs(
+                        left.in(mode), scratch.test(mode.dynamics().step(), (_, value) -> value), fired);
+            }
+            fired.flip(0, mode.configuration().transitions().size());
+            impossible.add(fired.stream().boxed().toList());
+        }
+        BitSet switches = switchesFrom(left);
+        return MoveFilter.stepsAnd(task.model, index -> switches.get(index) && moves.takesSwitch(index))
+                .avoiding(new Fires(impossible));
+    }
+
+    /** Drops the moments that have a move or a wait after which they cannot come again. */
+    private void dropPassing(
+            TaskSet left, SymbolicConfiguration mode, MoveFilter possible, RepeatableMoves repeatable) {
+        if (isWhollyOpen(mode.index())) {
+            // An end in which no time passes has no steps either, so an urgent switch is open all over it.
+            int patient = task.images.image(left.in(mode), mode.patient());
+            left.remove(mode, patient);
+            left.add(mode, task.withClocksStopped(mode, patient, repeatable.untouchedIn(mode)::get));
+        }
+        for (SymbolicSwitch passage : task.leaving(mode, possible)) {
+            if (!repeatable.moves.takesSwitch(passage.index())) {
+                left.remove(mode, taking(passage, left));
+            }
+        }
+        List<Integer> spent = new ArrayList<>(repeatable.moves.avoidedIn(mode.index()));
+        spent.removeAll(Set.copyOf(possible.avoidedIn(mode.index())));
+        try (Relations scratch = new Relations(forest)) {
+            left.remove(
+                    mode,
+                    isWhollyOpen(mode.index()) || spent.isEmpty()
+                            ? all.firing(mode, left.in(mode), spent)
+                            : task.images.sources(
+                                    left.in(mode),
+                                    LabelledPaths.of(mode.dynamics().step(), spent, scratch),
+                                    open.in(mode)));
+        }
+        forest.tidy();
+    }
+
+    private int taking(SymbolicSwitch passage, TaskSet moments) {
+        return isWhollyOpen(passage.target())
+                ? task.images.image(moments.in(passage.source()), passage.guard())
+                : task.uncross(passage, moments.in(passage.source()), open.in(passage.target()));
+    }
+
+    private boolean isWhollyOpen(int configuration) {
+        return open.in(configuration) == all.moments.in(configuration);
+    }
+}

@@ -49,8 +49,8 @@ class CountRetracerTest {
             if (!reachability.history.canGuide()) {
                 return false;
             }
-            for (State goal :
-                    new ComposedSets(task, reachability, List.of(), CompositionTuning.DEFAULT).sample(ReachableSets.ALL, 12)) {
+            for (State goal : new ComposedSets(task, reachability, List.of(), CompositionTuning.DEFAULT)
+                    .sample(ReachableSets.ALL, 12)) {
                 SymbolicConfiguration mode = task.modes.get(goal.configuration());
                 TaskSet own = TaskSet.of(task, Visit.at(mode, mode.vectorOf(goal)));
                 State end = interpreter.initial();

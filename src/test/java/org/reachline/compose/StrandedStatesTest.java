@@ -1,13 +1,12 @@
 package org.reachline.compose;
 
-import java.util.stream.IntStream;
-import org.reachline.testing.RandomClaims;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.reachline.compose.diagram.Forest;
@@ -27,6 +26,7 @@ import org.reachline.property.SetOperation;
 import org.reachline.semantics.interpreter.Interpreter;
 import org.reachline.semantics.space.Spaces;
 import org.reachline.testing.CyclingLines;
+import org.reachline.testing.RandomClaims;
 
 /** Set {@code -Dreachline.seeds=10000} for a long run. */
 class StrandedStatesTest {
@@ -50,7 +50,9 @@ class StrandedStatesTest {
 
     /** Returns, for each question that was answered, whether all starts lead to the goal. */
     private static List<Boolean> shown(long seed) {
-        Model model = seed % 3 == 0 ? RandomClaims.task(seed).model() : CyclingLines.model(seed).model();
+        Model model = seed % 3 == 0
+                ? RandomClaims.task(seed).model()
+                : CyclingLines.model(seed).model();
         if (Composer.hasAnytimeWithDeadline(model)) {
             return List.of();
         }
@@ -69,7 +71,10 @@ class StrandedStatesTest {
                 Fires steps = new Fires(Collections.nCopies(any.size(), List.of()));
                 if (through.equals(any) && random.nextBoolean()) {
                     steps = new Fires(model.configurations().stream()
-                            .map(net -> IntStream.range(0, net.transitions().size()).filter(_ -> random.nextInt(6) == 0).boxed().toList())
+                            .map(net -> IntStream.range(0, net.transitions().size())
+                                    .filter(_ -> random.nextInt(6) == 0)
+                                    .boxed()
+                                    .toList())
                             .toList());
                     goal = random.nextBoolean()
                             ? goal

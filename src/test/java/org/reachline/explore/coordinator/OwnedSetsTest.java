@@ -1,6 +1,5 @@
 package org.reachline.explore.coordinator;
 
-import org.reachline.model.Transition;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.HashMultiset;
@@ -27,6 +26,7 @@ import org.reachline.model.Move;
 import org.reachline.model.Property;
 import org.reachline.model.State;
 import org.reachline.model.StateFormula;
+import org.reachline.model.Transition;
 import org.reachline.model.language.ModelReader;
 import org.reachline.model.language.ParsedModel;
 import org.reachline.model.task.Goal;
@@ -317,7 +317,15 @@ class OwnedSetsTest {
 
             assertThat(verdicts).allMatch(Verdict::holds);
             assertThat(verdicts.getLast().value()).isEqualTo(2);
-            assertThat(owners.sets.mayStepForEver(OwnedSets.ALL, MoveFilter.stepsAnd(task.model(), index -> task.model().switches().get(index).urgent()).avoiding(task.model(), Transition::anytime)))
+            assertThat(owners.sets.mayStepForEver(
+                            OwnedSets.ALL,
+                            MoveFilter.stepsAnd(
+                                            task.model(),
+                                            index -> task.model()
+                                                    .switches()
+                                                    .get(index)
+                                                    .urgent())
+                                    .avoiding(task.model(), Transition::anytime)))
                     .isFalse();
         }
     }

@@ -38,7 +38,7 @@ import org.reachline.platform.failure.NoVerdictException;
  * Has one job's tasks answered: from the store if it can, and otherwise by whichever nodes the leader picks.
  * Thread-safe.
  */
-final class ClusterRunner implements TaskRunner {
+public final class ClusterRunner implements TaskRunner {
     /** The scope in which a job asks again if it wants a task's graph, and has joined a run that did not keep it. */
     private static final String KEEPING_GRAPH = "keeping the graph";
 
@@ -52,7 +52,7 @@ final class ClusterRunner implements TaskRunner {
     /** The runs that are under way, or that a full heap has ended. */
     private final Set<TaskRun> unanswered = ConcurrentHashMap.newKeySet();
 
-    ClusterRunner(String job, Engine.TaskRequests requests, Planner planner, Executor lookups) {
+    public ClusterRunner(String job, Engine.TaskRequests requests, Planner planner, Executor lookups) {
         this.job = job;
         this.requests = requests;
         open = new OpenRequests(requests);
@@ -137,11 +137,15 @@ final class ClusterRunner implements TaskRunner {
         private Optional<String> asked = Optional.empty();
         private boolean confirmed;
 
+        /** After a defect, what it has counted cannot be trusted. */
+        private volatile boolean crashed;
+
         void ask(RunRequest request, String scope) {
             byte[] task = request.task();
             CheckOptions options = request.options();
-            TaskSpec spec = TaskSpec.of(task, options, scope, Estimates.of(planner, task, options));
+            TaskSpec spec = TaskSpec.of(task, options, scope, Estimates.of(planner, task, options), requests.isLocal());
             ask(spec.asked(request.claimNames(), request.questions(), request.patient()), reply -> {
+                crashed = reply.ending() instanceof TaskEnding.Crashed;
                 Answer given = answerOf(reply);
                 if (options.keepGraph() && !wasAskedForGraph(reply) && scope.isEmpty() && !planner.hasKeptGraph(task)) {
                     ask(request, KEEPING_GRAPH);
@@ -181,7 +185,7 @@ final class ClusterRunner implements TaskRunner {
 
         @Override
         public synchronized Optional<Answer> interim() {
-            return asked.flatMap(requests::interim);
+            return asked.filter(_ -> !crashed).flatMap(requests::interim);
         }
 
         @Override

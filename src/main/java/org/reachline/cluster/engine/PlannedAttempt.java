@@ -32,30 +32,34 @@ import org.reachline.platform.transport.Peer;
  * <p>Composition may go on after the exploration has failed. The attempt does not wait for that if it is to be
  * suspended, or if the leader can give the exploration more memory and the composition promises nothing.
  */
-final class PlannedAttempt implements Engine.Coordinator {
+public final class PlannedAttempt implements Engine.Coordinator {
     private final AttemptSpec attempt;
     private final CompletableFuture<Exploration> exploration = new CompletableFuture<>();
     private final CompletableFuture<Outcome> explored = exploration.thenCompose(Exploration::outcome);
     private final CompletableFuture<TaskEnding> ending = new CompletableFuture<>();
     private final TaskRun run;
+    private final boolean local;
     private volatile int nodes;
+    private volatile boolean maySpill;
 
-    PlannedAttempt(AttemptSpec attempt, TaskStarter planner, Function<Assignment, Exploration> explorer) {
+    public PlannedAttempt(AttemptSpec attempt, TaskStarter planner, Function<Assignment, Exploration> explorer) {
         this.attempt = attempt;
         nodes = attempt.members().size();
         TaskSpec spec = attempt.task();
+        local = spec.task().held() != null;
+        maySpill = attempt.maySpill();
         byte[] task = spec.task().unpack();
         run = planner.start(task, spec.options(), attempt.members(), members -> {
             exploration.complete(explorer.apply(new Assignment(
-                    spec.run(), attempt.number(), task, spec.options(), members, attempt.spares(), attempt::maySpill)));
+                    spec.run(), attempt.number(), task, spec.options(), members, attempt.spares(), () -> maySpill)));
             return exploration.join();
         });
         var _ = run.answer()
                 .thenApply(this::answered)
-                .exceptionally(PlannedAttempt::failed)
+                .exceptionally(this::failed)
                 .thenAccept(ending::complete);
         var _ = run.outOfRoom().thenAccept(failure -> {
-            if (Failures.isOutOfMemory(failure) && nodes < attempt.mostNodes()) {
+            if (Failures.isOutOfMemory(failure) && (local ? !maySpill : nodes < attempt.mostNodes())) {
                 endWith(failure);
             }
         });
@@ -98,6 +102,11 @@ final class PlannedAttempt implements Engine.Coordinator {
     }
 
     @Override
+    public void allowSpilling(boolean allowed) {
+        maySpill = allowed;
+    }
+
+    @Override
     public void suspend() {
         var _ = exploration.thenAccept(Exploration::suspend);
         var _ = explored.whenComplete((_, failure) -> {
@@ -119,7 +128,8 @@ final class PlannedAttempt implements Engine.Coordinator {
     }
 
     private TaskEnding answered(Answer answer) {
-        Packed packed = Packed.ofCargo(attempt.afterFailure() ? answer : withoutResumption(answer));
+        Answer told = attempt.afterFailure() ? answer : withoutResumption(answer);
+        Packed packed = local ? Packed.holding(told) : Packed.ofCargo(told);
         if (packed.size() > SessionMessage.MAX_CARGO_BYTES) {
             return LongTraces.fewer(answer)
                     .map(this::answered)
@@ -139,11 +149,11 @@ final class PlannedAttempt implements Engine.Coordinator {
         return answer.withWork(work.plus(new Work(0, 0, 0, 0, -work.resumedStates(), 0)));
     }
 
-    private static TaskEnding failed(Throwable failure) {
+    private TaskEnding failed(Throwable failure) {
         return switch (Failures.cause(failure)) {
             case InterruptedAttemptException interrupted ->
                 new TaskEnding.Interrupted(String.valueOf(interrupted.getMessage()));
-            case NoVerdictException none -> TaskEnding.NoVerdict.of(none);
+            case NoVerdictException none -> TaskEnding.NoVerdict.of(none, local ? Packed::holding : Packed::ofValue);
             case Throwable other -> new TaskEnding.Crashed(Failures.describe(other));
         };
     }

@@ -9,7 +9,7 @@ public final class LedgerEntry {
     private final CompletableFuture<EndRecord.Brief> ended = new CompletableFuture<>();
     private boolean ending;
 
-    LedgerEntry(JobRecord job) {
+    public LedgerEntry(JobRecord job) {
         this.job = job;
     }
 

@@ -1,37 +1,31 @@
 package org.reachline.cluster.local;
 
+import static java.util.Objects.requireNonNull;
+
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
-import java.util.HashSet;
-import java.util.List;
 import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
-import java.util.function.BooleanSupplier;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
-import org.reachline.check.CoveringTask;
 import org.reachline.check.Job;
-import org.reachline.check.TaskRun;
-import org.reachline.check.TaskRunner;
+import org.reachline.check.Result;
 import org.reachline.check.TaskSpaces;
 import org.reachline.check.job.DriverThreads;
 import org.reachline.check.job.LocalJob;
-import org.reachline.check.plan.AssembledRun;
-import org.reachline.check.plan.Estimates;
 import org.reachline.check.plan.Planner;
-import org.reachline.check.plan.SharedRuns;
 import org.reachline.check.plan.WholeGraphs;
-import org.reachline.explore.Exploration;
+import org.reachline.cluster.engine.ClusterRunner;
 import org.reachline.explore.node.LocalExplorer;
-import org.reachline.explore.shard.Sighting;
-import org.reachline.model.Model;
 import org.reachline.model.language.ParsedModel;
 import org.reachline.model.language.diagnostic.ModelException;
 import org.reachline.model.task.CheckOptions;
-import org.reachline.model.task.Witness;
+import org.reachline.model.task.Progress;
 import org.reachline.platform.memory.MemoryPool;
 import org.reachline.platform.store.FolderStore;
 import org.reachline.platform.store.Store;
@@ -49,46 +43,33 @@ public final class LocalChecker implements AutoCloseable {
 
     private final Planner planner;
     private final LocalExplorer explorer;
-    private final LocalRunner runner;
-    private final TaskRunner tasks;
+    private final LocalEngine engine;
+    private final OneNodeCluster cluster;
     private final DriverThreads drivers;
     private final int maxOpenJobs;
-    private final Queue<LocalJob> waiting = new ArrayDeque<>();
-    private final Set<LocalJob> open = new HashSet<>();
-    private int submitted;
+    private final Set<Job> unfinished = ConcurrentHashMap.newKeySet();
+    private final AtomicInteger submitted = new AtomicInteger();
 
-    private record OnExplorer(LocalExplorer explorer) implements LocalEngine {
+    /** Only the cluster's thread uses these two. */
+    private final Queue<Check> waiting = new ArrayDeque<>();
+
+    private int openJobs;
+
+    private record Check(String id, CheckOptions options, LocalJob job, AtomicReference<Progress> shown)
+            implements Job {
         @Override
-        public Exploration start(byte[] task, CheckOptions options, int threads, BooleanSupplier maySpill) {
-            return explorer.start(task, options, threads, maySpill);
+        public CompletableFuture<Result> result() {
+            return job.result();
         }
 
         @Override
-        public void discard(byte[] task) {
-            explorer.discard(task);
-        }
-    }
-
-    private record Tasks(Planner planner, SharedRuns sharedRuns) implements TaskRunner {
-        @Override
-        public TaskRun start(byte[] task, CheckOptions options) {
-            return start(task, options, List.of());
-        }
-
-        /** A stored answer costs one small read, so it does not queue behind the tasks that need a thread. */
-        @Override
-        public TaskRun start(byte[] task, CheckOptions options, List<String> claimNames) {
-            return AssembledRun.start(task, options, claimNames, planner, sharedRuns::join, Runnable::run);
+        public Progress progress() {
+            return requireNonNull(shown.get());
         }
 
         @Override
-        public CompletableFuture<List<Witness>> trace(byte[] task, List<Sighting> sightings, Duration allowance) {
-            return planner.trace(task, sightings, allowance);
-        }
-
-        @Override
-        public CompletableFuture<Void> keepGraph(Model model, List<CoveringTask> cover) {
-            return planner.keepGraph(model, cover);
+        public void cancel() {
+            job.cancel();
         }
     }
 
@@ -102,60 +83,68 @@ public final class LocalChecker implements AutoCloseable {
         planner = new Planner(store, memory);
         explorer = new LocalExplorer(
                 data.resolve("checkpoints"), memory, new TaskSpaces(), new WholeGraphs(new PartStore(store)));
-        runner = new LocalRunner(
-                planner::start,
-                new OnExplorer(explorer),
-                threads,
-                memoryBytes,
-                this::hasSeveralJobs,
-                () -> TimeUnit.NANOSECONDS.toMillis(System.nanoTime()));
-        tasks = new Tasks(
-                planner,
-                new SharedRuns((task, options) -> runner.start(task, options, Estimates.of(planner, task, options))));
+        engine = new LocalEngine(planner::start, explorer::start, explorer::discard, memory);
+        long startNanos = System.nanoTime();
+        cluster = new OneNodeCluster(
+                engine, threads, memoryBytes, () -> TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos));
         maxOpenJobs = OPEN_JOBS_PER_THREAD * threads;
         drivers = new DriverThreads(Math.min(threads, MOST_DRIVER_THREADS));
     }
 
     /** Queues a model, which is read when its turn comes. A {@link ModelException} makes the job invalid. */
-    public synchronized Job check(String name, Supplier<ParsedModel> model, CheckOptions options) {
-        LocalJob job = new LocalJob(name, "local-" + ++submitted, Duration.ZERO, Duration.ZERO, model, options);
-        waiting.add(job);
-        var _ = job.result().thenRun(() -> ended(job));
-        openMore();
-        return job;
+    public Job check(String name, Supplier<ParsedModel> model, CheckOptions options) {
+        String id = "local-" + submitted.incrementAndGet();
+        Check check = new Check(
+                id,
+                options,
+                new LocalJob(name, id, Duration.ZERO, Duration.ZERO, model, options),
+                new AtomicReference<>(Progress.NONE));
+        unfinished.add(check);
+        var _ = check.result().thenRun(() -> unfinished.remove(check));
+        cluster.execute(() -> {
+            waiting.add(check);
+            openMore();
+        });
+        return check;
     }
 
     /** Cancels the jobs that have not ended, and waits until the results of the others are stored. */
     @Override
     public void close() {
-        List<LocalJob> unfinished = new ArrayList<>();
-        synchronized (this) {
-            unfinished.addAll(waiting);
-            unfinished.addAll(open);
-        }
         unfinished.forEach(Job::cancel);
         drivers.close();
-        runner.close();
+        cluster.close();
+        engine.clearAway();
         explorer.close();
         planner.close();
     }
 
-    private synchronized boolean hasSeveralJobs() {
-        return open.size() > 1;
-    }
-
-    private synchronized void ended(LocalJob job) {
-        open.remove(job);
-        openMore();
-    }
-
-    private synchronized void openMore() {
-        while (open.size() < maxOpenJobs && !waiting.isEmpty()) {
-            LocalJob job = waiting.remove();
-            if (!job.result().isDone()) {
-                open.add(job);
-                job.begin(tasks, drivers.forNextJob(job::fail));
+    private void openMore() {
+        while (openJobs < maxOpenJobs && !waiting.isEmpty()) {
+            Check check = waiting.remove();
+            if (!check.result().isDone()) {
+                open(check);
             }
         }
+    }
+
+    private void open(Check check) {
+        LocalJob job = check.job();
+        openJobs++;
+        // A stored answer costs one small read, so a job looks it up itself.
+        cluster.drive(
+                check.id(),
+                check.options(),
+                requests -> job.begin(
+                        new ClusterRunner(check.id(), requests, planner, Runnable::run), drivers.forNextJob(job::fail)),
+                check.shown()::set);
+        var _ = job.result()
+                .thenRunAsync(
+                        () -> {
+                            cluster.end(check.id());
+                            openJobs--;
+                            openMore();
+                        },
+                        cluster);
     }
 }

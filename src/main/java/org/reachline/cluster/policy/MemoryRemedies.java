@@ -38,10 +38,8 @@ public final class MemoryRemedies {
         }
     }
 
-    /** {@code maySpill} says that an attempt with its nodes to itself goes to disk unasked, since there are no others. */
-    public MemoryRemedies(FailureBudget budget, boolean maySpill) {
+    public MemoryRemedies(FailureBudget budget) {
         this.budget = budget;
-        this.maySpill = maySpill;
     }
 
     /** Moves on to the next remedy, and tells whether there is one. */

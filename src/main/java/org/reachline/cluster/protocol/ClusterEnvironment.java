@@ -23,6 +23,11 @@ public interface ClusterEnvironment extends Executor {
     /** Tells whether a node's machine takes a connection for it, which it does even while the node stands still. */
     CompletableFuture<Boolean> isListening(Peer node);
 
+    /** Tells whether this process is the whole cluster: the leader, and the only node that there will ever be. */
+    default boolean isLocal() {
+        return false;
+    }
+
     /** Tells whether this process is about to run out of Java heap. */
     default boolean heapFull() {
         return false;

@@ -8,6 +8,9 @@ import org.reachline.platform.transport.Peer;
 /** What the leader tells a worker. */
 @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME)
 public sealed interface LeaderOrder extends SessionMessage {
+    /** What concerns a task, or a job that the worker already drives. */
+    sealed interface OnWork extends LeaderOrder {}
+
     /** Names the catalog's members, and the nodes that hold the store. Every node gets the names of all, so they are packed, once. */
     record Directory(List<Peer> catalog, Packed store) implements LeaderOrder {
         public static Directory of(List<Peer> catalog, List<Peer> store) {
@@ -28,7 +31,7 @@ public sealed interface LeaderOrder extends SessionMessage {
     }
 
     /** The last word on a task that a job asked for. It is {@code shared} if another job's work gave it. */
-    record Reply(String job, String run, TaskEnding ending, boolean shared) implements LeaderOrder {
+    record Reply(String job, String run, TaskEnding ending, boolean shared) implements OnWork {
         @Override
         public int cargoBytes() {
             return ending.size();
@@ -36,7 +39,7 @@ public sealed interface LeaderOrder extends SessionMessage {
     }
 
     /** What a task that a job waits for has met and counted so far. */
-    record Sighted(String job, String run, Sightings sightings) implements LeaderOrder {
+    record Sighted(String job, String run, Sightings sightings) implements OnWork {
         @Override
         public int cargoBytes() {
             return sightings.size();
@@ -44,10 +47,10 @@ public sealed interface LeaderOrder extends SessionMessage {
     }
 
     /** Stop driving a job, and forget it. */
-    record DropJob(String job) implements LeaderOrder {}
+    record DropJob(String job) implements OnWork {}
 
     /** Coordinate an attempt, from the newest of these checkpoints that is whole. */
-    record Start(AttemptSpec attempt, List<byte[]> checkpoints) implements LeaderOrder {
+    record Start(AttemptSpec attempt, List<byte[]> checkpoints) implements OnWork {
         @Override
         public int cargoBytes() {
             return attempt.task().task().size();
@@ -55,20 +58,23 @@ public sealed interface LeaderOrder extends SessionMessage {
     }
 
     /** Move an attempt to this group, in place. Its first member stays. */
-    record Resize(long attempt, List<Assignment.Member> members) implements LeaderOrder {}
+    record Resize(long attempt, List<Assignment.Member> members) implements OnWork {}
 
     /** A node that was taken from an attempt is lost. Only its coordinator knows whether that had handed everything over. */
-    record LeaverLost(long attempt, Peer node) implements LeaderOrder {}
+    record LeaverLost(long attempt, Peer node) implements OnWork {}
+
+    /** Changes {@link AttemptSpec#maySpill} for an attempt that is under way. */
+    record AllowSpilling(long attempt, boolean allowed) implements OnWork {}
 
     /** End an attempt at a checkpoint. */
-    record Suspend(long attempt) implements LeaderOrder {}
+    record Suspend(long attempt) implements OnWork {}
 
     /** An attempt's checkpoint of this index is durable. */
-    record Committed(long attempt, int index) implements LeaderOrder {}
+    record Committed(long attempt, int index) implements OnWork {}
 
     /** End this node's part in an attempt at once, and forget it. */
-    record DropAttempt(String run, long attempt) implements LeaderOrder {}
+    record DropAttempt(String run, long attempt) implements OnWork {}
 
     /** Delete the files of these runs. */
-    record Discard(List<String> runs) implements LeaderOrder {}
+    record Discard(List<String> runs) implements OnWork {}
 }

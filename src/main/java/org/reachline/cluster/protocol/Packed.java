@@ -1,17 +1,32 @@
 package org.reachline.cluster.protocol;
 
+import com.fasterxml.jackson.annotation.JsonIgnore;
 import com.github.luben.zstd.Zstd;
 import com.github.luben.zstd.ZstdCompressCtx;
 import com.github.luben.zstd.ZstdInputStreamNoFinalizer;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import org.jspecify.annotations.Nullable;
 import org.reachline.platform.store.Cbor;
 
-/** Compressed bytes that the leader stores and passes on without opening them. */
-public record Packed(byte[] bytes) {
+/**
+ * Compressed bytes that the leader stores and passes on without opening them.
+ *
+ * @param held the value itself, in place of any bytes, if it never leaves this process
+ */
+public record Packed(byte[] bytes, @JsonIgnore @Nullable Object held) {
     /** The widest that a decoder takes by default. */
     private static final int WIDEST_WINDOW_BITS = 27;
+
+    public Packed(byte[] bytes) {
+        this(bytes, null);
+    }
+
+    /** Wraps a value of a local check. That costs neither time nor memory, and it may have any size. */
+    public static Packed holding(Object value) {
+        return new Packed(new byte[0], value);
+    }
 
     public static Packed of(byte[] plain) {
         return new Packed(Zstd.compress(plain));
@@ -34,7 +49,7 @@ public record Packed(byte[] bytes) {
     }
 
     public byte[] unpack() {
-        return Zstd.decompress(bytes, Math.toIntExact(plainSize()));
+        return held != null ? (byte[]) held : Zstd.decompress(bytes, Math.toIntExact(plainSize()));
     }
 
     /** Returns the size that the bytes declare, or a negative number if they declare none. */
@@ -48,7 +63,7 @@ public record Packed(byte[] bytes) {
     }
 
     public <T> T unpack(Class<T> type) {
-        return Cbor.read(unpack(), type);
+        return held != null ? type.cast(held) : Cbor.read(unpack(), type);
     }
 
     public int size() {

@@ -37,7 +37,20 @@ public record Sightings(int count, Packed packed, @Nullable Packed interim, int 
                 interim.map(answer -> Packed.ofValue(LongTraces.within(answer, MOST_INTERIM_MOVES)))
                         .filter(answer -> answer.size() <= SessionMessage.MAX_CARGO_BYTES / 2)
                         .orElse(null),
-                interim.map(answer -> answer.outcome().undecidedClaims()).orElse(0));
+                undecidedClaimsOf(interim));
+    }
+
+    /** Holds all of them and the whole answer, for a local check. */
+    public static Sightings holding(List<Sighting> all, Optional<Answer> interim) {
+        return new Sightings(
+                all.size(),
+                Packed.holding(all.toArray(Sighting[]::new)),
+                interim.map(Packed::holding).orElse(null),
+                undecidedClaimsOf(interim));
+    }
+
+    private static int undecidedClaimsOf(Optional<Answer> interim) {
+        return interim.map(answer -> answer.outcome().undecidedClaims()).orElse(0);
     }
 
     /** An attempt that starts again from the beginning has met and judged less than the one before it. */

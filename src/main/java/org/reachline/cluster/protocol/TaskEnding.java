@@ -2,6 +2,7 @@ package org.reachline.cluster.protocol;
 
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import java.util.List;
+import java.util.function.Function;
 import org.reachline.check.Answer;
 import org.reachline.model.task.FailureWithWitnesses;
 import org.reachline.model.task.Witness;
@@ -36,9 +37,9 @@ public sealed interface TaskEnding {
             this(reason, message, Packed.ofValue(List.of()));
         }
 
-        public static NoVerdict of(NoVerdictException failure) {
+        public static NoVerdict of(NoVerdictException failure, Function<Object, Packed> packer) {
             Packed witnesses =
-                    Packed.ofValue(FailureWithWitnesses.witnessesOf(failure).toArray(Witness[]::new));
+                    packer.apply(FailureWithWitnesses.witnessesOf(failure).toArray(Witness[]::new));
             return new NoVerdict(failure.reason(), String.valueOf(failure.getMessage()), witnesses);
         }
 

@@ -7,7 +7,6 @@ import java.util.List;
 import org.reachline.model.canonical.TaskQuestions;
 import org.reachline.model.task.CheckOptions;
 import org.reachline.model.task.Estimate;
-import org.reachline.platform.store.Cbor;
 
 /**
  * A task to be answered.
@@ -26,15 +25,27 @@ public record TaskSpec(
         boolean patient) {
     /** Names the run by SHA-256 of all that can change its answer, and of a scope outside which it is not shared. */
     public static TaskSpec of(byte[] task, CheckOptions options, String scope, Estimate estimate) {
+        return of(task, options, scope, estimate, false);
+    }
+
+    /** Does the same, and leaves the task of a local check unpacked. */
+    public static TaskSpec of(byte[] task, CheckOptions options, String scope, Estimate estimate, boolean local) {
         String run = Hashing.sha256()
                 .newHasher()
                 .putInt(task.length)
                 .putBytes(task)
-                .putBytes(Cbor.write(options.decisive()))
+                .putString(options.decisive().toString(), UTF_8)
                 .putString(scope, UTF_8)
                 .hash()
                 .toString();
-        return new TaskSpec(run, Packed.of(task), options, estimate, List.of(), TaskQuestions.NONE, false);
+        return new TaskSpec(
+                run,
+                local ? Packed.holding(task) : Packed.of(task),
+                options,
+                estimate,
+                List.of(),
+                TaskQuestions.NONE,
+                false);
     }
 
     /** Adds what a job says about its request. */

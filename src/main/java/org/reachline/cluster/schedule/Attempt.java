@@ -13,6 +13,9 @@ final class Attempt {
     /** Another attempt that holds no more than this part of a node's memory is not what fills it. */
     private static final int SLIGHT_DIVISOR = 16;
 
+    /** An attempt that has ended may take this long to free its memory, and another's lack of that memory as long to be reported. */
+    static final long CLEARING_MILLIS = 5_000;
+
     final Run run;
     final long number;
     final ScheduledJob payer;
@@ -33,6 +36,12 @@ final class Attempt {
 
     /** Whether it {@link #lacksMemoryToOthers} at any time in which it could go to disk. */
     boolean crowded;
+
+    /** What it was last told about going to disk. */
+    boolean maySpill;
+
+    /** In a local check: until when another attempt may be what fills the memory. */
+    long accompaniedUntilMillis = Long.MIN_VALUE;
 
     /** Whether it is in the {@link ExpressLane}, and so holds no core. */
     boolean guest;

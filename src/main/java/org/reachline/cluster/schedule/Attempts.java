@@ -90,6 +90,9 @@ final class Attempts {
         int mostNodes = run.mayTakeMoreNodes() || attempt.narrowed
                 ? usable.size()
                 : Math.max(seats.size(), run.retries.keepsBreaking() ? 1 : run.fullSpread(fleet));
+        attempt.maySpill = maySpill(attempt);
+        // A local check's first attempt may find what a killed process has left.
+        boolean afterFailure = fleet.local ? run.formerHosts.isEmpty() : run.retries.any();
         AttemptSpec spec = new AttemptSpec(
                 run.payer().id(),
                 run.spec,
@@ -97,8 +100,9 @@ final class Attempts {
                 AttemptSeat.members(seats),
                 spares,
                 mostNodes,
-                run.retries.any(),
-                run.retries.maySpill());
+                afterFailure,
+                attempt.maySpill);
+        reviewSpilling();
         attempt.coordinator().send(new LeaderOrder.Start(spec, checkpoints.entries(run.name())));
         meters.counter("reachline.attempts.started").increment();
         log.announceIfNotable(attempt, environment.nowMillis());
@@ -120,6 +124,7 @@ final class Attempts {
     /** Takes in each attempt's latest progress, and ends those that have missed a deadline. */
     void review() {
         long nowMillis = environment.nowMillis();
+        reviewSpilling();
         for (Attempt attempt : all().stream().filter(one -> !one.guest).toList()) {
             Progress weighed = attempt.run.memory.weigh(attempt.progress, attempt.seats(), nowMillis);
             attempt.run.history.observe(weighed, nowMillis);
@@ -132,7 +137,27 @@ final class Attempts {
                 stop(attempt, "stopped");
             } else if (attempt.run.history.stuck()) {
                 String cause = attempt.run.history.stuckMessage();
-                fail(attempt, FailureBudget.Failure.STUCK, cause, new TaskEnding.Crashed(cause));
+                fail(attempt, FailureBudget.Failure.STUCK, cause, new TaskEnding.Interrupted(cause));
+            }
+        }
+    }
+
+    /** In a local check, an attempt that is alone has all the memory that it can get, so it need not fail before it goes to disk. */
+    private boolean maySpill(Attempt attempt) {
+        if (!fleet.local) {
+            return attempt.run.retries.maySpill();
+        }
+        if (all().size() > 1) {
+            attempt.accompaniedUntilMillis = environment.nowMillis() + Attempt.CLEARING_MILLIS;
+        }
+        return environment.nowMillis() >= attempt.accompaniedUntilMillis;
+    }
+
+    private void reviewSpilling() {
+        for (Attempt attempt : fleet.local ? all() : List.<Attempt>of()) {
+            if (attempt.maySpill != maySpill(attempt)) {
+                attempt.maySpill = !attempt.maySpill;
+                attempt.coordinator().send(new LeaderOrder.AllowSpilling(attempt.number, attempt.maySpill));
             }
         }
     }
@@ -259,11 +284,19 @@ final class Attempts {
     private void broke(Attempt attempt, String cause, TaskEnding ending) {
         long nowMillis = environment.nowMillis();
         attempt.run.broken = new Run.Broken(attempt.hosts(), nowMillis - attempt.startedMillis, nowMillis);
-        fail(attempt, FailureBudget.Failure.INTERRUPTED, cause, ending);
+        fail(
+                attempt,
+                fleet.local ? FailureBudget.Failure.INTERRUPTED_LOCALLY : FailureBudget.Failure.INTERRUPTED,
+                cause,
+                ending);
     }
 
     /** The next attempts do without the member that has least room, if another node has twice as much. */
     private void ranOutOfDisk(Attempt attempt, String cause, TaskEnding ending) {
+        if (fleet.local) {
+            finish(attempt, ending);
+            return;
+        }
         Run run = attempt.run;
         WorkerHost fullest =
                 Collections.min(attempt.hosts(), Comparator.comparingLong(host -> host.vitals.freeDiskBytes()));
@@ -287,7 +320,8 @@ final class Attempts {
         boolean moreNodes = run.mayTakeMoreNodes()
                 ? nodesMissing || nodes < run.roomyAmong(fleet.largestGroup()).size()
                 : nodes < (nodesMissing ? run.spread() : run.fullSpread(fleet)) || couldHaveLargerNodes(attempt);
-        boolean again = run.retries.runOutOfMemory(attempt, moreNodes);
+        boolean again =
+                fleet.local ? run.retries.runOutOfLocalMemory(attempt) : run.retries.runOutOfMemory(attempt, moreNodes);
         log.announce(attempt, environment.nowMillis());
         stop(attempt, "ran out of memory");
         if (!again) {
@@ -316,7 +350,8 @@ final class Attempts {
     private void fail(Attempt attempt, FailureBudget.Failure kind, String cause, TaskEnding ending) {
         LOG.warn("{} failed: {}", ActivityLog.nameOf(attempt), cause);
         meters.counter("reachline.attempts.failed", "cause", kind.label()).increment();
-        if (attempt.run.retries.fail(kind, attempt.cores(), fleet.quietMillis(), environment.nowMillis())) {
+        if (attempt.run.retries.fail(
+                kind, attempt.cores(), fleet.local ? 0 : fleet.quietMillis(), environment.nowMillis())) {
             if (!attempt.suspended() && !attempt.guest) {
                 attempt.run.history.interrupt();
             }

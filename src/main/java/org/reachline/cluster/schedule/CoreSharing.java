@@ -16,6 +16,9 @@ final class CoreSharing {
     /** A change of group stops a search for 0.2 to 0.5 s. */
     private static final long MOVE_MILLIS = 400;
 
+    /** Within one process, no states cross a link. */
+    private static final long LOCAL_MOVE_MILLIS = 100;
+
     private record Change(Run run, Demand demand, int cores) {
         /** Cores are given up before any are taken, and large groups choose their nodes before small ones. */
         static final Comparator<Change> ORDER = Comparator.<Change, Boolean>comparing(
@@ -27,11 +30,13 @@ final class CoreSharing {
     private final Fleet fleet;
     private final Runs runs;
     private final Attempts attempts;
+    private final SolitaryRuns solitary;
 
     CoreSharing(Fleet fleet, Runs runs, Attempts attempts) {
         this.fleet = fleet;
         this.runs = runs;
         this.attempts = attempts;
+        solitary = new SolitaryRuns(runs, attempts);
     }
 
     /** A run that pauses after a failure is given its cores, which stay free until it starts. */
@@ -43,7 +48,7 @@ final class CoreSharing {
         attempts.all().stream().filter(attempt -> spreads.mayWiden(attempt)).forEach(attempts::suspend);
         List<Run> sized = new ArrayList<>();
         List<Demand> demands = new ArrayList<>();
-        for (Run run : runs.all()) {
+        for (Run run : fleet.local ? solitary.contenders(usable.getFirst(), nowMillis) : runs.all()) {
             demandOf(run, spreads, usable, nowMillis).ifPresent(demand -> {
                 sized.add(run);
                 demands.add(demand);
@@ -61,6 +66,13 @@ final class CoreSharing {
                 : !attempt.suspended();
         if (!wantsCores) {
             return Optional.empty();
+        } else if (fleet.local
+                && attempt == null
+                && run.confirmed
+                && runs.all().size() == 1
+                && run.payer().owner.jobs == 1) {
+            // Nobody else wants the cores, and starting on all of them saves a move.
+            return Optional.of(run.demandForExactly(WorkerHost.coresOf(usable), nowMillis));
         } else if (run.spread() == 0) {
             return Optional.of(run.demand(mostCores(run, usable, nowMillis), nowMillis));
         }
@@ -82,11 +94,13 @@ final class CoreSharing {
 
     private int mostCores(Run run, List<WorkerHost> usable, long nowMillis) {
         List<WorkerHost> allowed = run.allowedAmong(usable, fleet, nowMillis);
-        return allowed.size() == usable.size() ? Integer.MAX_VALUE : Math.max(1, WorkerHost.coresOf(allowed));
+        return allowed.size() == usable.size() && !fleet.local
+                ? Integer.MAX_VALUE
+                : Math.max(1, WorkerHost.coresOf(allowed));
     }
 
     /** Counts what the demands hold and what usable nodes have beyond their load, so that a quiet node moves no group. */
-    private static Capacity capacity(List<WorkerHost> usable, List<Demand> demands) {
+    private Capacity capacity(List<WorkerHost> usable, List<Demand> demands) {
         int cores = demands.stream().mapToInt(Demand::heldCores).sum();
         long bytesPerCore = Long.MAX_VALUE;
         for (WorkerHost host : usable) {
@@ -94,7 +108,11 @@ final class CoreSharing {
             bytesPerCore = Math.min(bytesPerCore, host.memoryBytes() / host.cores());
         }
         int freeCores = usable.stream().mapToInt(WorkerHost::freeCores).sum();
-        return new Capacity(Math.max(1, cores), Math.max(1, bytesPerCore), MOVE_MILLIS, freeCores);
+        return new Capacity(
+                Math.max(1, cores),
+                Math.max(1, bytesPerCore),
+                fleet.local ? LOCAL_MOVE_MILLIS : MOVE_MILLIS,
+                freeCores);
     }
 
     private void apply(

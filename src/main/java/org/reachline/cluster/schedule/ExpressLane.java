@@ -116,7 +116,7 @@ final class ExpressLane {
     }
 
     private static boolean fitsOneCore(Run run, long nowMillis) {
-        return run.spread() == 0 && run.retries.coresForMemory() == 0 && !run.retries.pausing(nowMillis);
+        return run.spread() == 0 && !run.hasLackedMemory() && !run.retries.pausing(nowMillis);
     }
 
     private static boolean isLong(Run run) {

@@ -43,6 +43,9 @@ final class Fleet {
     /** A node that was lost, or that an earlier leader may have had, is expected back for this long. */
     private static final long RETURN_MILLIS = 300_000;
 
+    /** See {@link org.reachline.cluster.protocol.ClusterEnvironment#isLocal}. */
+    final boolean local;
+
     private final Peer leader;
     private final SortedMap<String, WorkerHost> hosts = new TreeMap<>();
 
@@ -59,8 +62,9 @@ final class Fleet {
 
     private record Missing(String origin, long memoryBytes, long untilMillis) {}
 
-    Fleet(Peer leader) {
+    Fleet(Peer leader, boolean local) {
         this.leader = leader;
+        this.local = local;
     }
 
     void setCatalog(List<Peer> members) {

@@ -79,7 +79,7 @@ final class Placement {
      */
     static List<AttemptSeat> inFormerPlaces(Run run, List<AttemptSeat> seats) {
         // After repeated failures the order is meant to change, and after a lack of memory the largest node leads.
-        if (run.retries.turn() > 0 || run.retries.coresForMemory() > 0) {
+        if (run.retries.turn() > 0 || run.hasLackedMemory()) {
             return seats;
         }
         Map<WorkerHost, AttemptSeat> unplaced = new LinkedHashMap<>();
@@ -99,7 +99,7 @@ final class Placement {
         List<WorkerHost> ordered = new ArrayList<>(hosts);
         if (run.retries.turn() > 0) {
             Collections.shuffle(ordered, new SplittableRandom(run.retries.turn()));
-        } else if (run.retries.coresForMemory() > 0) {
+        } else if (run.hasLackedMemory()) {
             ordered.sort(Comparator.<WorkerHost>comparingLong(host -> -host.memoryBytes() / (1 + host.heldCores))
                     .thenComparing(BEST_FIRST));
         } else {

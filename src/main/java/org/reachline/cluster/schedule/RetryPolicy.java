@@ -11,7 +11,7 @@ final class RetryPolicy {
     private static final long NARROWED_MILLIS = 30_000;
 
     private final FailureBudget budget = new FailureBudget();
-    private final MemoryRemedies memory = new MemoryRemedies(budget, false);
+    private final MemoryRemedies memory = new MemoryRemedies(budget);
     private int failures;
     private long mostSavedStates;
     private int sinceCheckpoint;
@@ -67,6 +67,13 @@ final class RetryPolicy {
                 occupancy.shared(),
                 attempt.crowded,
                 moreNodesToBeHad));
+    }
+
+    /** Does the same in a local check, where an attempt that was alone has already had the disk. */
+    boolean runOutOfLocalMemory(Attempt attempt) {
+        memory.allowSpilling();
+        return memory.next(
+                MemoryRemedies.Shortage.onOnlyNode(attempt.coordinator().cores(), !attempt.maySpill));
     }
 
     /** Whether so many attempts in a row have broken that even a run with a fixed group should try without links. */

@@ -192,6 +192,10 @@ final class Run {
                         nowMillis);
     }
 
+    boolean hasLackedMemory() {
+        return retries.coresForMemory() > 0;
+    }
+
     /** Whether more nodes would give it more memory. */
     boolean mayTakeMoreNodes() {
         return spread() == 0 && !composeOnly();

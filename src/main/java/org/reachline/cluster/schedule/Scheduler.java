@@ -53,7 +53,7 @@ public final class Scheduler {
     /** Admits the ledger's unfinished jobs, and expects the nodes of the last leader back. */
     public Scheduler(Lead lead, NodeLedger.Nodes formerNodes) {
         this.lead = lead;
-        fleet = new Fleet(lead.self());
+        fleet = new Fleet(lead.self(), lead.environment().isLocal());
         drivers = new Drivers(lead, fleet, replies);
         runs = new Runs(lead.checkpoints(), lead.notes(), replies);
         attempts = new Attempts(lead, fleet, runs, log);
@@ -93,6 +93,13 @@ public final class Scheduler {
             add(entry).ofThisLead = true;
         }
         return fresh;
+    }
+
+    /** Starts on a job of a local check, which its node has read itself. The job is in no ledger, and ends when its entry does. */
+    public void admitDriven(LedgerEntry entry, String node) {
+        // All jobs have one owner, so none has others to pass.
+        add(entry).owner.closeExpressLane();
+        drivers.adopt(fleet.find(node).orElseThrow(), entry.job().id());
     }
 
     public void join(Report.Hello hello, Consumer<LeaderOrder> orders) {

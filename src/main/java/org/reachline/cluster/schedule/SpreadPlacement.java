@@ -71,13 +71,13 @@ final class SpreadPlacement {
                 .filter(attempt -> attempt.run.spread() > 0)
                 .toList();
         return spread.stream().filter(attempt -> !attempt.suspended()).count() < MOST_PER_NODE
-                && spread.stream().noneMatch(attempt -> needsMemory(attempt.run));
+                && spread.stream().noneMatch(attempt -> attempt.run.hasLackedMemory());
     }
 
     /** Returns the nodes that a run would start on now, the least busy first, or none while it waits for some. */
     private List<WorkerHost> hostsFor(Run run) {
         Offer offer = offerTo(run);
-        if (offer.hosts().size() < offer.nodes() || (needsMemory(run) && run.awaitsLargerNode(fleet, nowMillis))) {
+        if (offer.hosts().size() < offer.nodes() || (run.hasLackedMemory() && run.awaitsLargerNode(fleet, nowMillis))) {
             return List.of();
         }
         return Placement.preferredBy(run, offer.hosts()).stream()
@@ -110,7 +110,7 @@ final class SpreadPlacement {
         int nodes = Math.min(
                 run.retries.keepsBreaking() ? 1 : run.spread(),
                 run.retries.any() && plainNodes > 0 ? plainNodes : fleet.all().size() - hanging.size());
-        boolean needsAll = needsMemory(run)
+        boolean needsAll = run.hasLackedMemory()
                 && !run.retries.keepsBreaking()
                 && (run.retries.any() || fleet.all().stream().anyMatch(tooSmall));
         List<WorkerHost> responsive = new ArrayList<>(fleet.responsive(nowMillis));
@@ -131,10 +131,6 @@ final class SpreadPlacement {
     }
 
     private long leastNodeBytes(Run run) {
-        return needsMemory(run) ? run.leastNodeBytes(fleet, nowMillis) : 0;
-    }
-
-    private static boolean needsMemory(Run run) {
-        return run.retries.coresForMemory() > 0;
+        return run.hasLackedMemory() ? run.leastNodeBytes(fleet, nowMillis) : 0;
     }
 }

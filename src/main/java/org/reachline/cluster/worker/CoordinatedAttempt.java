@@ -29,6 +29,9 @@ final class CoordinatedAttempt implements CheckpointLog {
     /** Most attempts are over by then, and so never tell of their sightings. */
     private static final long SIGHTINGS_MILLIS = 500;
 
+    /** Within a process it costs next to nothing to tell of them. */
+    private static final long LOCAL_SIGHTINGS_MILLIS = 20;
+
     private record PendingCommit(Report.Commit report, CompletableFuture<Void> durable) {}
 
     private final List<byte[]> checkpoints;
@@ -51,7 +54,7 @@ final class CoordinatedAttempt implements CheckpointLog {
         lookedAtMillis = environment.nowMillis();
     }
 
-    void start(Engine engine) {
+    void start(TaskEngine engine) {
         try {
             Engine.Coordinator started = engine.start(spec, this);
             coordinator = Optional.of(started);
@@ -67,16 +70,24 @@ final class CoordinatedAttempt implements CheckpointLog {
 
     /** Tells of the goals that it has met and of its answer so far, if there is news and that is due. */
     void reportSightings() {
-        if (ended.isEmpty() && environment.nowMillis() - lookedAtMillis >= SIGHTINGS_MILLIS) {
-            lookedAtMillis = environment.nowMillis();
-            List<Sighting> sightings =
-                    coordinator.map(Engine.Coordinator::sightings).orElse(List.of());
-            Optional<Answer> interim = coordinator.flatMap(Engine.Coordinator::interim);
-            if (sightings.size() > toldSightings || !interim.equals(toldInterim)) {
-                toldInterim = interim;
-                toldSightings = sightings.size();
-                reports.accept(new Report.Sighted(spec.task().run(), spec.number(), Sightings.of(sightings, interim)));
-            }
+        if (ended.isEmpty()
+                && environment.nowMillis() - lookedAtMillis
+                        >= (environment.isLocal() ? LOCAL_SIGHTINGS_MILLIS : SIGHTINGS_MILLIS)) {
+            reportNewSightings();
+        }
+    }
+
+    private void reportNewSightings() {
+        lookedAtMillis = environment.nowMillis();
+        List<Sighting> sightings =
+                coordinator.map(Engine.Coordinator::sightings).orElse(List.of());
+        Optional<Answer> interim = coordinator.flatMap(Engine.Coordinator::interim);
+        if (sightings.size() > toldSightings || !interim.equals(toldInterim)) {
+            toldInterim = interim;
+            toldSightings = sightings.size();
+            Sightings told =
+                    environment.isLocal() ? Sightings.holding(sightings, interim) : Sightings.of(sightings, interim);
+            reports.accept(new Report.Sighted(spec.task().run(), spec.number(), told));
         }
     }
 
@@ -87,6 +98,10 @@ final class CoordinatedAttempt implements CheckpointLog {
 
     void lose(Peer leaver) {
         coordinator.ifPresent(running -> running.lose(leaver));
+    }
+
+    void allowSpilling(boolean allowed) {
+        coordinator.ifPresent(running -> running.allowSpilling(allowed));
     }
 
     void suspend() {
@@ -138,6 +153,10 @@ final class CoordinatedAttempt implements CheckpointLog {
 
     private void end(TaskEnding ending) {
         if (coordinator.isPresent()) {
+            if (!(ending instanceof TaskEnding.Answered)) {
+                // Its job may have to make do with those.
+                reportNewSightings();
+            }
             report(ending);
         }
     }

@@ -114,6 +114,11 @@ final class DrivenJob implements Engine.TaskRequests {
     }
 
     @Override
+    public boolean isLocal() {
+        return environment.isLocal();
+    }
+
+    @Override
     public void confirm(String run) {
         whileDriven(() -> {
             if (open.containsKey(run) && confirmed.add(run)) {

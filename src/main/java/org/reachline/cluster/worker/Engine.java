@@ -3,39 +3,24 @@ package org.reachline.cluster.worker;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.reachline.check.Answer;
-import org.reachline.cluster.protocol.AttemptSpec;
 import org.reachline.cluster.protocol.JobEnding;
 import org.reachline.cluster.protocol.JobSpec;
 import org.reachline.cluster.protocol.LeaderOrder;
 import org.reachline.cluster.protocol.TaskEnding;
 import org.reachline.cluster.protocol.TaskSpec;
 import org.reachline.explore.Assignment;
-import org.reachline.explore.CheckpointLog;
 import org.reachline.explore.shard.Sighting;
 import org.reachline.model.task.Progress;
 import org.reachline.platform.transport.Peer;
 
 /** Does a worker's real work, on threads of its own. No method blocks. */
-public interface Engine {
+public interface Engine extends TaskEngine {
     /** Starts to split a job into tasks and to join their answers. The time in its result includes its age so far, and its time limit what is spent. */
     Driver drive(JobSpec job, Duration age, Duration spent, TaskRequests requests);
 
-    Coordinator start(AttemptSpec attempt, CheckpointLog checkpoints);
-
-    /** Ends this node's part in a run's attempts up to this one. */
-    void abort(String run, long attempt);
-
-    /** Returns the runs that have files on this node. */
-    Set<String> storedRuns();
-
-    void discard(String run);
-
     void useStoreNodes(List<Peer> nodes);
-
-    long usedMemoryBytes();
 
     /** Returns what {@link org.reachline.cluster.protocol.Vitals} calls so. */
     long freeDiskBytes();
@@ -69,6 +54,8 @@ public interface Engine {
         /** See {@link org.reachline.explore.Exploration#lose}. */
         void lose(Peer leaver);
 
+        default void allowSpilling(boolean allowed) {}
+
         void suspend();
 
         void cancel();
@@ -89,6 +76,11 @@ public interface Engine {
         /** Returns the answer so far of a run that is asked for. */
         default Optional<Answer> interim(String run) {
             return Optional.empty();
+        }
+
+        /** See {@link org.reachline.cluster.protocol.ClusterEnvironment#isLocal}. */
+        default boolean isLocal() {
+            return false;
         }
 
         void confirm(String run);

@@ -1,11 +1,8 @@
 package org.reachline.cluster.worker;
 
 import java.time.Duration;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
-import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import org.reachline.cluster.protocol.ClusterEnvironment;
 import org.reachline.cluster.protocol.JobSpec;
@@ -13,7 +10,6 @@ import org.reachline.cluster.protocol.LeaderOrder;
 import org.reachline.cluster.protocol.Packet;
 import org.reachline.cluster.protocol.Report;
 import org.reachline.cluster.protocol.Vitals;
-import org.reachline.model.task.Progress;
 import org.reachline.platform.transport.Peer;
 
 /**
@@ -30,8 +26,7 @@ public final class NodeWorker {
     private final Engine engine;
     private final ClusterEnvironment environment;
     private final Uplink uplink;
-    private final Map<String, DrivenJob> jobs = new LinkedHashMap<>();
-    private final Map<Long, CoordinatedAttempt> attempts = new LinkedHashMap<>();
+    private final HeldWork work;
     private long holdingAtMillis = Long.MIN_VALUE;
     private volatile boolean holdsWork;
     private volatile boolean hearsLeader;
@@ -43,6 +38,7 @@ public final class NodeWorker {
         this.engine = engine;
         this.environment = environment;
         this.uplink = new Uplink(hello, catalogMembers, seed | Long.MIN_VALUE, environment);
+        this.work = new HeldWork(engine, environment, uplink::send);
     }
 
     /** Returns the leader that this worker hears, if any. */
@@ -90,8 +86,7 @@ public final class NodeWorker {
     public void receive(Packet.Offer offer) {
         if (uplink.accept(offer)) {
             uplink.send(hello);
-            jobs.values().forEach(DrivenJob::repeat);
-            attempts.values().forEach(CoordinatedAttempt::repeat);
+            work.repeat();
         }
     }
 
@@ -102,16 +97,13 @@ public final class NodeWorker {
     /** Sends the new reports, or a heartbeat if one is due. */
     public void flush() {
         hearsLeader = leader().isPresent();
-        holdsWork = !jobs.isEmpty() || !attempts.isEmpty();
+        holdsWork = !work.isEmpty();
         if (environment.nowMillis() >= holdingAtMillis && leader().isPresent()) {
             holdingAtMillis = environment.nowMillis() + HOLDING_MILLIS;
-            List<String> runs = engine.storedRuns().stream().sorted().toList();
-            if (!runs.isEmpty()) {
-                uplink.send(new Report.Holding(runs));
-            }
+            work.reportFiles();
         }
-        attempts.values().forEach(CoordinatedAttempt::reportSightings);
-        uplink.flush(!attempts.isEmpty(), this::vitals);
+        work.reportSightings();
+        uplink.flush(work.coordinates(), this::vitals);
     }
 
     private void obey(LeaderOrder order) {
@@ -120,45 +112,21 @@ public final class NodeWorker {
                 uplink.learnMembers(directory.catalog());
                 engine.useStoreNodes(directory.unpackStore());
             }
-            case LeaderOrder.Drive(JobSpec spec, long ageMillis, long spentMillis) -> {
-                DrivenJob job = new DrivenJob(spec.id(), environment, uplink::send);
-                Optional.ofNullable(jobs.put(spec.id(), job)).ifPresent(DrivenJob::drop);
-                job.start(() -> engine.drive(spec, Duration.ofMillis(ageMillis), Duration.ofMillis(spentMillis), job));
-            }
-            case LeaderOrder.Reply reply ->
-                Optional.ofNullable(jobs.get(reply.job())).ifPresent(job -> job.deliver(reply));
-            case LeaderOrder.Sighted sighted ->
-                Optional.ofNullable(jobs.get(sighted.job())).ifPresent(job -> job.deliver(sighted));
-            case LeaderOrder.DropJob(String id) ->
-                Optional.ofNullable(jobs.remove(id)).ifPresent(DrivenJob::drop);
-            case LeaderOrder.Start start -> {
-                CoordinatedAttempt attempt = new CoordinatedAttempt(start, environment, uplink::send);
-                attempts.put(start.attempt().number(), attempt);
-                attempt.start(engine);
-            }
-            case LeaderOrder.Resize resize ->
-                attempt(resize.attempt()).ifPresent(attempt -> attempt.resize(resize.members()));
-            case LeaderOrder.LeaverLost(long number, Peer node) ->
-                attempt(number).ifPresent(attempt -> attempt.lose(node));
-            case LeaderOrder.Suspend(long number) -> attempt(number).ifPresent(CoordinatedAttempt::suspend);
-            case LeaderOrder.Committed(long number, int index) ->
-                attempt(number).ifPresent(attempt -> attempt.committed(index));
-            case LeaderOrder.DropAttempt(String run, long number) -> {
-                Optional.ofNullable(attempts.remove(number)).ifPresent(CoordinatedAttempt::drop);
-                engine.abort(run, number);
-            }
-            case LeaderOrder.Discard(List<String> runs) -> runs.forEach(engine::discard);
+            case LeaderOrder.Drive(JobSpec spec, long ageMillis, long spentMillis) ->
+                work.drive(
+                        spec.id(),
+                        requests -> engine.drive(
+                                spec, Duration.ofMillis(ageMillis), Duration.ofMillis(spentMillis), requests));
+            case LeaderOrder.OnWork onWork -> work.obey(onWork);
         }
     }
 
-    private Optional<CoordinatedAttempt> attempt(long number) {
-        return Optional.ofNullable(attempts.get(number));
-    }
-
     private Vitals vitals() {
-        Map<Long, Progress> progress = new TreeMap<>();
-        attempts.forEach((number, attempt) -> progress.put(number, attempt.progress()));
         return new Vitals(
-                engine.usedMemoryBytes(), engine.freeDiskBytes(), environment.heapFull(), engine.speed(), progress);
+                engine.usedMemoryBytes(),
+                engine.freeDiskBytes(),
+                environment.heapFull(),
+                engine.speed(),
+                work.progress());
     }
 }

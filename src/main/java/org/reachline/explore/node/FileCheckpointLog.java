@@ -7,6 +7,7 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.reachline.explore.CheckpointLog;
 import org.reachline.platform.store.Cbor;
@@ -18,11 +19,13 @@ final class FileCheckpointLog implements CheckpointLog {
 
     private final Path file;
     private final byte[] task;
+    private final Consumer<byte[]> saved;
     private final List<byte[]> earlier;
     private List<byte[]> entries;
 
-    FileCheckpointLog(Path runFolder, byte[] task) {
+    FileCheckpointLog(Path runFolder, byte[] task, Consumer<byte[]> saved) {
         this.task = task;
+        this.saved = saved;
         file = runFolder.resolve("checkpoints");
         earlier = Files.exists(file) ? read() : List.of();
         entries = earlier;
@@ -47,6 +50,7 @@ final class FileCheckpointLog implements CheckpointLog {
         entries = Stream.concat(Stream.of(entry), entries.stream()).limit(KEPT).toList();
         try {
             DurableFiles.write(file, Cbor.write(new Stored(VERSION, task, entries)));
+            saved.accept(entry);
             return CompletableFuture.completedFuture(null);
         } catch (IOException e) {
             return CompletableFuture.failedFuture(e);

@@ -8,7 +8,7 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.reachline.explore.Assignment;
 import org.reachline.explore.Exploration;
@@ -22,6 +22,7 @@ import org.reachline.model.task.Progress;
 import org.reachline.model.task.Work;
 import org.reachline.platform.failure.NoVerdictException;
 import org.reachline.platform.memory.MemoryPool;
+import org.reachline.platform.transport.Peer;
 import org.reachline.states.markings.MarkingDiagram;
 import org.reachline.states.part.GraphManifest;
 import org.slf4j.LoggerFactory;
@@ -31,6 +32,9 @@ import org.slf4j.LoggerFactory;
  * task is started again. Thread-safe.
  */
 public final class LocalExplorer implements AutoCloseable {
+    /** This machine, as a member of a group. */
+    public static final Peer SELF = NoLinks.SELF;
+
     private static final Duration ABANDONED_AFTER = Duration.ofDays(3);
 
     private final Path folder;
@@ -60,11 +64,17 @@ public final class LocalExplorer implements AutoCloseable {
 
     /** Starts or resumes exploring a task. Its files are deleted when it ends, unless it is suspended. */
     public Exploration start(byte[] task, CheckOptions options, int threads) {
-        return start(task, options, threads, () -> true);
+        return start(new Assignment("", 0, task, options, group(threads), List.of(), () -> true), true, _ -> {});
     }
 
-    /** Does the same for a caller that may be able to make room. {@code maySpill} is as in {@link Assignment}. */
-    public synchronized Exploration start(byte[] task, CheckOptions options, int threads, BooleanSupplier maySpill) {
+    /**
+     * Does the same for a scheduler's attempt, whose run and number it replaces by ones that hold across processes.
+     *
+     * @param first whether any states that it resumes are the work of an earlier check
+     * @param saved is told the entry of each checkpoint that has become durable
+     */
+    public synchronized Exploration start(Assignment given, boolean first, Consumer<byte[]> saved) {
+        byte[] task = given.task();
         if (closed) {
             throw new NoVerdictException(NoVerdictException.Reason.CANCELLED, "cancelled");
         }
@@ -72,14 +82,15 @@ public final class LocalExplorer implements AutoCloseable {
         LocalRunLocks.Held held = place.locks().holdRunOf(task);
         String run = held.run();
         lastAttempt = Math.max(lastAttempt + 1, System.currentTimeMillis());
-        Assignment assignment = new Assignment(run, lastAttempt, task, options, group(threads), List.of(), maySpill);
+        Assignment assignment =
+                new Assignment(run, lastAttempt, task, given.options(), given.members(), List.of(), given.maySpill());
         Exploration exploration = place.node()
-                .start(assignment, new FileCheckpointLog(place.folders().folderOf(run), task));
+                .start(assignment, new FileCheckpointLog(place.folders().folderOf(run), task, saved));
         return new Local(
                 exploration,
                 exploration
                         .outcome()
-                        .thenApply(LocalExplorer::withOwnWork)
+                        .thenApply(outcome -> first ? withOwnWork(outcome) : outcome)
                         .whenComplete((_, error) -> place.release(
                                 held, error != null && error.getCause() instanceof InterruptedAttemptException)));
     }

@@ -15,6 +15,7 @@ import org.reachline.check.Result;
 import org.reachline.check.ScriptedRunner;
 import org.reachline.check.report.Json;
 import org.reachline.check.report.TextReport;
+import org.reachline.cluster.protocol.Packed;
 import org.reachline.cluster.protocol.TaskEnding;
 import org.reachline.model.Move;
 import org.reachline.model.language.ModelReader;
@@ -50,7 +51,8 @@ final class JobLimitsTest {
         runner.ready(run -> run.task().model().switches().isEmpty())
                 .getFirst()
                 .answer()
-                .completeExceptionally(TaskEnding.NoVerdict.of(failure).toException());
+                .completeExceptionally(
+                        TaskEnding.NoVerdict.of(failure, Packed::ofValue).toException());
         assertThat(job.result()).isNotDone();
         runner.answerAll(_ -> true);
 

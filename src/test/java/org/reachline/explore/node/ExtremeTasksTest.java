@@ -117,7 +117,7 @@ final class ExtremeTasksTest {
                 Grids.options(NAMES.size(), Long.MAX_VALUE, 3_600_000),
                 Lists.transform(NAMES, name -> new Assignment.Member(MemoryNetwork.peer(name), 1)),
                 List.of());
-        return nodes.getFirst().start(assignment, new FileCheckpointLog(folder, assignment.task()));
+        return nodes.getFirst().start(assignment, new FileCheckpointLog(folder, assignment.task(), _ -> {}));
     }
 
     private Transport measured(Transport links) {

@@ -6,18 +6,25 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.reachline.check.Answer;
+import org.reachline.check.Failures;
 import org.reachline.check.FakeExploration;
 import org.reachline.check.FakeRun;
 import org.reachline.check.Source;
 import org.reachline.check.TaskRun;
-import org.reachline.check.TaskStarter;
-import org.reachline.explore.Exploration;
+import org.reachline.check.TaskRunner;
+import org.reachline.check.plan.Planner;
+import org.reachline.cluster.engine.ClusterRunner;
+import org.reachline.cluster.protocol.TaskSpec;
+import org.reachline.cluster.worker.Engine;
+import org.reachline.explore.Assignment;
 import org.reachline.explore.InterruptedAttemptException;
 import org.reachline.model.task.CheckOptions;
 import org.reachline.model.task.Estimate;
@@ -26,12 +33,15 @@ import org.reachline.model.task.Progress;
 import org.reachline.model.task.Progress.Phase;
 import org.reachline.model.task.Work;
 import org.reachline.platform.failure.NoVerdictException;
-import org.reachline.testing.KnownIssue;
+import org.reachline.platform.memory.MemoryPool;
+import org.reachline.platform.store.Store;
 
 @Timeout(60)
-final class LocalRunnerTest {
+final class OneNodeClusterTest {
     private static final Answer ANSWER =
             new Answer(new Outcome(true, List.of(), List.of(), Work.NONE), Source.EXPLORED, List.of());
+    private static final CheckOptions OPTIONS =
+            new CheckOptions(false, CheckOptions.Method.AUTO, 0, Long.MAX_VALUE, false, 5_000);
     private static final Progress LONG_SEARCH = new Progress(1, 1, Phase.SEARCHING, 100_000, 64, 0);
 
     private final NoVerdictException full = new NoVerdictException(NoVerdictException.Reason.OUT_OF_MEMORY, "full");
@@ -40,12 +50,15 @@ final class LocalRunnerTest {
     private final BlockingQueue<Integer> discarded = new LinkedBlockingQueue<>();
     private final AtomicLong clockMillis = new AtomicLong();
 
-    /** How far the clock moves each time that it is read. */
+    private final BlockingQueue<Assignment> assignments = new LinkedBlockingQueue<>();
+    private final AtomicReference<Progress> shown = new AtomicReference<>(Progress.NONE);
+
+    /** How far the clock moves at each tick. */
     private volatile long stepMillis;
 
     @Test
     void aTaskThatRanOutOfMemoryBesideAnotherRunsAgainAlone() throws InterruptedException {
-        try (LocalRunner runner = runner(2)) {
+        try (TwoJobs runner = runner(2)) {
             TaskRun victim = startNeeded(runner, 0);
             TaskRun glutton = startNeeded(runner, 1);
             FakeRun first = attempts.get(0).take();
@@ -64,7 +77,7 @@ final class LocalRunnerTest {
 
     @Test
     void aTaskRunsAgainIfItsLackOfMemoryArrivesJustAfterItsNeighbourEnded() throws InterruptedException {
-        try (LocalRunner runner = runner(2)) {
+        try (TwoJobs runner = runner(2)) {
             TaskRun victim = startNeeded(runner, 0);
             TaskRun glutton = startNeeded(runner, 1);
             FakeRun first = attempts.get(0).take();
@@ -80,7 +93,7 @@ final class LocalRunnerTest {
 
     @Test
     void aSearchThatRanOutOfMemoryBesideAnotherDoesNotWaitForItsComposition() throws InterruptedException {
-        try (LocalRunner runner = runner(2)) {
+        try (TwoJobs runner = runner(2)) {
             TaskRun victim = startNeeded(runner, 0);
             startNeeded(runner, 1);
             FakeRun first = attempts.get(0).take();
@@ -97,16 +110,50 @@ final class LocalRunnerTest {
 
     @Test
     void aTaskThatRunsOutOfMemoryAloneFails() throws InterruptedException {
-        try (LocalRunner runner = runner(1)) {
+        try (TwoJobs runner = runner(1)) {
             TaskRun run = startNeeded(runner, 0);
             fail(attempts.get(0).take(), full);
-            assertThatThrownBy(run.answer()::join).hasCause(full);
+            assertThatThrownBy(run.answer()::join)
+                    .matches(Failures::isOutOfMemory)
+                    .hasRootCauseMessage("full");
+        }
+    }
+
+    @Test
+    void aSearchMayGoToDiskOnlyWhileItIsAlone() throws InterruptedException {
+        try (TwoJobs runner = runner(2)) {
+            startNeeded(runner, 0);
+            BooleanSupplier maySpill = assignments.take().maySpill();
+            assertThat(maySpill.getAsBoolean()).isTrue();
+            TaskRun neighbour = startNeeded(runner, 1);
+            assertThat(assignments.take().maySpill().getAsBoolean()).isFalse();
+            answer(attempts.get(1).take(), ANSWER);
+            neighbour.answer().join();
+            assertThat(maySpill.getAsBoolean()).isFalse();
+            stepMillis = 2_000;
+            while (!maySpill.getAsBoolean()) {
+                Thread.sleep(10);
+            }
+        }
+    }
+
+    @Test
+    void aJobIsShownTheProgressOfItsTasks() throws InterruptedException {
+        try (TwoJobs runner = runner(1)) {
+            startNeeded(runner, 0);
+            attempts.get(0).take().shown().set(Progress.ofStates(70, 7));
+            while (shown.get().states() == 0) {
+                Thread.sleep(10);
+            }
+            assertThat(shown.get())
+                    .extracting(Progress::states, Progress::frontier)
+                    .containsExactly(70L, 7L);
         }
     }
 
     @Test
     void aTaskThatLostAFileRunsAgain() throws InterruptedException {
-        try (LocalRunner runner = runner(1)) {
+        try (TwoJobs runner = runner(1)) {
             TaskRun run = startNeeded(runner, 0);
             fail(attempts.get(0).take(), new InterruptedAttemptException("a file is damaged"));
             answer(attempts.get(0).take(), ANSWER);
@@ -116,14 +163,14 @@ final class LocalRunnerTest {
 
     @Test
     void aTaskThatKeepsLosingFilesFailsWithTheCauseAndLeavesNone() throws InterruptedException {
-        try (LocalRunner runner = runner(1)) {
+        try (TwoJobs runner = runner(1)) {
             TaskRun run = startNeeded(runner, 0);
             for (int attempt = 0; attempt < 3; attempt++) {
                 fail(attempts.get(0).take(), new InterruptedAttemptException("a file is damaged"));
             }
             assertThatThrownBy(run.answer()::join)
                     .hasCauseInstanceOf(NoVerdictException.class)
-                    .hasRootCauseMessage("gave up after 3 attempts: a file is damaged");
+                    .hasRootCauseMessage("gave up after repeated failures; the last: a file is damaged");
             assertThat(discarded.take()).isZero();
         }
     }
@@ -131,8 +178,8 @@ final class LocalRunnerTest {
     @Test
     void aSpeculativeTaskGivesWayToANeededOneAndRunsAgainAfterIt() throws InterruptedException {
         stepMillis = 200;
-        try (LocalRunner runner = runner(1)) {
-            TaskRun speculative = runner.start(new byte[] {0}, CheckOptions.DEFAULT, Estimate.UNKNOWN);
+        try (TwoJobs runner = runner(1)) {
+            TaskRun speculative = runner.start(new byte[] {0}, OPTIONS);
             FakeRun early = attempts.get(0).take();
             early.shown().set(LONG_SEARCH);
 
@@ -149,7 +196,7 @@ final class LocalRunnerTest {
     @Test
     void aLongSearchGrowsInPlaceAndShrinksForAnother() throws InterruptedException {
         stepMillis = 200;
-        try (LocalRunner runner = runner(8)) {
+        try (TwoJobs runner = runner(8)) {
             startNeeded(runner, 0);
             FakeRun first = attempts.get(0).take();
             assertThat(first.exploration().threads()).isEqualTo(1);
@@ -166,18 +213,18 @@ final class LocalRunnerTest {
 
     @Test
     void anEndlessSearchLetsAWaitingTaskRunAndThenResumes() throws InterruptedException {
-        try (LocalRunner runner = runner(1)) {
+        try (TwoJobs runner = runner(1)) {
             TaskRun endless = suspendedForAnother(runner);
             answer(attempts.get(1).take(), ANSWER);
 
-            answer(attempts.get(0).take(), ANSWER.withWork(new Work(70, 0, 0, 0, 30, 0)));
+            answer(attempts.get(0).take(), ANSWER.withWork(new Work(100, 0, 0, 0, 30, 0)));
             assertThat(endless.answer().join().outcome().work()).isEqualTo(new Work(100, 0, 0, 0, 0, 0));
         }
     }
 
     @Test
     void theCheckpointOfASuspendedTaskIsDeletedWhenTheTaskIsNoLongerWanted() throws InterruptedException {
-        try (LocalRunner runner = runner(1)) {
+        try (TwoJobs runner = runner(1)) {
             suspendedForAnother(runner).cancel();
             assertThat(discarded.take()).isZero();
             answer(attempts.get(1).take(), ANSWER);
@@ -186,7 +233,7 @@ final class LocalRunnerTest {
 
     @Test
     void closingWaitsUntilASearchThatLostToCompositionHasClearedAway() throws InterruptedException {
-        LocalRunner runner = runner(1);
+        TwoJobs runner = runner(1);
         TaskRun run = startNeeded(runner, 0);
         FakeRun attempt = attempts.get(0).take();
         attempt.answer().complete(ANSWER);
@@ -201,64 +248,88 @@ final class LocalRunnerTest {
     @Test
     void aTaskThatMakesNoProgressFails() throws InterruptedException {
         stepMillis = 2_000;
-        try (LocalRunner runner = runner(1)) {
+        try (TwoJobs runner = runner(1)) {
             TaskRun run = startNeeded(runner, 0);
-            assertThatThrownBy(run.answer()::join).hasRootCauseMessage("no progress for 120 s while preparing");
+            assertThatThrownBy(run.answer()::join)
+                    .hasRootCauseMessage(
+                            "gave up after repeated failures; the last: no progress for 480 s while preparing");
+            assertThat(attempts.get(0)).hasSize(3);
             assertThatThrownBy(attempts.get(0).take().answer()::join).hasRootCauseMessage("cancelled");
         }
     }
 
     @Test
-    @KnownIssue(
-            because = "a disk that stands still looks like a task that hangs",
-            failsWith = "no progress for 120 s while preparing")
     void aTaskWhoseDiskStandsStillForMinutesStillGetsItsAnswer() throws InterruptedException {
         stepMillis = 2_000;
-        try (LocalRunner runner = runner(1)) {
+        try (TwoJobs runner = runner(1)) {
             TaskRun run = startNeeded(runner, 0);
-            FakeRun waiting = attempts.get(0).take();
+
             while (!run.answer().isDone() && clockMillis.get() < 600_000) {
                 Thread.sleep(10);
             }
-            answer(waiting, ANSWER);
+            attempts.get(0).forEach(waiting -> answer(waiting, ANSWER));
 
             assertThat(run.answer()).succeedsWithin(Duration.ofSeconds(30)).isEqualTo(ANSWER);
         }
     }
 
-    private TaskRun suspendedForAnother(LocalRunner runner) throws InterruptedException {
+    private TaskRun suspendedForAnother(TwoJobs runner) throws InterruptedException {
         stepMillis = 200;
         TaskRun endless = startNeeded(runner, 0);
         FakeRun firstTurn = attempts.get(0).take();
         firstTurn.shown().set(LONG_SEARCH);
-        runner.start(new byte[] {1}, CheckOptions.DEFAULT, new Estimate(5_000, 1))
-                .confirm();
+        var _ = runner.requests
+                .join()
+                .ask(TaskSpec.of(new byte[] {1}, OPTIONS, "", new Estimate(5_000, 1), true), true);
         endAtCheckpoint(firstTurn);
         return endless;
     }
 
-    private LocalRunner runner(int threads) {
-        TaskStarter planner = (task, _, members, explorer) -> {
-            FakeRun run = new FakeRun(explorer.apply(members));
-            attempts.get(task[0]).add(run);
-            return run;
-        };
-        LocalEngine engine = new LocalEngine() {
-            @Override
-            public Exploration start(byte[] task, CheckOptions options, int count, BooleanSupplier maySpill) {
-                return new FakeExploration(count);
-            }
+    /** The tasks are those of one job. The other keeps a lone task from starting on all threads. */
+    private final class TwoJobs implements AutoCloseable {
+        private final LocalEngine engine = new LocalEngine(
+                (task, _, members, explorer) -> {
+                    FakeRun run = new FakeRun(explorer.apply(members));
+                    attempts.get(task[0]).add(run);
+                    return run;
+                },
+                (assignment, _, _) -> {
+                    assignments.add(assignment);
+                    return new FakeExploration(assignment.members().getFirst().threads());
+                },
+                task -> discarded.add((int) task[0]),
+                new MemoryPool(1 << 30));
+        private final CompletableFuture<Engine.TaskRequests> requests = new CompletableFuture<>();
+        private final OneNodeCluster cluster;
+        private final TaskRunner tasks;
 
-            @Override
-            public void discard(byte[] task) {
-                discarded.add((int) task[0]);
-            }
-        };
-        return new LocalRunner(planner, engine, threads, 1 << 30, () -> true, () -> clockMillis.addAndGet(stepMillis));
+        TwoJobs(int threads) {
+            cluster = new OneNodeCluster(engine, threads, 1 << 30, clockMillis::get);
+            cluster.execute(() -> {
+                cluster.drive("idle", OPTIONS, _ -> {}, _ -> clockMillis.addAndGet(stepMillis));
+                cluster.drive("job", OPTIONS, requests::complete, shown::set);
+            });
+            tasks = new ClusterRunner(
+                    "job", requests.join(), new Planner(Store.NONE, new MemoryPool(0)), Runnable::run);
+        }
+
+        TaskRun start(byte[] task, CheckOptions options) {
+            return tasks.start(task, options);
+        }
+
+        @Override
+        public void close() {
+            cluster.close();
+            engine.clearAway();
+        }
     }
 
-    private static TaskRun startNeeded(LocalRunner runner, int task) {
-        TaskRun run = runner.start(new byte[] {(byte) task}, CheckOptions.DEFAULT, Estimate.UNKNOWN);
+    private TwoJobs runner(int threads) {
+        return new TwoJobs(threads);
+    }
+
+    private static TaskRun startNeeded(TwoJobs runner, int task) {
+        TaskRun run = runner.start(new byte[] {(byte) task}, OPTIONS);
         run.confirm();
         return run;
     }

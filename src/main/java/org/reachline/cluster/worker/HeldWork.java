@@ -1,0 +1,103 @@
+package org.reachline.cluster.worker;
+
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.reachline.cluster.protocol.ClusterEnvironment;
+import org.reachline.cluster.protocol.LeaderOrder;
+import org.reachline.cluster.protocol.Report;
+import org.reachline.model.task.Progress;
+import org.reachline.platform.transport.Peer;
+
+/** The jobs that a node drives and the attempts that it coordinates, each until it is told to drop it. It lives on the environment's thread. */
+public final class HeldWork {
+    private final TaskEngine engine;
+    private final ClusterEnvironment environment;
+    private final Consumer<Report> reports;
+    private final Map<String, DrivenJob> jobs = new LinkedHashMap<>();
+    private final Map<Long, CoordinatedAttempt> attempts = new LinkedHashMap<>();
+
+    public HeldWork(TaskEngine engine, ClusterEnvironment environment, Consumer<Report> reports) {
+        this.engine = engine;
+        this.environment = environment;
+        this.reports = reports;
+    }
+
+    public void drive(String id, Function<Engine.TaskRequests, Engine.Driver> driver) {
+        DrivenJob job = new DrivenJob(id, environment, reports);
+        Optional.ofNullable(jobs.put(id, job)).ifPresent(DrivenJob::drop);
+        job.start(() -> driver.apply(job));
+    }
+
+    public void obey(LeaderOrder.OnWork order) {
+        switch (order) {
+            case LeaderOrder.Reply reply ->
+                Optional.ofNullable(jobs.get(reply.job())).ifPresent(job -> job.deliver(reply));
+            case LeaderOrder.Sighted sighted ->
+                Optional.ofNullable(jobs.get(sighted.job())).ifPresent(job -> job.deliver(sighted));
+            case LeaderOrder.DropJob(String id) ->
+                Optional.ofNullable(jobs.remove(id)).ifPresent(DrivenJob::drop);
+            case LeaderOrder.Start start -> {
+                CoordinatedAttempt attempt = new CoordinatedAttempt(start, environment, reports);
+                attempts.put(start.attempt().number(), attempt);
+                attempt.start(engine);
+            }
+            case LeaderOrder.Resize resize ->
+                attempt(resize.attempt()).ifPresent(attempt -> attempt.resize(resize.members()));
+            case LeaderOrder.LeaverLost(long number, Peer node) ->
+                attempt(number).ifPresent(attempt -> attempt.lose(node));
+            case LeaderOrder.AllowSpilling(long number, boolean allowed) ->
+                attempt(number).ifPresent(attempt -> attempt.allowSpilling(allowed));
+            case LeaderOrder.Suspend(long number) -> attempt(number).ifPresent(CoordinatedAttempt::suspend);
+            case LeaderOrder.Committed(long number, int index) ->
+                attempt(number).ifPresent(attempt -> attempt.committed(index));
+            case LeaderOrder.DropAttempt(String run, long number) -> {
+                Optional.ofNullable(attempts.remove(number)).ifPresent(CoordinatedAttempt::drop);
+                engine.abort(run, number);
+            }
+            case LeaderOrder.Discard(List<String> runs) -> runs.forEach(engine::discard);
+        }
+    }
+
+    /** Tells what the attempts have met, as far as that is due. */
+    public void reportSightings() {
+        attempts.values().forEach(CoordinatedAttempt::reportSightings);
+    }
+
+    /** Tells which runs have files here, so that the leader can have them deleted. */
+    public void reportFiles() {
+        List<String> runs = engine.storedRuns().stream().sorted().toList();
+        if (!runs.isEmpty()) {
+            reports.accept(new Report.Holding(runs));
+        }
+    }
+
+    /** Returns that of each attempt, by its number. */
+    public Map<Long, Progress> progress() {
+        Map<Long, Progress> progress = new TreeMap<>();
+        attempts.forEach((number, attempt) -> progress.put(number, attempt.progress()));
+        return progress;
+    }
+
+    boolean coordinates() {
+        return !attempts.isEmpty();
+    }
+
+    boolean isEmpty() {
+        return jobs.isEmpty() && attempts.isEmpty();
+    }
+
+    /** Says it all again, in a new session. */
+    void repeat() {
+        jobs.values().forEach(DrivenJob::repeat);
+        attempts.values().forEach(CoordinatedAttempt::repeat);
+    }
+
+    private Optional<CoordinatedAttempt> attempt(long number) {
+        return Optional.ofNullable(attempts.get(number));
+    }
+}

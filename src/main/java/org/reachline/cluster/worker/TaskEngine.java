@@ -1,0 +1,20 @@
+package org.reachline.cluster.worker;
+
+import java.util.Set;
+import org.reachline.cluster.protocol.AttemptSpec;
+import org.reachline.explore.CheckpointLog;
+
+/** The part of an {@link Engine} that works on tasks. No method blocks. */
+public interface TaskEngine {
+    Engine.Coordinator start(AttemptSpec attempt, CheckpointLog checkpoints);
+
+    /** Ends this node's part in a run's attempts up to this one. */
+    void abort(String run, long attempt);
+
+    /** Returns the runs that have files on this node. */
+    Set<String> storedRuns();
+
+    void discard(String run);
+
+    long usedMemoryBytes();
+}

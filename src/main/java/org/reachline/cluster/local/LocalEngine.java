@@ -29,8 +29,8 @@ final class LocalEngine implements TaskEngine {
     private final Consumer<byte[]> discarder;
     private final MemoryPool memory;
 
-    /** Each completes once an exploration has let go of its memory and files, which may be after its attempt has ended. */
-    private final Set<CompletableFuture<?>> exploring = ConcurrentHashMap.newKeySet();
+    /** By attempt. Each completes once an exploration has let go of its memory and files, which may be after its attempt has ended. */
+    private final Map<Long, CompletableFuture<?>> exploring = new ConcurrentHashMap<>();
 
     /** The tasks that may have a checkpoint, by their runs. Other explorations delete their own files. */
     private final Map<String, byte[]> interrupted = new ConcurrentHashMap<>();
@@ -59,8 +59,8 @@ final class LocalEngine implements TaskEngine {
                 }
                 return null;
             });
-            exploring.add(cleared);
-            var _ = cleared.thenRun(() -> exploring.remove(cleared));
+            exploring.put(attempt.number(), cleared);
+            var _ = cleared.thenRun(() -> exploring.remove(attempt.number()));
             return exploration;
         });
     }
@@ -86,7 +86,7 @@ final class LocalEngine implements TaskEngine {
 
     /** Waits briefly for the explorations that were told to end, and deletes the checkpoints that are left. */
     void clearAway() {
-        CompletableFuture.allOf(exploring.toArray(CompletableFuture<?>[]::new))
+        CompletableFuture.allOf(exploring.values().toArray(CompletableFuture<?>[]::new))
                 .completeOnTimeout(null, CLEARING_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
                 .join();
         storedRuns().forEach(this::discard);

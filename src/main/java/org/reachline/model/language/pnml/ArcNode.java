@@ -6,7 +6,6 @@ import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.Set;
 import java.util.regex.Pattern;
-import java.util.stream.Stream;
 import org.reachline.model.Location;
 
 /** An arc between two ids that are not yet resolved. */
@@ -45,18 +44,16 @@ record ArcNode(String source, String target, Kind kind, int weight, Location loc
     }
 
     private static Kind kind(Element node) {
-        List<Kind> kinds = Stream.of("type", "arctype")
-                .flatMap(label -> node.label(label).stream())
-                .map(type -> kind(node, type.toLowerCase(Locale.ROOT)))
-                .distinct()
-                .toList();
-        if (kinds.size() > 1) {
+        Optional<Kind> type = node.label("type").map(label -> kind(node, label));
+        Optional<Kind> arcType = node.label("arctype").map(label -> kind(node, label));
+        if (type.isPresent() && arcType.isPresent() && !type.equals(arcType)) {
             throw node.error(node + " has two different types");
         }
-        return kinds.isEmpty() ? Kind.ORDINARY : kinds.getFirst();
+        return type.orElse(arcType.orElse(Kind.ORDINARY));
     }
 
-    private static Kind kind(Element node, String type) {
+    private static Kind kind(Element node, String label) {
+        String type = label.toLowerCase(Locale.ROOT);
         return switch (type) {
             case "normal", "regular", "timed" -> Kind.ORDINARY;
             case "inhibitor", "inhibition", "tapninhibitor" -> Kind.INHIBITOR;

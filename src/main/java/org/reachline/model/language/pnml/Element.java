@@ -1,11 +1,12 @@
 package org.reachline.model.language.pnml;
 
 import com.google.common.base.CharMatcher;
+import com.google.common.collect.Iterables;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.function.Function;
 import java.util.stream.Stream;
 import org.reachline.model.Location;
 import org.reachline.model.language.diagnostic.Limit;
@@ -25,8 +26,8 @@ record Element(String name, Map<String, String> attributes, String text, List<El
 
     /** Whether it has an attribute or a child of one of these names. */
     boolean hasAny(Set<String> names) {
-        return attributes.keySet().stream().anyMatch(names::contains)
-                || children.stream().map(Element::name).anyMatch(names::contains);
+        return !Collections.disjoint(names, attributes.keySet())
+                || Iterables.any(children, child -> names.contains(child.name));
     }
 
     String required(String attribute) {
@@ -100,14 +101,16 @@ record Element(String name, Map<String, String> attributes, String text, List<El
                 content.stream().flatMap(Element::values));
     }
 
-    /** Returns the names, attribute values and texts of this element and of all below it. */
-    Stream<String> words() {
-        return Stream.of(
-                        Stream.of(name, text.strip()),
-                        attributes.keySet().stream(),
-                        attributes.values().stream(),
-                        children.stream().flatMap(Element::words))
-                .flatMap(Function.identity());
+    /** Returns the characters of the names, attribute values and texts of this element and of all below it, and one more for each. */
+    long size() {
+        long size = name.length() + text.strip().length() + 2L;
+        for (Map.Entry<String, String> attribute : attributes.entrySet()) {
+            size += attribute.getKey().length() + attribute.getValue().length() + 2L;
+        }
+        for (Element child : children) {
+            size += child.size();
+        }
+        return size;
     }
 
     ModelException error(String cause) {

@@ -1,6 +1,6 @@
 package org.reachline.model.language.pnml;
 
-import java.util.HashSet;
+import com.google.common.collect.Sets;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -112,9 +112,9 @@ final class Labels {
 
     /** Refuses a node that has a label other than these and a tool's own data. */
     static void requireOnly(Element node, String... understood) {
-        Set<String> names = new HashSet<>(List.of(understood));
-        names.add(TOOL_DATA);
-        node.children().forEach(label -> require(label, names, node.toString()));
+        for (Element label : node.children()) {
+            require(label, Sets.union(Set.of(understood), Set.of(TOOL_DATA)), node.toString());
+        }
         if (node.hasText()) {
             throw node.error(node + " has text outside its labels, and ignoring it could change the result");
         }

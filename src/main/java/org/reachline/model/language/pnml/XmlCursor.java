@@ -187,7 +187,7 @@ final class XmlCursor {
     }
 
     private static Element charged(Element kept, LimitedTotal size) {
-        size.spend(kept.words().mapToLong(word -> word.length() + 1L).sum(), kept.location());
+        size.spend(kept.size(), kept.location());
         return kept;
     }
 
@@ -296,7 +296,7 @@ final class XmlCursor {
     }
 
     Location location() {
-        return new Location(
-                file, reader.getLocation().getLineNumber(), reader.getLocation().getColumnNumber());
+        javax.xml.stream.Location place = reader.getLocation();
+        return new Location(file, place.getLineNumber(), place.getColumnNumber());
     }
 }

@@ -1,11 +1,10 @@
 package org.reachline.check.plan;
 
-import static java.util.Objects.requireNonNull;
-
+import it.unimi.dsi.fastutil.ints.Int2LongMap;
+import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -80,31 +79,31 @@ final class ModuleHashes {
     }
 
     private static long of(Instance instance, Configuration configuration) {
-        Map<Integer, Long> places = new HashMap<>();
-        instance.places()
-                .forEach(place -> places.put(
-                        place, Hashes.of(configuration.places().get(place).tokens())));
+        Int2LongOpenHashMap places = new Int2LongOpenHashMap(instance.places().size());
+        for (int place : instance.places()) {
+            places.put(place, Hashes.of(configuration.places().get(place).tokens()));
+        }
         long hash = 0;
         for (int round = 0; round < ROUNDS; round++) {
-            Map<Integer, Long> before = Map.copyOf(places);
+            Int2LongMap before = places.clone();
             for (int index : instance.transitions()) {
                 Transition transition = configuration.transitions().get(index);
                 long own = of(transition, before);
-                transition.takes().forEach(take -> places.merge(take.place(), Hashes.of(own, 0), Long::sum));
-                transition.puts().forEach(put -> places.merge(put.place(), Hashes.of(own, 1), Long::sum));
+                transition.takes().forEach(take -> places.addTo(take.place(), Hashes.of(own, 0)));
+                transition.puts().forEach(put -> places.addTo(put.place(), Hashes.of(own, 1)));
                 hash += own;
             }
         }
-        return hash + places.values().stream().mapToLong(Hashes::of).sum();
+        return hash + places.values().longStream().map(Hashes::of).sum();
     }
 
-    private static long of(Transition transition, Map<Integer, Long> places) {
+    private static long of(Transition transition, Int2LongMap places) {
         long arcs = 0;
         for (Transition.Take take : transition.takes()) {
-            arcs += Hashes.of(requireNonNull(places.get(take.place())), take.weight(), take.earliest(), take.latest());
+            arcs += Hashes.of(places.get(take.place()), take.weight(), take.earliest(), take.latest());
         }
         for (Transition.Put put : transition.puts()) {
-            arcs += Hashes.of(requireNonNull(places.get(put.place())), put.weight());
+            arcs += Hashes.of(places.get(put.place()), put.weight());
         }
         for (TokenCondition part : transition.guard()) {
             arcs += of(part, places);
@@ -115,14 +114,12 @@ final class ModuleHashes {
                 (transition.needsAllTriggers() ? 1 : 0) + (transition.anytime() ? 2 : 0));
     }
 
-    private static long of(TokenCondition condition, Map<Integer, Long> places) {
+    private static long of(TokenCondition condition, Int2LongMap places) {
         return switch (condition) {
-            case Transition.Test test -> {
-                Long own = places.get(test.place());
-                yield own == null
-                        ? (test.atLeast() ? 1 : Hashes.of(1))
-                        : Hashes.of(own, test.threshold(), test.atLeast() ? 1 : 0);
-            }
+            case Transition.Test test
+            when places.containsKey(test.place()) ->
+                Hashes.of(places.get(test.place()), test.threshold(), test.atLeast() ? 1 : 0);
+            case Transition.Test test -> test.atLeast() ? 1 : Hashes.of(1);
             case TokenCondition.Junction junction ->
                 Hashes.of(
                         junction.needsAll() ? 1 : 0,

@@ -18,7 +18,7 @@ final class MarkingRows {
     private static final int DIGIT_BITS = 11;
     private static final int DIGITS = 1 << DIGIT_BITS;
     /** A radix sort moves every column for every digit, so its time grows with the square of their number. */
-    private static final int MOST_RADIX_COLUMNS = 32;
+    private static final int MOST_RADIX_COLUMNS = 8;
 
     private static final int FIRST_CAPACITY = 16;
     private static final int EDGES_PER_CHARGE = 1 << 12;
@@ -30,11 +30,20 @@ final class MarkingRows {
     /** One for each word of the markings, and then one for the weights unless all are 1. */
     private final long[][] columns;
 
+    /** For each level, the node that was closed last. */
+    private final int[] latestNodes;
+
     private int size;
+
+    // Of the row that was written last: where the next parts from it, and the first level whose node no other row
+    // passes.
+    private int lastParting;
+    private int lastAlone = Integer.MAX_VALUE;
 
     MarkingRows(List<PackedField> fields, int words, boolean weighted, MemoryAccount memory) {
         this.memory = memory;
         levels = levelsOf(fields);
+        latestNodes = new int[levels.length];
         usedBits = new long[words];
         fields.stream()
                 .filter(field -> field.width() > 0)
@@ -138,15 +147,25 @@ final class MarkingRows {
         }
     }
 
-    /** Adds a row's edge to the last level, and closes the nodes below the top that the next row does not pass. */
+    /** Adds a row's edges from the bottom up, and closes the nodes below the top that the next row does not pass. */
     private void write(int row, DiagramWriter writer) {
+        int parting = row + 1 == size ? 0 : partingLevel(row);
+        int alone = Math.max(lastParting, parting) + 1;
         int level = levels.length - 1;
-        long weight = columns.length > usedBits.length ? columns[usedBits.length][row] : 1;
-        writer.addEdge(level, valueAt(level, row), DiagramWriter.END, weight);
-        for (int parting = row + 1 == size ? 0 : partingLevel(row); level > parting; level--) {
-            long common = writer.takeCommonWeight(level);
-            writer.addEdge(level - 1, valueAt(level - 1, row), writer.closeNode(level), common);
+        int child = DiagramWriter.END;
+        // Wide markings mostly end like the one before. Where both are alone, that end has the same nodes.
+        while (level >= Math.max(alone, lastAlone) && valueAt(level, row) == valueAt(level, row - 1)) {
+            child = latestNodes[level--];
         }
+        long weight = columns.length > usedBits.length ? columns[usedBits.length][row] : 1;
+        writer.addEdge(level, valueAt(level, row), child, weight);
+        for (; level > parting; level--) {
+            long common = writer.takeCommonWeight(level);
+            latestNodes[level] = writer.closeNode(level);
+            writer.addEdge(level - 1, valueAt(level - 1, row), latestNodes[level], common);
+        }
+        lastParting = parting;
+        lastAlone = alone;
     }
 
     private int partingLevel(int row) {
@@ -208,7 +227,9 @@ final class MarkingRows {
             for (PackedField field : fields) {
                 long[] tokens = field.group().tokens().apply((value >>> (field.bit() - low)) & maskOf(field));
                 for (int local = 0; local < tokens.length; local++) {
-                    sums[Arrays.binarySearch(places, field.group().places()[local])] += tokens[local];
+                    if (tokens[local] != 0) {
+                        sums[Arrays.binarySearch(places, field.group().places()[local])] += tokens[local];
+                    }
                 }
             }
             return sums;

@@ -228,7 +228,7 @@ public final class IndexedNet {
         return firstWeights[transition];
     }
 
-    int[] followers(int transition) {
+    public int[] followers(int transition) {
         return forcing.followers(transition);
     }
 

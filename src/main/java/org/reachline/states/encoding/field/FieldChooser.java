@@ -1,11 +1,13 @@
 package org.reachline.states.encoding.field;
 
+import com.google.common.base.Suppliers;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Supplier;
 import org.reachline.states.encoding.kernel.StatePrefix;
 import org.reachline.states.encoding.structure.Basis;
 import org.reachline.states.encoding.structure.Structure;
@@ -16,7 +18,7 @@ final class FieldChooser {
     static final int MAX_SOURCE_WIDTH = 12;
 
     private final Structure structure;
-    private final Basis basis;
+    private final Supplier<Basis> basis;
     private final int[] guessedWidths;
     private final List<TokenField> fields = new ArrayList<>();
 
@@ -26,7 +28,7 @@ final class FieldChooser {
     private FieldChooser(Structure structure, int[] guessedWidths) {
         this.structure = structure;
         this.guessedWidths = guessedWidths;
-        basis = structure.newBasis();
+        basis = Suppliers.memoize(structure::newBasis);
         capacities = new long[guessedWidths.length];
     }
 
@@ -41,7 +43,12 @@ final class FieldChooser {
         single.set(0, guessedWidths.length);
         for (Structure.Group group : structure.groups()) {
             Arrays.stream(group.places()).forEach(single::clear);
-            storeUnlessImplied(new TokenField.Choice(group.places(), group.mayBeEmpty()));
+            TokenField choice = new TokenField.Choice(group.places(), group.mayBeEmpty());
+            if (group.apart()) {
+                fields.add(choice);
+            } else {
+                storeUnlessImplied(choice);
+            }
         }
         single.stream()
                 .mapToObj(this::count)
@@ -60,7 +67,7 @@ final class FieldChooser {
     private void storeUnlessImplied(TokenField field) {
         List<TokenField> implied = new ArrayList<>();
         for (int place : field.places()) {
-            Optional<TokenField> found = basis.express(place).flatMap(equation -> implied(place, equation));
+            Optional<TokenField> found = basis.get().express(place).flatMap(equation -> implied(place, equation));
             if (found.isEmpty()) {
                 store(field);
                 return;
@@ -75,7 +82,7 @@ final class FieldChooser {
         for (int place : field.places()) {
             if (field.width() <= MAX_SOURCE_WIDTH) {
                 capacities[place] = field instanceof TokenField.Count ? (1L << field.width()) - 1 : 1;
-                basis.add(place);
+                basis.get().add(place);
             }
         }
     }

@@ -125,12 +125,7 @@ final class FieldLayout implements BitLayout {
                             new long[] {factor * tokens(source, value)})));
                 }
             } else {
-                all.add(stored.tokens()
-                        .holding(new PlaceGroup(
-                                places,
-                                value -> Arrays.stream(places)
-                                        .mapToLong(place -> tokens(place, value))
-                                        .toArray())));
+                all.add(stored.tokens().holding(new PlaceGroup(places, stored.field()::tokensAt)));
             }
         }
         return all;

@@ -11,6 +11,11 @@ public sealed interface TokenField {
     /** Returns the places whose tokens it gives. */
     int[] places();
 
+    /** Returns the tokens of each of its places, if it is stored and has this value. */
+    default long[] tokensAt(int value) {
+        return new long[] {value};
+    }
+
     /** The tokens of one place, as a number. Unless its width is {@code proven}, the place may outgrow it. */
     record Count(int place, int width, boolean proven) implements TokenField {
         /** Holds any int that is not negative. */
@@ -30,6 +35,15 @@ public sealed interface TokenField {
         @Override
         public int width() {
             return StatePrefix.bitsFor(mayBeEmpty ? places.length : places.length - 1);
+        }
+
+        @Override
+        public long[] tokensAt(int value) {
+            long[] tokens = new long[places.length];
+            if (value < tokens.length) {
+                tokens[value] = 1;
+            }
+            return tokens;
         }
     }
 

@@ -1,6 +1,5 @@
 package org.reachline.states.encoding.hint;
 
-import java.util.BitSet;
 import java.util.Collections;
 import java.util.Map;
 import java.util.SortedMap;
@@ -53,10 +52,13 @@ public final class StepFootprint {
     }
 
     public StepFootprint(IndexedNet net, int starter) {
-        BitSet cascade = net.cascade(starter);
+        // A set of bits for each transition would take the square of their number.
+        int[] cascade = net.followers(starter).length == 0
+                ? new int[] {starter}
+                : net.cascade(starter).stream().toArray();
         // Whether a choice holds is no matter of one place, so no use of such a transition is exact.
-        alone = cascade.cardinality() == 1 && net.transition(starter).choices().isEmpty();
-        for (int index = cascade.nextSetBit(0); index >= 0; index = cascade.nextSetBit(index + 1)) {
+        alone = cascade.length == 1 && net.transition(starter).choices().isEmpty();
+        for (int index : cascade) {
             Transition transition = net.transition(index);
             for (Transition.Take take : transition.takes()) {
                 add(take.place(), new Use(true, alone, take.weight(), Use.UNLIMITED, -take.weight()));

@@ -73,7 +73,7 @@ final class ExclusiveGroups {
                     candidates.add(new Candidate(candidate.seed(), places.size()));
                 } else {
                     places.forEach(uncovered::clear);
-                    groups.add(new Structure.Group(Ints.toArray(places), !alwaysMarked(places)));
+                    groups.add(new Structure.Group(Ints.toArray(places), !alwaysMarked(places), false));
                 }
             }
         }

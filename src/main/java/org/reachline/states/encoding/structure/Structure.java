@@ -12,8 +12,12 @@ public final class Structure {
     private final List<Group> groups;
     private final long[] bounds;
 
-    /** Places that never hold more than one token between them. */
-    public record Group(int[] places, boolean mayBeEmpty) {}
+    /**
+     * Places that never hold more than one token between them.
+     *
+     * @param apart whether that token meets no other, so that nothing follows from where it is
+     */
+    public record Group(int[] places, boolean mayBeEmpty, boolean apart) {}
 
     public Structure(Nets nets, int configuration) {
         Flow whole = Flow.of(nets, configuration);

@@ -45,7 +45,7 @@ final class TokenRanges {
                                         .sum()
                                 == 1)
                 .flatMap(part -> Lists.partition(part, GROUP_SIZE).stream())
-                .map(places -> new Structure.Group(Ints.toArray(places), true))
+                .map(places -> new Structure.Group(Ints.toArray(places), true, true))
                 .toList();
     }
 }

@@ -1,5 +1,6 @@
 package org.reachline.cli;
 
+import org.reachline.states.part.GraphPart;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -163,7 +164,7 @@ class ParquetCommandTest {
         try (Stream<Path> entries = Files.list(folder.resolve("data/store"))) {
             List<Path> parts = new ArrayList<>();
             for (Path entry : entries.toList()) {
-                if (new String(Files.readAllBytes(entry), ISO_8859_1).contains("part 1 ")) {
+                if (new String(Files.readAllBytes(entry), ISO_8859_1).contains("part " + GraphPart.VERSION + " ")) {
                     parts.add(entry);
                 }
             }

@@ -20,7 +20,7 @@ public final class PartStates {
         List<State> states = new ArrayList<>();
         int[] own = new int[places.length];
         for (int row = 0; row < part.markings().size(); row++) {
-            part.markings().unpack(row, own);
+            part.markings().unpackNext(row, own);
             int[] marking = new int[places.length];
             IntStream.range(0, places.length).forEach(place -> marking[places[place]] = own[place]);
             int[] clocked = Arrays.stream(part.timedPlaces())

@@ -37,13 +37,12 @@ final class TeamPolicy {
         startNanos = session.nanoTime();
     }
 
-    /** Whether a search may have a team. Parts get one thread an owner, so a task that keeps its graph needs many owners. */
+    /** Whether a search may have a team. */
     static boolean suits(
             SearchSession session, CheckOptions options, Manifest from, Crowding crowding, SpillPolicy spill) {
         return session.environment().mostThreads() > 1
                 && session.space().under(from.encoding()).sharesTables()
                 && session.space().stretches(from.encoding()).isEmpty()
-                && !options.keepGraph()
                 && options.spread() == 0
                 && crowding == Crowding.NONE
                 && !spill.spilling();

@@ -32,7 +32,6 @@ import org.reachline.states.clocks.ClockSets;
 import org.reachline.states.graph.Tally;
 import org.reachline.states.markings.MarkingDiagram;
 import org.reachline.states.part.PackedPart;
-import org.reachline.states.part.PartCutter;
 import org.reachline.states.part.PlacedPart;
 import org.reachline.states.symbolic.Moves;
 import org.reachline.states.symbolic.PartRestorer;
@@ -83,6 +82,7 @@ final class ClockSetShards implements MemoryShards {
     private long untakenWork;
     private List<State> unsown = List.of();
     private @Nullable Deque<TableStretch> uncounted;
+    private final Deque<TableStretch> unlisted = new ConcurrentLinkedDeque<>();
     private @Nullable MarkingLister lister;
 
     /** Closing it closes the account. */
@@ -298,6 +298,7 @@ final class ClockSetShards implements MemoryShards {
     public Optional<List<Tally>> countSome() {
         if (uncounted == null) {
             counting.beginEnd();
+            unlisted.addAll(TableStretch.of(store, _ -> lister != null, threads));
             uncounted =
                     new ConcurrentLinkedDeque<>(TableStretch.of(store, group -> !counting.isSkipped(group), threads));
         }
@@ -311,10 +312,13 @@ final class ClockSetShards implements MemoryShards {
             collectIfDue();
             long done = expander.countSome(uncounted, lister, loaded);
             if (done == 0) {
+                if (lister != null && lister.listSome(team.graphs(), unlisted)) {
+                    return Optional.empty();
+                }
                 countingThreads = Math.max(countingThreads, threads);
                 threads = 1;
                 team.resize(1);
-                return lister != null && lister.listSome() ? Optional.empty() : Optional.of(counting.tallies());
+                return Optional.of(counting.tallies());
             }
             work += done;
         }
@@ -338,9 +342,7 @@ final class ClockSetShards implements MemoryShards {
     @Override
     public void listWhileCounting(long mostMarkings, int mostBytes) {
         long cost = store.size() * (graph.codec().hasRegions() ? LISTING_COST_IN_REGIONS : 1);
-        lister = cost > mostMarkings
-                ? null
-                : new MarkingLister(graph.codec(), MarkingLister.feedOf(graph, store), mostBytes, memory);
+        lister = cost > mostMarkings ? null : new MarkingLister(graph.codec(), mostBytes, memory);
     }
 
     @Override
@@ -350,7 +352,8 @@ final class ClockSetShards implements MemoryShards {
 
     @Override
     public Iterator<PackedPart> parts() {
-        return TimedParts.of(graph, store, PartCutter.unitsFor(memoryBytes()));
+        team.resize(countingThreads);
+        return new TimedParts(team, store, memory.heldBytes());
     }
 
     @Override

@@ -1,21 +1,19 @@
 package org.reachline.explore.forward;
 
-import java.util.Arrays;
+import java.util.Deque;
 import java.util.List;
 import java.util.Optional;
-import java.util.stream.IntStream;
-import org.reachline.explore.tables.MarkingStore;
-import org.reachline.explore.tables.StoreCursor;
+import java.util.function.Consumer;
+import org.reachline.explore.tables.StretchCursor;
+import org.reachline.explore.tables.TableStretch;
 import org.reachline.platform.memory.MemoryAccount;
+import org.reachline.states.clocks.ClockSets;
 import org.reachline.states.markings.MarkingCollector;
 import org.reachline.states.markings.MarkingDiagram;
 import org.reachline.states.markings.MarkingDiagram.Kind;
-import org.reachline.states.markings.PackedField;
-import org.reachline.states.markings.PlaceGroup;
 import org.reachline.states.symbolic.SetGraph;
 import org.reachline.states.symbolic.StateSets;
 import org.reachline.states.symbolic.marking.MarkingCodec;
-import org.reachline.states.symbolic.marking.MarkingField;
 
 /** Lists an owner's finished markings as diagrams. One thread uses it at a time. */
 final class MarkingLister implements AutoCloseable {
@@ -23,9 +21,10 @@ final class MarkingLister implements AutoCloseable {
     private static final int MARKINGS_AT_ONCE = 1 << 20;
 
     private final MarkingCodec codec;
-    private final Feed feed;
+    private final int mostBytes;
+    private final MemoryAccount memory;
     private final MarkingCollector collector;
-    private final long[] marking;
+    private final LongMarkings longs;
 
     /** Gives an owner's markings, each once. */
     @FunctionalInterface
@@ -34,23 +33,13 @@ final class MarkingLister implements AutoCloseable {
         boolean giveNext(MarkingLister lister);
     }
 
-    MarkingLister(MarkingCodec codec, Feed feed, int mostBytes, MemoryAccount memory) {
+    MarkingLister(MarkingCodec codec, int mostBytes, MemoryAccount memory) {
         this.codec = codec;
-        this.feed = feed;
-        marking = new long[Math.ceilDiv(codec.words(), 2)];
+        this.mostBytes = mostBytes;
+        this.memory = memory;
+        longs = new LongMarkings(codec);
         collector = new MarkingCollector(
-                codec.nets().size(), this::fieldsOf, marking.length, mostBytes, memory.newAccount());
-    }
-
-    static Feed feedOf(SetGraph graph, MarkingStore store) {
-        StoreCursor cursor = new StoreCursor(store);
-        return lister -> {
-            boolean any = cursor.advance();
-            if (any) {
-                lister.add(cursor.markings, cursor.at, graph.sets().diagrams().size(cursor.visited));
-            }
-            return any;
-        };
+                codec.nets().size(), longs::fieldsOf, longs.words(), mostBytes, memory.newAccount());
     }
 
     /** Takes the marking that begins at {@code at}, which has so many states. */
@@ -70,13 +59,27 @@ final class MarkingLister implements AutoCloseable {
     }
 
     /** Returns whether more markings are left. */
-    boolean listSome() {
+    boolean listSome(Feed feed) {
         int listed = 0;
         while (listed < MARKINGS_AT_ONCE && !collector.gaveUp() && feed.giveNext(this)) {
             listed++;
         }
         collector.flush();
         return listed == MARKINGS_AT_ONCE;
+    }
+
+    /** Lets each thread of a crew, which has one of the graphs, list some markings of the stretches. Returns whether more are left. */
+    boolean listSome(List<SetGraph> graphs, Deque<TableStretch> stretches) {
+        graphs.getFirst().sets().crew().run(member -> {
+            ClockSets sets = graphs.get(member).sets().diagrams();
+            try (StretchCursor cursor = new StretchCursor(stretches);
+                    MarkingLister own = new MarkingLister(codec, mostBytes, memory)) {
+                Consumer<TableStretch> adder = next -> own.add(next.table.cells, next.slot, sets.size(next.visited()));
+                own.listSome(_ -> cursor.giveNext(adder));
+                take(own.finish());
+            }
+        });
+        return !collector.gaveUp() && !stretches.isEmpty();
     }
 
     /** Returns the diagrams, unless they were too large. */
@@ -90,25 +93,10 @@ final class MarkingLister implements AutoCloseable {
     }
 
     private synchronized void add(Kind kind, int[] markings, int at, long states) {
-        Arrays.fill(marking, 0);
-        for (int word = 0; word < codec.words(); word++) {
-            marking[word / 2] |= Integer.toUnsignedLong(markings[at + word]) << (word % 2 * Integer.SIZE);
-        }
-        collector.add(codec.configurationOf(markings, at), kind, marking, states);
+        collector.add(codec.configurationOf(markings, at), kind, longs.of(markings, at), states);
     }
 
-    private List<PackedField> fieldsOf(int configuration) {
-        return Arrays.stream(codec.fields(configuration).all())
-                .map(field -> new PackedField(
-                        field.word * Integer.SIZE + field.shift,
-                        Integer.bitCount(field.mask),
-                        new PlaceGroup(field.places, value -> tokensOf(field, value))))
-                .toList();
-    }
-
-    private static long[] tokensOf(MarkingField field, int value) {
-        return IntStream.range(0, field.places.length)
-                .mapToLong(index -> field.tokens(value, index))
-                .toArray();
+    private synchronized void take(Optional<List<MarkingDiagram>> listed) {
+        listed.ifPresentOrElse(diagrams -> diagrams.forEach(collector::add), collector::close);
     }
 }

@@ -1,34 +1,65 @@
 package org.reachline.explore.forward;
 
+import com.google.common.collect.AbstractIterator;
 import java.util.Arrays;
-import java.util.Iterator;
+import java.util.Deque;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedDeque;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import org.jspecify.annotations.Nullable;
 import org.reachline.explore.tables.MarkingStore;
-import org.reachline.explore.tables.StoreCursor;
+import org.reachline.explore.tables.StretchCursor;
+import org.reachline.explore.tables.TableStretch;
 import org.reachline.states.part.PackedPart;
 import org.reachline.states.part.PartCutter;
 import org.reachline.states.symbolic.SetDiagrams;
 import org.reachline.states.symbolic.SetGraph;
 import org.reachline.states.symbolic.marking.MarkingCodec;
 
-/** Gives the markings and visited sets of an owner that has finished its search, as parts. */
-final class TimedParts {
-    private TimedParts() {}
+/** Gives the markings and visited sets of an owner that has finished its search, as parts. Each thread of its team cuts one at a time. */
+final class TimedParts extends AbstractIterator<PackedPart> {
+    private final SearchTeam team;
+    private final List<PartCutter> cutters;
+    private final Queue<PackedPart> finished = new ConcurrentLinkedQueue<>();
 
-    static Iterator<PackedPart> of(SetGraph graph, MarkingStore store, int mostUnits) {
+    /** The team's helpers leave after the last part. */
+    TimedParts(SearchTeam team, MarkingStore store, long tableBytes) {
+        this.team = team;
+        List<SetGraph> graphs = team.graphs();
+        Deque<TableStretch> stretches = new ConcurrentLinkedDeque<>(TableStretch.of(store, _ -> true, graphs.size()));
+        int mostUnits = PartCutter.unitsFor(tableBytes / graphs.size());
+        cutters = graphs.stream()
+                .map(graph -> cutterOf(graph, new StretchCursor(stretches), mostUnits))
+                .toList();
+    }
+
+    @Override
+    protected @Nullable PackedPart computeNext() {
+        if (finished.isEmpty()) {
+            team.graphs().getFirst().sets().crew().run(member -> {
+                if (cutters.get(member).hasNext()) {
+                    finished.add(cutters.get(member).next());
+                }
+            });
+        }
+        if (finished.isEmpty()) {
+            team.resize(1);
+            return endOfData();
+        }
+        return finished.remove();
+    }
+
+    private static PartCutter cutterOf(SetGraph graph, StretchCursor cursor, int mostUnits) {
         MarkingCodec codec = graph.codec();
-        StoreCursor cursor = new StoreCursor(store);
+        LongMarkings longs = new LongMarkings(codec);
         return new PartCutter(
-                cutter -> {
-                    boolean any = cursor.advance();
-                    if (any) {
-                        cutter.add(
-                                codec.configurationOf(cursor.markings, cursor.at),
-                                codec.unpackTokens(cursor.markings, cursor.at),
-                                cursor.visited);
-                    }
-                    return any;
-                },
+                cutter -> cursor.giveNext(next -> cutter.add(
+                        codec.configurationOf(next.table.cells, next.slot),
+                        longs.of(next.table.cells, next.slot),
+                        next.visited())),
                 new SetDiagrams(graph.sets().diagrams(), graph.sets().layouts()),
+                longs::fieldsOf,
                 configuration -> Arrays.stream(codec.order().places(configuration))
                         .filter(place -> codec.nets().get(configuration).stop(place) > 0)
                         .toArray(),

@@ -50,7 +50,7 @@ final class WordSurvey implements AutoCloseable {
 
     /** Lets it also make diagrams of the markings, of at most so many bytes. */
     void listMarkings(int mostBytes) {
-        lister = new MarkingLister(graph.codec(), this::listNext, mostBytes, memory);
+        lister = new MarkingLister(graph.codec(), mostBytes, memory);
     }
 
     Optional<List<MarkingDiagram>> markingLists() {
@@ -61,7 +61,7 @@ final class WordSurvey implements AutoCloseable {
     boolean advance(long work) {
         for (long done = 0; done < work; done++) {
             if (store.after(seen) == 0) {
-                return lister != null && lister.listSome();
+                return lister != null && lister.listSome(this::listNext);
             }
             seen = store.after(seen);
             if (store.isFlagged(seen)

@@ -4,7 +4,6 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
 import org.reachline.explore.untimed.table.VisitedSet;
-import org.reachline.model.State;
 import org.reachline.platform.memory.MemoryAccount;
 import org.reachline.platform.memory.MemoryPool;
 import org.reachline.states.graph.StateGraph;
@@ -47,11 +46,9 @@ final class StateLister {
     static Iterator<PackedPart> parts(StateGraph graph, VisitedSet visited, int mostUnits) {
         VisitedSet.Reading reading = visited.new Reading();
         return new PartCutter(
-                cutter -> reading.show(STATES_AT_ONCE, packed -> {
-                    State state = graph.unpack(packed, 0);
-                    cutter.add(state.configuration(), state.marking(), 0);
-                }),
+                cutter -> reading.show(STATES_AT_ONCE, state -> cutter.add(graph.configurationOf(state[0]), state, 0)),
                 ClockDiagrams.UNTIMED,
+                graph::fields,
                 _ -> new int[0],
                 mostUnits);
     }

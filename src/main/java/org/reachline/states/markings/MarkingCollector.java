@@ -71,6 +71,12 @@ public final class MarkingCollector implements AutoCloseable {
         }
     }
 
+    /** Takes the markings of a diagram. */
+    public void add(MarkingDiagram diagram) {
+        diagrams.add(diagram);
+        bytesLeft -= diagram.compressed().length;
+    }
+
     /** Makes diagrams of the markings so far, which then take far less memory. Later ones share no nodes with them. */
     public void flush() {
         try {
@@ -78,8 +84,7 @@ public final class MarkingCollector implements AutoCloseable {
                 MarkingRows own = rows[index];
                 if (own != null) {
                     rows[index] = null;
-                    diagrams.add(own.finish(index / KINDS.size(), KINDS.get(index % KINDS.size())));
-                    bytesLeft -= diagrams.getLast().compressed().length;
+                    add(own.finish(index / KINDS.size(), KINDS.get(index % KINDS.size())));
                 }
             }
         } catch (NoVerdictException outOfMemory) {
@@ -103,13 +108,13 @@ public final class MarkingCollector implements AutoCloseable {
         memory.close();
     }
 
-    private MarkingRows rowsOf(int configuration, Kind kind) {
+    private PackedRows rowsOf(int configuration, Kind kind) {
         int index = configuration * KINDS.size() + KINDS.indexOf(kind);
         MarkingRows own = rows[index];
         if (own == null) {
             own = new MarkingRows(fields.apply(configuration), words, kind == Kind.ALL, memory);
             rows[index] = own;
         }
-        return own;
+        return own.rows;
     }
 }

@@ -28,8 +28,7 @@ record MarkingRun(int configuration, int[] timedPlaces, long start, int rows) {
         /** Writes a part of a section, with the keys that its configuration has in the graph. */
         MarkingRun write(GraphPart part, GraphManifest.Section section, MarkingKeys keys) {
             int[] timedPlaces = new PlacedPart(part, section.configuration(), section.places()).timedPlaces();
-            KeyedMarkings markings = part.markings().under(keys, place -> section.places()[place]);
-            markings.sort();
+            KeyedMarkings markings = new KeyedMarkings(part.markings(), keys, section.places());
             try (SortedLevels sorted = new SortedLevels(part.sets(), memory)) {
                 IndexedNet net = nets.get(section.configuration());
                 // Markings that share a set have clocks with the same stops.

@@ -13,8 +13,8 @@ import org.reachline.platform.store.NumberWriter;
  * @param timedPlaces the configuration's places that have a clock, in the order that their clocks have in every set
  */
 @SuppressWarnings("ArrayRecordComponent") // It is never changed or compared.
-public record GraphPart(int configuration, int[] timedPlaces, KeyedMarkings markings, PartDiagrams sets) {
-    static final int VERSION = 1;
+public record GraphPart(int configuration, int[] timedPlaces, PartMarkings markings, PartDiagrams sets) {
+    public static final int VERSION = 2;
 
     private static final int COMPRESSION_LEVEL = 1;
 
@@ -40,6 +40,6 @@ public record GraphPart(int configuration, int[] timedPlaces, KeyedMarkings mark
     static GraphPart read(byte[] bytes) {
         NumberReader in = new NumberReader(Zstd.decompress(bytes, Math.toIntExact(Zstd.getFrameContentSize(bytes))));
         checkArgument(in.readInt() == VERSION, "the part is of another version");
-        return new GraphPart(in.readInt(), in.readInts(), KeyedMarkings.read(in), PartDiagrams.read(in));
+        return new GraphPart(in.readInt(), in.readInts(), PartMarkings.read(in), PartDiagrams.read(in));
     }
 }

@@ -34,27 +34,8 @@ public final class MarkingKeys {
         words = word + 1;
     }
 
-    /** Returns keys with room for one token on each place. */
-    static MarkingKeys narrowest(int places) {
-        int[] widths = new int[places];
-        Arrays.fill(widths, 1);
-        return new MarkingKeys(widths);
-    }
-
-    /** Returns keys that also have room for this marking. */
-    MarkingKeys widenedFor(int[] tokens) {
-        int[] wider = new int[widths.length];
-        Arrays.setAll(
-                wider, place -> Math.max(widths[place], Integer.SIZE - Integer.numberOfLeadingZeros(tokens[place])));
-        return new MarkingKeys(wider);
-    }
-
     public int words() {
         return words;
-    }
-
-    public int[] widths() {
-        return widths.clone();
     }
 
     public int placeCount() {

@@ -15,7 +15,7 @@ public record PackedPart(PartName name, byte[] bytes) {
                         part.states(),
                         part.markings().size(),
                         part.sets().branchCount(),
-                        part.markings().keys().widths()),
+                        part.markings().widths()),
                 bytes);
     }
 

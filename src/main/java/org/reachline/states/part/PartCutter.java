@@ -4,13 +4,18 @@ import com.google.common.collect.AbstractIterator;
 import java.util.ArrayDeque;
 import java.util.Collections;
 import java.util.Comparator;
-import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.TreeMap;
 import java.util.function.IntFunction;
 import java.util.function.IntUnaryOperator;
 import org.jspecify.annotations.Nullable;
+import org.reachline.platform.memory.MemoryAccount;
+import org.reachline.platform.memory.MemoryPool;
+import org.reachline.states.markings.FieldLevels;
+import org.reachline.states.markings.PackedField;
+import org.reachline.states.markings.PackedRows;
 
 /**
  * Cuts an owner's markings into parts, in the order in which they come. It only reads the owner's sets, and holds about one part at a
@@ -23,15 +28,12 @@ public final class PartCutter extends AbstractIterator<PackedPart> {
     private static final int LEAST_UNITS = 1 << 15;
     private static final int MOST_UNITS = 1 << 20;
 
-    /** A draft with more markings is finished when one comes that needs wider keys. A smaller one is packed anew. */
-    private static final int MOST_REPACKED = 1024;
-
     private final Feed feed;
     private final ClockDiagrams diagrams;
+    private final IntFunction<List<PackedField>> fields;
     private final IntFunction<int[]> timedPlaces;
     private final int mostUnits;
     private final Map<Integer, Draft> drafts = new TreeMap<>();
-    private final Map<Integer, MarkingKeys> widestKeys = new HashMap<>();
     private final Queue<PackedPart> finished = new ArrayDeque<>();
     private long units;
     private boolean fed;
@@ -44,11 +46,18 @@ public final class PartCutter extends AbstractIterator<PackedPart> {
     }
 
     /**
+     * @param fields gives those of a configuration
      * @param timedPlaces gives {@link GraphPart#timedPlaces} for a configuration
      * @param mostUnits how many branches and words of markings a part may have, unless one set alone has more
      */
-    public PartCutter(Feed feed, ClockDiagrams diagrams, IntFunction<int[]> timedPlaces, int mostUnits) {
+    public PartCutter(
+            Feed feed,
+            ClockDiagrams diagrams,
+            IntFunction<List<PackedField>> fields,
+            IntFunction<int[]> timedPlaces,
+            int mostUnits) {
         this.feed = feed;
+        this.fields = fields;
         this.diagrams = diagrams;
         this.timedPlaces = timedPlaces;
         this.mostUnits = mostUnits;
@@ -59,31 +68,17 @@ public final class PartCutter extends AbstractIterator<PackedPart> {
         return Math.clamp(tableBytes / TABLE_BYTES_PER_UNIT, LEAST_UNITS, MOST_UNITS);
     }
 
-    /** Takes a marking, and the number that its set has in the owner's diagrams. */
-    public void add(int configuration, int[] tokens, int set) {
+    /** Takes a packed marking, and the number that its set has in the owner's diagrams. */
+    public void add(int configuration, long[] marking, int set) {
         Draft draft = drafts.get(configuration);
         if (draft == null) {
-            draft = new Draft(
-                    configuration,
-                    widestKeys.computeIfAbsent(configuration, _ -> MarkingKeys.narrowest(tokens.length)));
+            draft = new Draft(configuration, marking.length);
             drafts.put(configuration, draft);
         }
         long before = draft.units();
-        boolean fits = draft.markings.add(tokens, draft.copier.applyAsInt(set));
-        if (!fits) {
-            MarkingKeys wider = draft.markings.keys().widenedFor(tokens);
-            widestKeys.put(configuration, wider);
-            if (draft.markings.size() <= MOST_REPACKED) {
-                draft.markings = draft.markings.under(wider, place -> place);
-            }
-        }
+        draft.markings.add(marking, draft.copier.applyAsInt(set));
         units += draft.units() - before;
-        if (!fits) {
-            if (draft.markings.size() > MOST_REPACKED) {
-                finish(draft);
-            }
-            add(configuration, tokens, set);
-        } else if (units >= mostUnits) {
+        if (units >= mostUnits) {
             finish(Collections.max(drafts.values(), Comparator.comparingLong(Draft::units)));
         }
     }
@@ -102,9 +97,11 @@ public final class PartCutter extends AbstractIterator<PackedPart> {
     private void finish(Draft draft) {
         drafts.remove(draft.configuration);
         units -= draft.units();
-        draft.markings.sort();
         finished.add(PackedPart.of(new GraphPart(
-                draft.configuration, timedPlaces.apply(draft.configuration), draft.markings, draft.sets)));
+                draft.configuration,
+                timedPlaces.apply(draft.configuration),
+                PartMarkings.of(draft.markings, draft.levels),
+                draft.sets)));
     }
 
     /** The part that a configuration's next marking joins. */
@@ -112,15 +109,18 @@ public final class PartCutter extends AbstractIterator<PackedPart> {
         final int configuration;
         final PartDiagrams sets = new PartDiagrams();
         final IntUnaryOperator copier = sets.copierFrom(diagrams);
-        KeyedMarkings markings;
+        final List<PackedField> levels;
+        final PackedRows markings;
 
-        Draft(int configuration, MarkingKeys keys) {
+        Draft(int configuration, int words) {
             this.configuration = configuration;
-            markings = new KeyedMarkings(keys, 0);
+            levels = List.of(FieldLevels.of(fields.apply(configuration)));
+            // A draft is small, and an owner whose memory is full must still be able to cut it.
+            markings = new PackedRows(levels, words, true, new MemoryAccount(new MemoryPool(Long.MAX_VALUE)));
         }
 
         long units() {
-            return sets.branchCount() + (long) markings.size() * markings.keys().words();
+            return sets.branchCount() + (long) markings.size() * markings.words();
         }
     }
 }

@@ -5,7 +5,7 @@ package org.reachline.states.part;
  *
  * @param digest the SHA-256 of its bytes
  * @param branches those of all its nodes
- * @param widths those of its {@link MarkingKeys}
+ * @param widths those of {@link MarkingKeys} that have room for its markings
  */
 @SuppressWarnings("ArrayRecordComponent") // It is never changed or compared.
 public record PartName(String digest, int configuration, long states, int markings, int branches, int[] widths) {}

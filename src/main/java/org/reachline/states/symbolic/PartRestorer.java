@@ -11,7 +11,7 @@ import org.reachline.model.State;
 import org.reachline.platform.concurrent.Interruption;
 import org.reachline.semantics.step.IndexedNet;
 import org.reachline.states.graph.OutgrownException;
-import org.reachline.states.part.KeyedMarkings;
+import org.reachline.states.part.PartMarkings;
 import org.reachline.states.part.PlacedPart;
 import org.reachline.states.symbolic.marking.Fields;
 import org.reachline.states.symbolic.marking.MarkingCodec;
@@ -46,7 +46,7 @@ public final class PartRestorer {
 
     /** Throws {@link OutgrownException} if a marking does not fit the codec. */
     public void giveAll(SetGraph.Sink sink) {
-        KeyedMarkings markings = placed.part().markings();
+        PartMarkings markings = placed.part().markings();
         Fields fields = codec.fields(placed.configuration());
         int[] read = new int[net.placeCount()];
         int[] tokens = new int[net.placeCount()];
@@ -56,7 +56,7 @@ public final class PartRestorer {
         changed.set(0, fields.all().length);
         for (int row = 0; row < markings.size(); row++) {
             // Neighbours differ in few fields, and only those are packed anew.
-            markings.unpack(row, read);
+            markings.unpackNext(row, read);
             for (int place = 0; place < read.length; place++) {
                 if (tokens[placed.places()[place]] != read[place]) {
                     tokens[placed.places()[place]] = read[place];

@@ -37,6 +37,7 @@ import org.reachline.testing.MemoryStore;
 import org.reachline.testing.Models;
 import org.reachline.testing.Outcomes;
 import org.reachline.testing.PlainExplorer;
+import org.reachline.testing.PlainFields;
 import org.reachline.testing.RandomClaims;
 
 /** For a long run, or to replay one seed, set {@code -Dreachline.seed=FIRST -Dreachline.seeds=COUNT}. */
@@ -170,12 +171,20 @@ class KeptStartTest {
                 PartCutter.Feed feed = cutter -> {
                     int[] tokens = new int[section.places().length];
                     for (int row = 0; row < part.markings().size(); row++) {
-                        part.markings().unpack(row, tokens);
-                        cutter.add(part.configuration(), tokens, part.markings().setOf(row));
+                        part.markings().unpackNext(row, tokens);
+                        cutter.add(
+                                part.configuration(),
+                                PlainFields.pack(tokens),
+                                part.markings().setOf(row));
                     }
                     return false;
                 };
-                new PartCutter(feed, new Reversed(part.sets()), _ -> reversed(part.timedPlaces()), 3)
+                new PartCutter(
+                                feed,
+                                new Reversed(part.sets()),
+                                _ -> PlainFields.of(section.places().length),
+                                _ -> reversed(part.timedPlaces()),
+                                3)
                         .forEachRemaining(small -> {
                             graphs.parts().put(small);
                             names.add(small.name());

@@ -1,5 +1,9 @@
 package org.reachline.explore.forward;
 
+import org.reachline.testing.PartStates;
+import org.reachline.model.State;
+import java.util.stream.IntStream;
+import java.util.HashSet;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Lists;
@@ -113,6 +117,24 @@ class SearchTeamTest {
         while (Owners.takeTurn(owners)) {}
         assertThat(count(owners)).isEqualTo(expected);
         owners.forEach(Shards::close);
+        assertThat(memory.usedBytes()).isZero();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 8})
+    void aTeamsPartsHoldEachStateOnce(int threads) {
+        MemoryPool memory = new MemoryPool(AMPLE_BYTES);
+        int[] places = IntStream.range(0, LOOP.model().configurations().getFirst().places().size()).toArray();
+        List<State> states = new ArrayList<>();
+        try (Shards shards = teamAfter(Long.MAX_VALUE, memory)) {
+            shards.useThreads(threads);
+            shards.listWhileCounting(Long.MAX_VALUE, Integer.MAX_VALUE);
+            assertThat(count(List.of(shards))).isEqualTo(expected);
+            assertThat(shards.markingLists()).isPresent();
+            shards.parts().forEachRemaining(part -> states.addAll(PartStates.of(part.unpack().orElseThrow(), LOOP.model(), 0, places)));
+        }
+        assertThat(states.size()).isEqualTo(expected.getFirst().intValue());
+        assertThat(new HashSet<>(states).size()).isEqualTo(states.size());
         assertThat(memory.usedBytes()).isZero();
     }
 

@@ -28,8 +28,8 @@ class WideNetTest {
         var tally =
                 GraphSearch.run(task, graphs, graphs.chooseEncoding()).tallies().getFirst();
 
-        int positions = 1 + AISLES * (2 + BINS);
+        long positions = 1 + AISLES * (2 + BINS);
         assertThat(tally.states()).isEqualTo(3 * positions);
-        assertThat(tally.edges()).isEqualTo(3 * AISLES * (2 + 2 * BINS) + 2 * positions);
+        assertThat(tally.edges()).isEqualTo(3L * AISLES * (2 + 2 * BINS) + 2 * positions);
     }
 }

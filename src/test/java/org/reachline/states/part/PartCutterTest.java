@@ -13,6 +13,7 @@ import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.reachline.testing.PlainFields;
 
 class PartCutterTest {
     @ParameterizedTest
@@ -32,7 +33,7 @@ class PartCutterTest {
             assertThat(packed.name().states()).isEqualTo(part.markings().size());
             int[] tokens = new int[5];
             for (int row = 0; row < part.markings().size(); row++) {
-                part.markings().unpack(row, tokens);
+                part.markings().unpackNext(row, tokens);
                 read.add(Ints.asList(Ints.concat(new int[] {part.configuration()}, tokens)));
             }
         }
@@ -57,9 +58,14 @@ class PartCutterTest {
         Iterator<List<Integer>> left = markings.iterator();
         PartCutter.Feed feed = cutter -> {
             List<Integer> next = left.next();
-            cutter.add(next.getFirst(), Ints.toArray(next.subList(1, next.size())), 0);
+            cutter.add(next.getFirst(), PlainFields.pack(Ints.toArray(next.subList(1, next.size()))), 0);
             return left.hasNext();
         };
-        return ImmutableList.copyOf(new PartCutter(feed, ClockDiagrams.UNTIMED, _ -> new int[0], mostUnits));
+        return ImmutableList.copyOf(new PartCutter(
+                feed,
+                ClockDiagrams.UNTIMED,
+                _ -> PlainFields.of(markings.iterator().next().size() - 1),
+                _ -> new int[0],
+                mostUnits));
     }
 }

@@ -1,6 +1,5 @@
 package org.reachline.cli;
 
-import org.reachline.states.part.GraphPart;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -32,6 +31,7 @@ import org.reachline.check.ConfigurationResult;
 import org.reachline.check.Result;
 import org.reachline.model.Configuration;
 import org.reachline.platform.store.Folders;
+import org.reachline.states.part.GraphPart;
 import org.reachline.testing.DuckDb;
 import org.reachline.testing.Models;
 

@@ -1,9 +1,5 @@
 package org.reachline.explore.forward;
 
-import org.reachline.testing.PartStates;
-import org.reachline.model.State;
-import java.util.stream.IntStream;
-import java.util.HashSet;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Lists;
@@ -12,9 +8,11 @@ import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Method;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -26,6 +24,7 @@ import org.reachline.explore.shard.ShardMap;
 import org.reachline.explore.shard.Shards;
 import org.reachline.explore.shard.StateSpace;
 import org.reachline.explore.shard.WorkLimits;
+import org.reachline.model.State;
 import org.reachline.model.canonical.CanonicalTask;
 import org.reachline.model.task.CheckOptions;
 import org.reachline.model.task.Outcome;
@@ -38,6 +37,7 @@ import org.reachline.states.graph.Tally;
 import org.reachline.testing.DenseModels;
 import org.reachline.testing.Models;
 import org.reachline.testing.Outcomes;
+import org.reachline.testing.PartStates;
 import org.reachline.testing.PlainExplorer;
 
 /** Owners with teams of threads, against the interpreter. For a long run, set {@code -Dreachline.seeds=COUNT}. */
@@ -124,14 +124,18 @@ class SearchTeamTest {
     @ValueSource(ints = {1, 2, 8})
     void aTeamsPartsHoldEachStateOnce(int threads) {
         MemoryPool memory = new MemoryPool(AMPLE_BYTES);
-        int[] places = IntStream.range(0, LOOP.model().configurations().getFirst().places().size()).toArray();
+        int[] places = IntStream.range(
+                        0, LOOP.model().configurations().getFirst().places().size())
+                .toArray();
         List<State> states = new ArrayList<>();
         try (Shards shards = teamAfter(Long.MAX_VALUE, memory)) {
             shards.useThreads(threads);
             shards.listWhileCounting(Long.MAX_VALUE, Integer.MAX_VALUE);
             assertThat(count(List.of(shards))).isEqualTo(expected);
             assertThat(shards.markingLists()).isPresent();
-            shards.parts().forEachRemaining(part -> states.addAll(PartStates.of(part.unpack().orElseThrow(), LOOP.model(), 0, places)));
+            shards.parts()
+                    .forEachRemaining(
+                            part -> states.addAll(PartStates.of(part.unpack().orElseThrow(), LOOP.model(), 0, places)));
         }
         assertThat(states.size()).isEqualTo(expected.getFirst().intValue());
         assertThat(new HashSet<>(states).size()).isEqualTo(states.size());

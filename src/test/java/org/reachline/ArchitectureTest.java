@@ -1,5 +1,7 @@
 package org.reachline;
 
+import java.io.IOException;
+import java.util.stream.Stream;
 import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAnyPackage;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
 import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
@@ -62,7 +64,14 @@ class ArchitectureTest {
                 .allMatch(name -> Files.exists(Path.of("src/main/java", name.replace('.', '/'), "package-info.java")));
     }
 
-    private static String[] patterns(List<String> layers) {
+    @Test
+void noTwoFilesOfTheProductOrItsTestsShareAName() throws IOException {
+try (Stream<Path> files = Files.walk(Path.of("src"))) {
+assertThat(files.map(file -> file.getFileName().toString()).filter(name -> name.endsWith(".java") && !name.equals("package-info.java"))).doesNotHaveDuplicates();
+}
+}
+
+private static String[] patterns(List<String> layers) {
         return layers.stream().map(layer -> "org.reachline." + layer + "..").toArray(String[]::new);
     }
 }

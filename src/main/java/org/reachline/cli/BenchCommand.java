@@ -13,7 +13,7 @@ import java.util.Objects;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import org.reachline.cli.exit.ExitCode;
-import org.reachline.tools.bench.Audit;
+import org.reachline.tools.bench.AnswerAudit;
 import org.reachline.tools.bench.FaultPlan;
 import org.reachline.tools.bench.LeaderBench;
 import org.reachline.tools.bench.ModelBench;
@@ -214,7 +214,7 @@ final class BenchCommand {
         return spec.commandLine().getOut();
     }
 
-    private static int exitCode(Audit audit) {
+    private static int exitCode(AnswerAudit audit) {
         if (audit.foundMissing()) {
             return ExitCode.NO_VERDICT;
         }

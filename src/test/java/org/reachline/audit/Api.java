@@ -24,7 +24,7 @@ final class Api implements AutoCloseable {
     private final HttpClient client;
 
     Api(Path connectionFile) throws IOException {
-        JsonNode file = Json.MAPPER.readTree(connectionFile.toFile());
+        JsonNode file = AuditJson.MAPPER.readTree(connectionFile.toFile());
         for (JsonNode member : file.path("catalog")) {
             String host = member.path("host").asText();
             members.add("%s://%s:%d"
@@ -67,9 +67,9 @@ final class Api implements AutoCloseable {
     private Reply send(HttpRequest request) throws InterruptedException {
         try {
             HttpResponse<String> response = client.send(request, HttpResponse.BodyHandlers.ofString());
-            return new Reply(response.statusCode(), Json.reply(response.body()));
+            return new Reply(response.statusCode(), AuditJson.reply(response.body()));
         } catch (IOException e) {
-            return new Reply(Exchange.NO_REPLY, Json.reply(e.toString()));
+            return new Reply(Exchange.NO_REPLY, AuditJson.reply(e.toString()));
         }
     }
 

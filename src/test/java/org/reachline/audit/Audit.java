@@ -115,7 +115,7 @@ public final class Audit implements Callable<Integer> {
         List<Command> inReference = reference == null
                 ? List.of()
                 : List.of(Command.of(Path.of(System.getProperty("audit.scripts"), "replay-in-reference"), reference));
-        Verdict verdict = trial.judge(trial.readRecord(), inReference);
+        AuditVerdict verdict = trial.judge(trial.readRecord(), inReference);
         List<Breach> breaches =
                 Stream.concat(stalls.stream(), verdict.breaches().stream()).toList();
         breaches.forEach(breach -> System.out.println(breach.promise() + " " + breach.evidence()));

@@ -49,7 +49,7 @@ class AuditTest {
 
     @Test
     void everyPromiseIsKept() throws Exception {
-        Verdict verdict = trial.judge(record, List.of());
+        AuditVerdict verdict = trial.judge(record, List.of());
         assertThat(stalls).isEmpty();
         assertThat(verdict.breaches()).isEmpty();
         assertThat(verdict.counterexamples()).isPositive();
@@ -85,13 +85,13 @@ class AuditTest {
     @Test
     void aLostJobIsCaught() {
         assertCaught(
-                Promise.NOTHING_LOST, afterTheEnd(Kind.READ, complete().job(), 404, Json.MAPPER.createObjectNode()));
+                Promise.NOTHING_LOST, afterTheEnd(Kind.READ, complete().job(), 404, AuditJson.MAPPER.createObjectNode()));
     }
 
     @Test
     void aSecondJobForOneKeyIsCaught() {
         assertCaught(
-                Promise.ONE_JOB_FOR_A_KEY, afterTheEnd(Kind.SUBMIT, "another", 201, Json.MAPPER.createObjectNode()));
+                Promise.ONE_JOB_FOR_A_KEY, afterTheEnd(Kind.SUBMIT, "another", 201, AuditJson.MAPPER.createObjectNode()));
     }
 
     @Test

@@ -70,7 +70,7 @@ final class Clients implements AutoCloseable {
         repeat("script", Duration.ofSeconds(5), (submissions, _) -> submitByCommand(submissions.revision()));
         repeat("reader", RETRY_PAUSE, (_, random) -> readAgain(random));
         repeat(
-                Submission.BULKY_OWNER,
+                AuditedSubmission.BULKY_OWNER,
                 Duration.ofSeconds(10),
                 (submissions, random) -> follow(submissions.revision(), random));
     }
@@ -104,7 +104,7 @@ final class Clients implements AutoCloseable {
         }));
     }
 
-    private void follow(Submission submission, SplittableRandom random) throws IOException, InterruptedException {
+    private void follow(AuditedSubmission submission, SplittableRandom random) throws IOException, InterruptedException {
         Exchange job = submit(submission, random);
         if (job.succeeded()) {
             awaitEnd(job, random);
@@ -114,7 +114,7 @@ final class Clients implements AutoCloseable {
         }
     }
 
-    private void cancelSoon(Submission submission, SplittableRandom random) throws IOException, InterruptedException {
+    private void cancelSoon(AuditedSubmission submission, SplittableRandom random) throws IOException, InterruptedException {
         Exchange job = submit(submission, random);
         if (job.succeeded()) {
             insist(member -> recorder.submit(member, submission), random);
@@ -123,11 +123,11 @@ final class Clients implements AutoCloseable {
         }
     }
 
-    private Exchange submit(Submission submission, SplittableRandom random) throws IOException, InterruptedException {
+    private Exchange submit(AuditedSubmission submission, SplittableRandom random) throws IOException, InterruptedException {
         return remember(insist(member -> recorder.submit(member, submission), random));
     }
 
-    private void submitByCommand(Submission submission) throws IOException, InterruptedException {
+    private void submitByCommand(AuditedSubmission submission) throws IOException, InterruptedException {
         remember(recorder.submitByCommand(submission.label(), submission.model()));
     }
 

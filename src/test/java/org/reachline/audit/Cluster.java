@@ -13,7 +13,7 @@ import java.util.Optional;
 final class Cluster implements AutoCloseable {
     private static final Duration POLL_PAUSE = Duration.ofMillis(250);
 
-    private final List<Node> nodes = new ArrayList<>();
+    private final List<AuditedNode> nodes = new ArrayList<>();
     private final Api api;
 
     Cluster(Command reachline, Machines machines, int size, Path connectionFile)
@@ -34,13 +34,13 @@ final class Cluster implements AutoCloseable {
                     .under(place.wrapper())
                     .with("node", "--cluster", connectionFile, "--data", disk.data(), "--name", name, "--machine", name)
                     .with("--host", place.host(), "--port", place.port(), "--threads", 1, "--memory", "600m");
-            nodes.add(new Node(name, index < members, disk, clock, command, home.resolve("log")));
+            nodes.add(new AuditedNode(name, index < members, disk, clock, command, home.resolve("log")));
             if (index < members) {
                 init = init.with(name + "=" + place.host() + ":" + place.port());
             }
         }
         init.run();
-        for (Node member : members()) {
+        for (AuditedNode member : members()) {
             reachline.run(
                     "cluster",
                     "form",
@@ -52,23 +52,23 @@ final class Cluster implements AutoCloseable {
         api = new Api(connectionFile);
     }
 
-    List<Node> nodes() {
+    List<AuditedNode> nodes() {
         return List.copyOf(nodes);
     }
 
-    List<Node> members() {
-        return nodes.stream().filter(Node::isMember).toList();
+    List<AuditedNode> members() {
+        return nodes.stream().filter(AuditedNode::isMember).toList();
     }
 
-    Optional<Node> named(String name) {
+    Optional<AuditedNode> named(String name) {
         return nodes.stream().filter(node -> node.name().equals(name)).findFirst();
     }
 
     /** Waits until all nodes have joined and all members count, and returns the leader. Gives up if a node crashes. */
-    Optional<Node> awaitHealth(Duration limit) throws IOException, InterruptedException {
+    Optional<AuditedNode> awaitHealth(Duration limit) throws IOException, InterruptedException {
         long start = System.nanoTime();
         for (int turn = 0;
-                System.nanoTime() - start < limit.toNanos() && nodes.stream().allMatch(Node::isAlive);
+                System.nanoTime() - start < limit.toNanos() && nodes.stream().allMatch(AuditedNode::isAlive);
                 turn++) {
             if (lagging().isEmpty()) {
                 JsonNode status = api.get(api.members().get(turn % api.members().size()), "status")
@@ -82,9 +82,9 @@ final class Cluster implements AutoCloseable {
         return Optional.empty();
     }
 
-    List<Node> lagging() throws IOException {
-        var lagging = new ArrayList<Node>();
-        for (Node node : nodes) {
+    List<AuditedNode> lagging() throws IOException {
+        var lagging = new ArrayList<AuditedNode>();
+        for (AuditedNode node : nodes) {
             if (!node.isAlive() || !node.hasCaughtUp()) {
                 lagging.add(node);
             }
@@ -94,7 +94,7 @@ final class Cluster implements AutoCloseable {
 
     @Override
     public void close() {
-        nodes.forEach(Node::kill);
+        nodes.forEach(AuditedNode::kill);
         api.close();
     }
 }

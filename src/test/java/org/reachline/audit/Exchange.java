@@ -12,7 +12,7 @@ import java.util.Set;
  */
 record Exchange(
         Kind kind,
-        Submission submission,
+        AuditedSubmission submission,
         String job,
         String server,
         long sentNanos,

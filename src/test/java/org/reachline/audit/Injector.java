@@ -18,19 +18,19 @@ record Injector(Cluster cluster, Machines machines, FaultLog log) {
     private static final List<Duration> CLOCK_ERRORS =
             List.of(Duration.ofHours(2), Duration.ofDays(31), Duration.ofDays(3650));
 
-    void apply(Fault fault, Node leader, SplittableRandom random) throws IOException, InterruptedException {
+    void apply(Fault fault, AuditedNode leader, SplittableRandom random) throws IOException, InterruptedException {
         var others = new ArrayList<>(cluster.nodes());
         Collections.shuffle(others, random);
-        Node victim = fault.aimsAtLeader() ? leader : others.getFirst();
+        AuditedNode victim = fault.aimsAtLeader() ? leader : others.getFirst();
         others.remove(victim);
         log.note(fault + " " + (fault.hasOneVictim() ? victim.name() : "everywhere"));
         switch (fault) {
             case KILL, KILL_LEADER -> victim.kill().backUp();
             case KILL_IN_RESIZE -> killInResize(victim, leader, random);
             case PAUSE, PAUSE_LEADER -> victim.pause();
-            case KILL_ALL -> cluster.nodes().parallelStream().forEach(Node::kill);
+            case KILL_ALL -> cluster.nodes().parallelStream().forEach(AuditedNode::kill);
             case FLIP_STORES -> {
-                for (Node node : cluster.nodes()) {
+                for (AuditedNode node : cluster.nodes()) {
                     node.disk().flipBytes(false, random);
                 }
             }
@@ -41,13 +41,13 @@ record Injector(Cluster cluster, Machines machines, FaultLog log) {
             case FULL_DISK -> victim.disk().fill();
             case FULL_LEADER_DISK -> victim.disk().fillNearly();
             case FULL_MEMBER_DISKS -> {
-                for (Node member : cluster.members()) {
+                for (AuditedNode member : cluster.members()) {
                     member.disk().fillNearly();
                 }
             }
             case FULL_FOLLOWER_AND_NEW_LEADER -> {
-                Node follower =
-                        others.stream().filter(Node::isMember).findFirst().orElseThrow();
+                AuditedNode follower =
+                        others.stream().filter(AuditedNode::isMember).findFirst().orElseThrow();
                 log.note("  filling " + follower);
                 follower.disk().fillNearly();
                 victim.kill();
@@ -56,17 +56,17 @@ record Injector(Cluster cluster, Machines machines, FaultLog log) {
             }
             case WRONG_CLOCK, WRONG_LEADER_CLOCK -> swingClock(victim, random);
             case LATE_WORKERS -> {
-                cluster.nodes().parallelStream().forEach(Node::kill);
+                cluster.nodes().parallelStream().forEach(AuditedNode::kill);
                 run(cluster.members());
                 Thread.sleep(WORKERS_DELAY);
                 run(cluster.nodes());
             }
             case PARTITION, PARTITION_LEADER -> {
                 int company = random.nextInt(cluster.nodes().size() / 2);
-                List<Node> side = Stream.concat(
+                List<AuditedNode> side = Stream.concat(
                                 Stream.of(victim), others.stream().limit(company))
                         .toList();
-                List<Node> rest = others.subList(company, others.size());
+                List<AuditedNode> rest = others.subList(company, others.size());
                 cut(side, rest);
                 cut(rest, side);
             }
@@ -78,16 +78,16 @@ record Injector(Cluster cluster, Machines machines, FaultLog log) {
         }
     }
 
-    private static void run(List<Node> nodes) throws IOException, InterruptedException {
-        for (Node node : nodes) {
+    private static void run(List<AuditedNode> nodes) throws IOException, InterruptedException {
+        for (AuditedNode node : nodes) {
             node.run();
         }
     }
 
     /** Kills a node while a group takes on others or moves its shards, and every other time its coordinator too. */
-    private void killInResize(Node victim, Node leader, SplittableRandom random)
+    private void killInResize(AuditedNode victim, AuditedNode leader, SplittableRandom random)
             throws IOException, InterruptedException {
-        Optional<Node> coordinator = Resizes.awaitCoordinator(cluster, leader);
+        Optional<AuditedNode> coordinator = Resizes.awaitCoordinator(cluster, leader);
         Thread.sleep(random.nextLong(TIME_TO_RESIZE.toMillis()));
         victim.kill();
         log.note(coordinator
@@ -100,7 +100,7 @@ record Injector(Cluster cluster, Machines machines, FaultLog log) {
     }
 
     /** Sets a clock wrong for long enough that jobs end under it, and then as wrong the other way. */
-    private void swingClock(Node victim, SplittableRandom random) throws IOException, InterruptedException {
+    private void swingClock(AuditedNode victim, SplittableRandom random) throws IOException, InterruptedException {
         Duration error =
                 CLOCK_ERRORS.get(random.nextInt(CLOCK_ERRORS.size())).multipliedBy(random.nextBoolean() ? 1 : -1);
         log.note("  off by " + error.toHours() + " hours, and then the other way");
@@ -109,10 +109,10 @@ record Injector(Cluster cluster, Machines machines, FaultLog log) {
         victim.clock().set(error.negated());
     }
 
-    private void cut(List<Node> senders, List<Node> receivers) throws IOException, InterruptedException {
+    private void cut(List<AuditedNode> senders, List<AuditedNode> receivers) throws IOException, InterruptedException {
         log.note("  losing packets from " + senders + " to " + receivers);
-        for (Node sender : senders) {
-            for (Node receiver : receivers) {
+        for (AuditedNode sender : senders) {
+            for (AuditedNode receiver : receivers) {
                 network().cut(sender.name(), receiver.name());
             }
         }
@@ -121,18 +121,18 @@ record Injector(Cluster cluster, Machines machines, FaultLog log) {
     /**
      * Leaves a majority of members up, none of which holds the last acknowledged writes. Plain Raft would lose those.
      */
-    private void leaveStaleMajority(Node forgetful, List<Node> others) throws IOException, InterruptedException {
-        List<Node> behind = others.stream()
-                .filter(Node::isMember)
+    private void leaveStaleMajority(AuditedNode forgetful, List<AuditedNode> others) throws IOException, InterruptedException {
+        List<AuditedNode> behind = others.stream()
+                .filter(AuditedNode::isMember)
                 .limit(cluster.members().size() / 2)
                 .toList();
-        List<Node> ahead = cluster.members().stream()
+        List<AuditedNode> ahead = cluster.members().stream()
                 .filter(member -> !behind.contains(member))
                 .toList();
         forgetful.backUpLive();
         cut(ahead, behind);
         Thread.sleep(TIME_TO_WRITE);
-        ahead.forEach(Node::kill);
+        ahead.forEach(AuditedNode::kill);
         forgetful.disk().restore();
         network().reconnect();
         forgetful.run();

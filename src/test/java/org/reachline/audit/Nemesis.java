@@ -32,7 +32,7 @@ final class Nemesis {
     private final Random schedule;
     private final Deque<Fault> deck = new ArrayDeque<>();
     private final List<Breach> breaches = new ArrayList<>();
-    private Node leader;
+    private AuditedNode leader;
 
     Nemesis(Cluster cluster, Machines machines, FaultLog log, long seed) {
         this.cluster = cluster;
@@ -45,7 +45,7 @@ final class Nemesis {
     /** Also takes the first backups, which later kills renew. */
     void startCluster() throws IOException, InterruptedException {
         checkState(recover(), "The cluster did not start");
-        for (Node node : cluster.nodes()) {
+        for (AuditedNode node : cluster.nodes()) {
             node.backUpLive();
         }
     }
@@ -96,7 +96,7 @@ final class Nemesis {
         if (machines instanceof Machines.Isolated isolated) {
             isolated.reconnect();
         }
-        for (Node node : cluster.nodes()) {
+        for (AuditedNode node : cluster.nodes()) {
             if (node.hasCrashed()) {
                 log.note("  " + node.name() + " has ended by itself");
             }
@@ -106,7 +106,7 @@ final class Nemesis {
         }
         log.note("  undone");
         long start = System.nanoTime();
-        Optional<Node> found = cluster.awaitHealth(TIME_TO_RECOVER);
+        Optional<AuditedNode> found = cluster.awaitHealth(TIME_TO_RECOVER);
         if (found.isEmpty()) {
             String evidence = log.note("  not recovered; down or behind: " + cluster.lagging());
             breaches.add(new Breach(Breach.Promise.CLUSTER_RECOVERS, evidence));
@@ -120,7 +120,7 @@ final class Nemesis {
 
     /** Lets the audit go on after a breach. */
     private boolean replaceDisksOfCrashed() throws IOException, InterruptedException {
-        for (Node node : cluster.nodes()) {
+        for (AuditedNode node : cluster.nodes()) {
             if (node.hasCrashed()) {
                 node.disk().wipe();
             }

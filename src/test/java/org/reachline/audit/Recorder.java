@@ -32,8 +32,8 @@ final class Recorder {
         return api.members();
     }
 
-    Exchange submit(String member, Submission submission) throws IOException, InterruptedException {
-        ObjectNode body = Json.MAPPER
+    Exchange submit(String member, AuditedSubmission submission) throws IOException, InterruptedException {
+        ObjectNode body = AuditJson.MAPPER
                 .createObjectNode()
                 .put("key", submission.label())
                 .put("model", submission.label())
@@ -44,9 +44,9 @@ final class Recorder {
         return append(Kind.SUBMIT, submission, reply.body().path("job").asText(), member, sent, reply);
     }
 
-    private ObjectNode sources(Submission submission) throws IOException {
+    private ObjectNode sources(AuditedSubmission submission) throws IOException {
         ObjectNode sources = workload.sources(submission.model()).deepCopy();
-        if (submission.owner().equals(Submission.BULKY_OWNER)) {
+        if (submission.owner().equals(AuditedSubmission.BULKY_OWNER)) {
             byte[] noise = new byte[BULK_BYTES];
             new SplittableRandom(submission.label().hashCode()).nextBytes(noise);
             sources.withObject("files").put("unused", noise);
@@ -68,14 +68,14 @@ final class Recorder {
             case 3 -> Exchange.NO_REPLY;
             default -> 400;
         };
-        var submission = new Submission(path.toString(), "", model, Map.of());
+        var submission = new AuditedSubmission(path.toString(), "", model, Map.of());
         return append(
                 Kind.SUBMIT,
                 submission,
                 output.out().strip(),
                 "submit",
                 sent,
-                new Api.Reply(status, Json.reply(output.error())));
+                new Api.Reply(status, AuditJson.reply(output.error())));
     }
 
     Exchange read(String member, Exchange accepted, int waitSeconds) throws IOException, InterruptedException {
@@ -95,11 +95,11 @@ final class Recorder {
         return append(Kind.LIST, null, "", member, sent, api.get(member, "jobs?limit=" + MOST_LISTED_JOBS));
     }
 
-    private Exchange append(Kind kind, Submission submission, String job, String server, long sent, Api.Reply reply)
+    private Exchange append(Kind kind, AuditedSubmission submission, String job, String server, long sent, Api.Reply reply)
             throws IOException {
         var exchange =
                 new Exchange(kind, submission, job, server, sent, System.nanoTime(), reply.status(), reply.body());
-        String line = Json.line(exchange);
+        String line = AuditJson.line(exchange);
         synchronized (this) {
             Files.writeString(record, line, StandardOpenOption.APPEND);
         }

@@ -19,7 +19,7 @@ final class Submissions {
         this.random = random;
     }
 
-    Submission revision() {
+    AuditedSubmission revision() {
         Map<String, Object> options = switch (random.nextInt(12)) {
             case 0, 1 -> Map.of("reuse", false);
             case 2 -> spread();
@@ -31,12 +31,12 @@ final class Submissions {
         return of(pick("night"), options);
     }
 
-    Submission large() {
+    AuditedSubmission large() {
         return of(pick("large"), random.nextInt(3) == 0 ? Map.of("reuse", false) : spread());
     }
 
     /** Without a spread, the scheduler resizes the group as other tasks come and go. */
-    Submission longSearch(String model) {
+    AuditedSubmission longSearch(String model) {
         return of(
                 model,
                 random.nextInt(4) == 0
@@ -44,11 +44,11 @@ final class Submissions {
                         : Map.of("reuse", false, "checkpoint_seconds", 1 + random.nextInt(3)));
     }
 
-    Submission smallSearches() {
+    AuditedSubmission smallSearches() {
         return of(pick("night"), Map.of("reuse", false));
     }
 
-    Submission unbounded() {
+    AuditedSubmission unbounded() {
         return of(Workload.UNBOUNDED, Map.of("reuse", random.nextBoolean()));
     }
 
@@ -61,7 +61,7 @@ final class Submissions {
         return models.get(random.nextInt(models.size()));
     }
 
-    private Submission of(String model, Map<String, Object> options) {
-        return new Submission(owner + "-" + count++, owner, model, options);
+    private AuditedSubmission of(String model, Map<String, Object> options) {
+        return new AuditedSubmission(owner + "-" + count++, owner, model, options);
     }
 }

@@ -51,12 +51,12 @@ record Trial(Command reachline, Workload workload, Path folder, long seed) {
     }
 
     List<Exchange> readRecord() throws IOException {
-        return Json.readLines(recordFile(), Exchange.class);
+        return AuditJson.readLines(recordFile(), Exchange.class);
     }
 
-    Verdict judge(List<Exchange> record, List<Command> furtherReplayers)
+    AuditVerdict judge(List<Exchange> record, List<Command> furtherReplayers)
             throws IOException, InterruptedException, ExecutionException {
-        return Verdict.of(workload, record, furtherReplayers, folder.resolve("traces"));
+        return AuditVerdict.of(workload, record, furtherReplayers, folder.resolve("traces"));
     }
 
     private Path recordFile() {

@@ -30,7 +30,7 @@ record Workload(Path folder, Map<String, JsonNode> answers) {
 
     static Workload open(Path folder) throws IOException {
         var answers = new TreeMap<String, JsonNode>();
-        Json.readLines(folder.resolve(ANSWERS), JsonNode.class)
+        AuditJson.readLines(folder.resolve(ANSWERS), JsonNode.class)
                 .forEach(answer -> answers.put(answer.path("model").asText(), answer));
         return new Workload(folder, answers);
     }
@@ -86,7 +86,7 @@ record Workload(Path folder, Map<String, JsonNode> answers) {
         for (JsonNode answer : results(check.with("--no-reuse"), models)) {
             checkState(answer.has("states"), "No local answer: %s", answer);
             Path model = folder.relativize(Path.of(answer.path("model").asText()));
-            lines.append(Json.line(((ObjectNode) answer).put("model", model.toString())));
+            lines.append(AuditJson.line(((ObjectNode) answer).put("model", model.toString())));
         }
         Files.writeString(folder.resolve(ANSWERS), lines);
         return open(folder);
@@ -103,7 +103,7 @@ record Workload(Path folder, Map<String, JsonNode> answers) {
     JsonNode sources(String model) throws IOException {
         Path main = folder.resolve(model);
         ObjectNode sources =
-                Json.MAPPER.createObjectNode().put("main", main.getFileName().toString());
+                AuditJson.MAPPER.createObjectNode().put("main", main.getFileName().toString());
         ObjectNode files = sources.putObject("files");
         try (Stream<Path> paths = Files.walk(main.getParent())) {
             for (Path file : paths.filter(Files::isRegularFile).sorted().toList()) {
@@ -126,7 +126,7 @@ record Workload(Path folder, Map<String, JsonNode> answers) {
 
     private static List<JsonNode> results(Command check, List<Path> models) throws IOException, InterruptedException {
         Command.Output output = check.attempt(models.toArray());
-        List<JsonNode> results = output.out().lines().map(Json::reply).toList();
+        List<JsonNode> results = output.out().lines().map(AuditJson::reply).toList();
         checkState(results.size() == models.size(), "The local check failed: %s", output.error());
         return results;
     }

@@ -125,7 +125,7 @@ class CheckCommandTest {
 
     @Test
     void failFastGivesACounterexampleAndNoCounts() {
-        Run run = check("--json", "--fail-fast", pusher).expect(1);
+        CommandRun run = check("--json", "--fail-fast", pusher).expect(1);
 
         assertThat(run.results()).singleElement().isInstanceOf(Result.Stopped.class);
         assertThat(run.out()).doesNotContain("\"states\"");
@@ -159,7 +159,7 @@ class CheckCommandTest {
         try (Stream<Path> files = Files.list(traces)) {
             assertThat(files)
                     .hasSize(2)
-                    .allSatisfy(trace -> Run.of("replay", pusher, trace).expect(0));
+                    .allSatisfy(trace -> CommandRun.of("replay", pusher, trace).expect(0));
         }
     }
 
@@ -176,14 +176,14 @@ class CheckCommandTest {
                 "--colour"
             })
     void badUsageIsNamedAndExitsWithTwo(String option) {
-        Run run = check(option, lamp).expect(2);
+        CommandRun run = check(option, lamp).expect(2);
 
         assertThat(run.out()).isEmpty();
         assertThat(run.err()).startsWith("reachline: ").doesNotContain("Exception");
     }
 
-    private Run check(Object... arguments) {
-        return Run.of(Stream.concat(Stream.of("check", "--data", folder.resolve("data")), Stream.of(arguments))
+    private CommandRun check(Object... arguments) {
+        return CommandRun.of(Stream.concat(Stream.of("check", "--data", folder.resolve("data")), Stream.of(arguments))
                 .toArray());
     }
 }

@@ -17,10 +17,10 @@ class ClusterCommandTest {
     void initNamesItsMembersAndNeverReplacesASecret() throws IOException {
         Path file = folder.resolve("cluster.json");
 
-        Run.of("cluster", "init", "-o", file, "alpha=127.0.0.1:7500", "127.0.0.2", "[::1]:7600")
+        CommandRun.of("cluster", "init", "-o", file, "alpha=127.0.0.1:7500", "127.0.0.2", "[::1]:7600")
                 .expect(0);
         ClusterFile cluster = ClusterFile.read(file);
-        Run.of("cluster", "init", "-o", file, "127.0.0.1").expect(2);
+        CommandRun.of("cluster", "init", "-o", file, "127.0.0.1").expect(2);
 
         assertThat(cluster.catalog())
                 .containsExactly(
@@ -33,21 +33,21 @@ class ClusterCommandTest {
     @Test
     void aFolderIsFormedOnlyOnce() {
         Path file = folder.resolve("cluster.json");
-        Run.of("cluster", "init", "-o", file, "127.0.0.1").expect(0);
+        CommandRun.of("cluster", "init", "-o", file, "127.0.0.1").expect(0);
         Object[] form = {"cluster", "form", "--cluster", file, "--data", folder.resolve("node")};
 
-        Run.of(form).expect(0);
+        CommandRun.of(form).expect(0);
 
-        assertThat(Run.of(form).expect(2).err()).contains("already holds a catalog");
+        assertThat(CommandRun.of(form).expect(2).err()).contains("already holds a catalog");
     }
 
     @Test
     void aMemberCannotStartAtAnotherAddress() {
         Path file = folder.resolve("cluster.json");
-        Run.of("cluster", "init", "-o", file, "alpha=127.0.0.1:7500").expect(0);
+        CommandRun.of("cluster", "init", "-o", file, "alpha=127.0.0.1:7500").expect(0);
 
-        Run node =
-                Run.of("node", "--cluster", file, "--data", folder.resolve("node"), "--name", "alpha", "--port", 7502);
+        CommandRun node =
+                CommandRun.of("node", "--cluster", file, "--data", folder.resolve("node"), "--name", "alpha", "--port", 7502);
 
         assertThat(node.expect(2).err()).contains("has alpha at 127.0.0.1:7500");
     }

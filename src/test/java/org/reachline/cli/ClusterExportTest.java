@@ -28,21 +28,21 @@ class ClusterExportTest {
 
     @AfterEach
     void stop() throws Exception {
-        Run.reachline(folder, "cluster", "down", "--data", "cluster").expect(0);
+        CommandRun.reachline(folder, "cluster", "down", "--data", "cluster").expect(0);
     }
 
     @Test
     void aKeptGraphOutlivesANodeAndItsExportAnother() throws Exception {
         Path model = Files.writeString(folder.resolve("racks.tnces"), RACKS);
         Path cluster = folder.resolve("cluster/cluster.json");
-        Run.clusterUp(folder, 5, ReservedPorts.take(10)).expect(0);
+        CommandRun.clusterUp(folder, 5, ReservedPorts.take(10)).expect(0);
         Result.Complete checked = (Result.Complete)
-                Run.of("check", model, "--cluster", cluster, "--keep-graph", "--method=explore", "--json")
+                CommandRun.of("check", model, "--cluster", cluster, "--keep-graph", "--method=explore", "--json")
                         .results()
                         .getFirst();
         kill(5);
 
-        FutureTask<Run> export = new FutureTask<>(() -> Run.of(
+        FutureTask<CommandRun> export = new FutureTask<>(() -> CommandRun.of(
                 "export",
                 "--job",
                 checked.job(),
@@ -61,17 +61,17 @@ class ClusterExportTest {
         kill(4);
         export.get().expect(0);
 
-        Run.of("export", model, "--data", folder.resolve("local"), "-o", folder.resolve("alone.parquet"))
+        CommandRun.of("export", model, "--data", folder.resolve("local"), "-o", folder.resolve("alone.parquet"))
                 .expect(0);
         assertThat(folder.resolve("shared.parquet/manifest.json"))
                 .hasSameTextualContentAs(folder.resolve("alone.parquet/manifest.json"))
                 .content()
                 .contains("\"states\":" + checked.states() + ",\"edges\":" + checked.edges());
-        assertThat(Run.of("status", "--cluster", cluster, "--json").expect(0).out())
+        assertThat(CommandRun.of("status", "--cluster", cluster, "--json").expect(0).out())
                 .as("the model was not explored again")
                 .contains("\"ended_jobs\":1");
         Path small = Files.writeString(folder.resolve("pusher.tnces"), Models.PUSHER);
-        assertThat(Run.of(
+        assertThat(CommandRun.of(
                                 "export",
                                 small,
                                 "--cluster",

@@ -442,7 +442,7 @@ final class ComparisonTest {
                 switch toC : A -> C
                 """;
         for (String rule : List.of("", "allow time_lock_undecided")) {
-            Run run = check(text.formatted("Spin") + rule, text.formatted("Belt") + rule, "--json");
+            CommandRun run = check(text.formatted("Spin") + rule, text.formatted("Belt") + rule, "--json");
 
             assertThat(run.out())
                     .contains("\"%s\":[\"no_time_lock in B\"]".formatted(rule.isEmpty() ? "fixed" : "unchecked"));
@@ -597,7 +597,7 @@ final class ComparisonTest {
         check(BROKEN_IN_B, BROKEN_IN_B.replace("A { instance m : Belt", "A { instance m : Jam"), "--new-only")
                 .expect(1);
         check(BROKEN_IN_B, "module {", "--new-only").expect(2);
-        assertThat(Run.of("check", "--new-only", folder.resolve("old.tnces"))
+        assertThat(CommandRun.of("check", "--new-only", folder.resolve("old.tnces"))
                         .expect(2)
                         .err())
                 .contains("--new-only needs --against");
@@ -825,7 +825,7 @@ final class ComparisonTest {
                 .against();
     }
 
-    private Run check(String old, String revised, String... options) throws IOException {
+    private CommandRun check(String old, String revised, String... options) throws IOException {
         Object[] command = {
             "check",
             "--cluster=",
@@ -834,6 +834,6 @@ final class ComparisonTest {
             "--against=" + Files.writeString(folder.resolve("old.tnces"), old),
             Files.writeString(folder.resolve("new.tnces"), revised)
         };
-        return Run.of(ObjectArrays.concat(command, options, Object.class));
+        return CommandRun.of(ObjectArrays.concat(command, options, Object.class));
     }
 }

@@ -35,7 +35,7 @@ class ExamplesTest {
         "cell/blunt.tnces, 0, 36, 69"
     })
     void eachExampleHasItsAnswer(String example, int exitCode, int states, int edges) {
-        assertThat(Run.of("check", "examples/" + example, "--data", folder)
+        assertThat(CommandRun.of("check", "examples/" + example, "--data", folder)
                         .expect(exitCode)
                         .out())
                 .contains(states + " states, " + edges + " edges");
@@ -68,7 +68,7 @@ class ExamplesTest {
             if (arguments.getFirst().equals("check")) {
                 arguments.addAll(List.of("--data", folder.resolve("data").toString()));
             }
-            Run run = Run.of(arguments.toArray());
+            CommandRun run = CommandRun.of(arguments.toArray());
             assertThat(run.exitCode()).as("%s", run).isLessThan(2);
             String shown = transcript.substring(command.length());
             assertThat(run.out())

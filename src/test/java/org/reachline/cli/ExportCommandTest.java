@@ -170,11 +170,11 @@ class ExportCommandTest {
                 .containsExactlyInAnyOrder("graph.aut", busy.getFileName().toString());
     }
 
-    private Run export(String text, String output, String... options) throws IOException {
+    private CommandRun export(String text, String output, String... options) throws IOException {
         Path model = Files.writeString(folder.resolve("model.tnces"), text);
         Object[] command = {
             "export", model, "--data", folder.resolve("data"), "--max-states", "1e4", "-o", outputs.resolve(output)
         };
-        return Run.of(ObjectArrays.concat(command, options, Object.class));
+        return CommandRun.of(ObjectArrays.concat(command, options, Object.class));
     }
 }

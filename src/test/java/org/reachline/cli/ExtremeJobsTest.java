@@ -51,7 +51,7 @@ class ExtremeJobsTest {
 
     @BeforeAll
     static void startNodes() throws Exception {
-        Run.launch(
+        CommandRun.launch(
                         home,
                         Main.launcher(),
                         "cluster",
@@ -71,7 +71,7 @@ class ExtremeJobsTest {
 
     @AfterAll
     static void stopNodes() throws Exception {
-        Run.launch(home, Main.launcher(), "cluster", "down", "--data", ".").expect(0);
+        CommandRun.launch(home, Main.launcher(), "cluster", "down", "--data", ".").expect(0);
     }
 
     static Stream<Arguments> models() {
@@ -150,7 +150,7 @@ class ExtremeJobsTest {
     }
 
     /** A job that was cut short has either no count, or the right counts and no wrong verdict. It is no pass. */
-    private static void assertAgrees(Result.Complete expected, Run run) {
+    private static void assertAgrees(Result.Complete expected, CommandRun run) {
         assertThat(run.exitCode()).as(run.err()).isIn(1, 3);
         Result result = run.results().getFirst();
         if (result instanceof Result.Complete complete) {
@@ -215,20 +215,20 @@ class ExtremeJobsTest {
         return (long) (random.nextDouble() * taken.toMillis());
     }
 
-    private Run here(Object... arguments) throws IOException {
+    private CommandRun here(Object... arguments) throws IOException {
         return run(Stream.concat(
                         Stream.of(arguments),
                         Stream.of("--data", Files.createTempDirectory(folder, "data"), "--threads=2", "--memory=200m"))
                 .toArray());
     }
 
-    private static Run onCluster(Object... arguments) {
+    private static CommandRun onCluster(Object... arguments) {
         return run(Stream.concat(Stream.of(arguments), Stream.of("--cluster", cluster))
                 .toArray());
     }
 
-    private static Run run(Object... arguments) {
-        Run run = Run.of(arguments);
+    private static CommandRun run(Object... arguments) {
+        CommandRun run = CommandRun.of(arguments);
         assertThat(run.out() + run.err()).doesNotContainIgnoringCase("internal error");
         return run;
     }

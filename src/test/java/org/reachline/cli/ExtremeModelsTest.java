@@ -95,7 +95,7 @@ final class ExtremeModelsTest {
 
     private Result.Complete check(String text, String method) throws IOException {
         Path model = Files.writeString(folder.resolve("model.tnces"), text);
-        Run run = Run.of(
+        CommandRun run = CommandRun.of(
                 "check",
                 model,
                 "--json",

@@ -149,9 +149,9 @@ final class FindingRulesTest {
         return Findings.of(result).stream().map(Finding::name).toList();
     }
 
-    private Run check(String text, String... options) throws IOException {
+    private CommandRun check(String text, String... options) throws IOException {
         Path model = Files.writeString(folder.resolve("model.tnces"), text);
         Object[] command = {"check", "--cluster=", "--threads=2", "--data=" + folder.resolve("data"), model};
-        return Run.of(ObjectArrays.concat(command, options, Object.class));
+        return CommandRun.of(ObjectArrays.concat(command, options, Object.class));
     }
 }

@@ -78,12 +78,12 @@ final class FindingsTest {
                 .isEqualTo("no_standstill");
         try (Stream<Path> files = Files.list(traces)) {
             Path trace = files.findAny().orElseThrow();
-            assertThat(Run.of("replay", folder.resolve("model.tnces"), trace)
+            assertThat(CommandRun.of("replay", folder.resolve("model.tnces"), trace)
                             .expect(0)
                             .out())
                     .contains("gate: reject waits for a token in gate.ejector_home");
             Files.writeString(trace, Files.readString(trace).replace("gate.bad", "gate.good"));
-            assertThat(Run.of("replay", folder.resolve("model.tnces"), trace)
+            assertThat(CommandRun.of("replay", folder.resolve("model.tnces"), trace)
                             .expect(1)
                             .out())
                     .contains("no standstill");
@@ -143,7 +143,7 @@ final class FindingsTest {
         assertThat(result.findValues("violated")).hasSize(2).allMatch(JsonNode::isEmpty);
         assertThat(Files.readString(junit)).contains("name=\"property keep_all_loses_nothing\"", "failures=\"1\"");
         try (Stream<Path> files = Files.list(traces)) {
-            assertThat(Run.of(
+            assertThat(CommandRun.of(
                                     "replay",
                                     folder.resolve("model.tnces"),
                                     files.findAny().orElseThrow())
@@ -230,9 +230,9 @@ final class FindingsTest {
                         .out());
     }
 
-    private Run check(String text, String... options) throws IOException {
+    private CommandRun check(String text, String... options) throws IOException {
         Path model = Files.writeString(folder.resolve("model.tnces"), text);
         Object[] command = {"check", "--cluster=", "--threads=2", "--data=" + folder.resolve("data"), model};
-        return Run.of(ObjectArrays.concat(command, options, Object.class));
+        return CommandRun.of(ObjectArrays.concat(command, options, Object.class));
     }
 }

@@ -50,14 +50,14 @@ class ImperfectClusterTest {
 
     @BeforeEach
     void start() throws Exception {
-        Run.clusterUp(folder, NODES, ReservedPorts.take(2 * NODES)).expect(0);
+        CommandRun.clusterUp(folder, NODES, ReservedPorts.take(2 * NODES)).expect(0);
         client = new ClusterClient(ClusterFile.read(folder.resolve("cluster/cluster.json")));
     }
 
     @AfterEach
     void stop() throws Exception {
         client.close();
-        Run.reachline(folder, "cluster", "down", "--data", "cluster").expect(0);
+        CommandRun.reachline(folder, "cluster", "down", "--data", "cluster").expect(0);
     }
 
     /** The backlog has more owners than the nodes have seats, and none of it can end or be suspended. */
@@ -90,7 +90,7 @@ class ImperfectClusterTest {
             while (!slowNodes().contains(sick) || busyNodes().contains(sick)) {
                 Thread.sleep(200);
             }
-            assertThat(Run.reachline(folder, "status", "--cluster", "cluster/cluster.json")
+            assertThat(CommandRun.reachline(folder, "status", "--cluster", "cluster/cluster.json")
                             .out())
                     .containsPattern(sick + " .*SLOW at \\d+%");
             while (!client.metrics().contains("reachline_slow_node_speed_ratio{node=\"" + sick + "\"}")) {

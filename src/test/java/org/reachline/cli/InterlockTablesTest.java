@@ -25,7 +25,7 @@ final class InterlockTablesTest {
 
     @Test
     void aCompositionRunsOutOfItsMemoryBeforeTheHeapIsFull() throws Exception {
-        Run run = check(table(), "--method=compose").expect(3);
+        CommandRun run = check(table(), "--method=compose").expect(3);
 
         assertThat(run.out() + run.err()).contains("the limit of 64 MiB is reached");
     }
@@ -47,7 +47,7 @@ final class InterlockTablesTest {
                 .collect(joining(" and\n", "invariant interlocks : ", ""));
     }
 
-    private Run check(String invariant, String option) throws IOException, InterruptedException {
+    private CommandRun check(String invariant, String option) throws IOException, InterruptedException {
         String valves = IntStream.range(0, VALVES)
                 .mapToObj("instance v%d : Valve\n"::formatted)
                 .collect(joining());
@@ -55,7 +55,7 @@ final class InterlockTablesTest {
                 module Valve { place shut = 1, open  transition up : shut -> open  transition down : open -> shut }
                 configuration C { %s %s }
                 """.formatted(valves, invariant));
-        return Run.launch(
+        return CommandRun.launch(
                 folder,
                 "env",
                 "JAVA_TOOL_OPTIONS=-XX:+ExitOnOutOfMemoryError",

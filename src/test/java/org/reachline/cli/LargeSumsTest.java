@@ -24,7 +24,7 @@ final class LargeSumsTest {
     void theRestsOfASumDoNotFillTheHeap(String method, String memory, Source source) throws Exception {
         check(stores(2500, 2500, ""), "--method=explore");
 
-        Run run = Run.launch(
+        CommandRun run = CommandRun.launch(
                 folder,
                 Main.launcher(),
                 "check",
@@ -53,7 +53,7 @@ final class LargeSumsTest {
         Path model = stores(100_000, 5, "");
         check(model, "--method=explore");
 
-        Run run = Run.of(
+        CommandRun run = CommandRun.of(
                 "query",
                 model,
                 "a.full + b.full <= 99000",
@@ -77,8 +77,8 @@ final class LargeSumsTest {
                 """.formatted(first, second, invariant));
     }
 
-    private Run check(Path model, String method) {
-        return Run.of(
+    private CommandRun check(Path model, String method) {
+        return CommandRun.of(
                         "check",
                         model,
                         "--json",
@@ -91,7 +91,7 @@ final class LargeSumsTest {
                 .expect(0);
     }
 
-    private static Source sourceOf(Run run) throws IOException {
+    private static Source sourceOf(CommandRun run) throws IOException {
         return ((Result.Complete) run.expect(0).results().getFirst())
                 .configurations()
                 .getFirst()

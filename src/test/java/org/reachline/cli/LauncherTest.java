@@ -36,12 +36,12 @@ class LauncherTest {
 
     @BeforeAll
     static void install() throws Exception {
-        String archive = Run.launch(folder, Path.of("scripts/release").toAbsolutePath(), folder)
+        String archive = CommandRun.launch(folder, Path.of("scripts/release").toAbsolutePath(), folder)
                 .expect(0)
                 .out()
                 .strip();
         Path home = Files.createDirectory(folder.resolve("installed here"));
-        Run.launch(folder, "tar", "-xzf", archive, "-C", home, "--strip-components", "1")
+        CommandRun.launch(folder, "tar", "-xzf", archive, "-C", home, "--strip-components", "1")
                 .expect(0);
         Files.createSymbolicLink(folder.resolve("reachline"), home.resolve("reachline"));
         pusher = home.resolve("examples/pusher.tnces");
@@ -55,7 +55,7 @@ class LauncherTest {
                 """);
         List<String> fixed = List.of("env", "REACHLINE_JAVA_OPTIONS=-Xms1g -Xmx1g", "./reachline");
 
-        Run run = launch(fixed, "check", untimed, "--no-reuse", "--threads", 1, "--memory", "256m");
+        CommandRun run = launch(fixed, "check", untimed, "--no-reuse", "--threads", 1, "--memory", "256m");
 
         assertThat(run.expect(1).out()).contains("10,000 states");
     }
@@ -63,7 +63,7 @@ class LauncherTest {
     @Test
     void aJvmThatCannotStartGivesNoVerdict() throws Exception {
         for (String command : List.of("check", "node")) {
-            Run run = launch(List.of("env", "REACHLINE_JAVA_OPTIONS=-Xmx8gb", "./reachline"), command, pusher);
+            CommandRun run = launch(List.of("env", "REACHLINE_JAVA_OPTIONS=-Xmx8gb", "./reachline"), command, pusher);
 
             assertThat(run.expect(3).err()).contains("Invalid maximum heap size", "Java virtual machine failed");
         }
@@ -72,7 +72,7 @@ class LauncherTest {
     @ParameterizedTest
     @CsvSource({"., $latin/pusher.tnces", "$latin, pusher.tnces"})
     void aModelWhosePathIsNotUtf8IsNotJustCalledMissing(String from, String model) throws Exception {
-        Run run = besideLatinFolder("cd %s; $reachline check %s $small".formatted(from, model));
+        CommandRun run = besideLatinFolder("cd %s; $reachline check %s $small".formatted(from, model));
 
         assertThat(run.expect(2).err()).contains("not UTF-8");
     }
@@ -82,7 +82,7 @@ class LauncherTest {
             because = "Java puts a replacement character for each byte of an argument that is not UTF-8",
             failsWith = "caf\\357\\277\\275.xml")
     void aReportIsWrittenWhereItWasAskedForThoughThePathIsNotUtf8() throws Exception {
-        Run run =
+        CommandRun run =
                 besideLatinFolder("$reachline check pusher.tnces $small --junit $latin.xml; ls -b; test -f $latin.xml");
 
         run.expect(0);
@@ -105,7 +105,7 @@ class LauncherTest {
     void theHeapIsLimitedToTheMemoryAndALittleMore(String option, long mebibytes) throws Exception {
         String script =
                 "REACHLINE_JAVA_OPTIONS=-XX:+PrintFlagsFinal ./reachline check \"$0\" $1 2>&1 | grep -w MaxHeapSize";
-        String flag = Run.launch(folder, "sh", "-c", script, pusher, option).out();
+        String flag = CommandRun.launch(folder, "sh", "-c", script, pusher, option).out();
 
         assertThat(Long.parseLong(flag.replaceAll("\\D", "")) >> 20).isBetween(mebibytes - 8, mebibytes + 8);
     }
@@ -114,7 +114,7 @@ class LauncherTest {
     void aQueryHasTheHeapOfACheck() throws Exception {
         String script = "REACHLINE_JAVA_OPTIONS=-XX:+PrintFlagsFinal ./reachline query \"$0\" deadlock --memory 8m 2>&1"
                 + " | grep -w MaxHeapSize";
-        String flag = Run.launch(folder, "sh", "-c", script, pusher).out();
+        String flag = CommandRun.launch(folder, "sh", "-c", script, pusher).out();
 
         assertThat(Long.parseLong(flag.replaceAll("\\D", "")) >> 20).isBetween(353L, 369L);
     }
@@ -148,7 +148,7 @@ class LauncherTest {
                 rm -r accents
                 """;
 
-        Run run = Run.launch(folder, "sh", "-c", script, pusher);
+        CommandRun run = CommandRun.launch(folder, "sh", "-c", script, pusher);
 
         assertThat(run.out()).isEqualTo("1\n2\n");
         assertThat(run.err()).contains("ambiguous");
@@ -171,7 +171,7 @@ class LauncherTest {
         Path tooLargeForAPipe = Files.writeString(
                 folder.resolve("wide.tnces"), "module M { " + places + " } configuration C { instance m : M }");
 
-        assertThat(Run.launch(folder, "bash", "-c", script, tooLargeForAPipe, signal)
+        assertThat(CommandRun.launch(folder, "bash", "-c", script, tooLargeForAPipe, signal)
                         .out())
                 .isEqualTo(exitCode + "\n");
     }
@@ -184,7 +184,7 @@ class LauncherTest {
                 echo third >>ci.log
                 """;
 
-        Run.launch(folder, "sh", "-c", script, pusher).expect(0);
+        CommandRun.launch(folder, "sh", "-c", script, pusher).expect(0);
 
         assertThat(folder.resolve("ci.log"))
                 .content()
@@ -193,7 +193,7 @@ class LauncherTest {
 
     @Test
     void theCheckoutRunsFromAnyFolder() throws Exception {
-        Run help = Run.launch(
+        CommandRun help = CommandRun.launch(
                 folder, "env", "REACHLINE_START_CACHE=off", Path.of("reachline").toAbsolutePath(), "--help");
 
         assertThat(help.expect(0).out()).contains("check", "cluster", "generate");
@@ -204,11 +204,11 @@ class LauncherTest {
         String script =
                 "name=$(printf 'Schieber-\\303\\274.tnces'); cp \"$0\" $name; ./reachline check $name; echo $?; rm $name";
 
-        assertThat(Run.launch(folder, "sh", "-c", script, pusher).out())
+        assertThat(CommandRun.launch(folder, "sh", "-c", script, pusher).out())
                 .startsWith("Schieber-ü.tnces: DEADLOCK")
                 .endsWith("\n1\n");
         // With this mode, the JVM fails instead of starting without the cache.
-        Run.launch(folder, "env", "REACHLINE_JAVA_OPTIONS=-XX:AOTMode=on", "./reachline", "--version")
+        CommandRun.launch(folder, "env", "REACHLINE_JAVA_OPTIONS=-XX:AOTMode=on", "./reachline", "--version")
                 .expect(0);
         try (Stream<Path> files = Files.walk(folder.resolve("installed here/cache"))) {
             assertThat(files.map(file -> file.getFileName().toString()))
@@ -329,7 +329,7 @@ class LauncherTest {
     }
 
     /** Runs a script in a new folder. That and its folder {@code $latin} both hold the pusher. */
-    private static Run besideLatinFolder(String script) throws Exception {
+    private static CommandRun besideLatinFolder(String script) throws Exception {
         String setUp = """
                 reachline=$PWD/reachline latin=$'caf\\xe9'
                 cd "$(mktemp -d -p "$PWD")" && mkdir $latin && cp "$0" . && cp "$0" $latin || exit 9
@@ -338,7 +338,7 @@ class LauncherTest {
         return launch(List.of("bash", "-c", setUp + script), pusher);
     }
 
-    private static JsonNode json(Run run) throws IOException {
+    private static JsonNode json(CommandRun run) throws IOException {
         return new ObjectMapper().readTree(run.expect(0).out());
     }
 
@@ -346,16 +346,16 @@ class LauncherTest {
         return folder.resolve("cluster/cluster.json");
     }
 
-    private static Run onCluster(Object... arguments) throws Exception {
+    private static CommandRun onCluster(Object... arguments) throws Exception {
         return launch(List.of("env", "REACHLINE_CLUSTER=" + clusterFile(), "./reachline"), arguments);
     }
 
-    private static Run reachline(Object... arguments) throws Exception {
+    private static CommandRun reachline(Object... arguments) throws Exception {
         return launch(List.of("./reachline"), arguments);
     }
 
-    private static Run launch(List<String> program, Object... arguments) throws Exception {
-        return Run.launch(
+    private static CommandRun launch(List<String> program, Object... arguments) throws Exception {
+        return CommandRun.launch(
                 folder, Stream.concat(program.stream(), Stream.of(arguments)).toArray());
     }
 }

@@ -143,7 +143,7 @@ class LocalClusterTest {
     void theFolderOfARunningNodeIsNotFormed() throws Exception {
         up(4).expect(0);
 
-        Run form = onCluster("cluster", "form", "--data", "cluster/node-4");
+        CommandRun form = onCluster("cluster", "form", "--data", "cluster/node-4");
 
         assertThat(form.expect(2).err()).contains("stop that node first");
         assertThat(folder.resolve("cluster/node-4/catalog/1")).doesNotExist();
@@ -217,7 +217,7 @@ class LocalClusterTest {
         }
         up(1).expect(0);
 
-        Run change = reachline("cluster", "up", "--data", "cluster", "--retention-days", 30);
+        CommandRun change = reachline("cluster", "up", "--data", "cluster", "--retention-days", 30);
 
         assertThat(change.expect(2).err()).contains("running nodes keep their retention");
     }
@@ -247,7 +247,7 @@ class LocalClusterTest {
                 .withCatalog(List.of(new Peer(member.name(), member.host(), member.port(), member.host())))
                 .write(file);
 
-        Run listing = reachline("cluster", "ps", "--json", "--data", "cluster");
+        CommandRun listing = reachline("cluster", "ps", "--json", "--data", "cluster");
 
         assertThat(new ObjectMapper().readTree(listing.out()).at("/0/catalog").asBoolean())
                 .isTrue();
@@ -368,11 +368,11 @@ class LocalClusterTest {
         return ClusterFile.read(folder.resolve("cluster/cluster.json")).catalog();
     }
 
-    private Run up(int nodes) throws Exception {
-        return Run.clusterUp(folder, nodes, firstPort);
+    private CommandRun up(int nodes) throws Exception {
+        return CommandRun.clusterUp(folder, nodes, firstPort);
     }
 
-    private Run upWithRetention(int days) throws Exception {
+    private CommandRun upWithRetention(int days) throws Exception {
         return reachline("cluster", "up", "--data", "cluster", "--retention-days", days);
     }
 
@@ -384,12 +384,12 @@ class LocalClusterTest {
         onCluster("submit", PUSHER).expect(0);
     }
 
-    private Run onCluster(Object... arguments) throws Exception {
+    private CommandRun onCluster(Object... arguments) throws Exception {
         return reachline(Stream.concat(Stream.of(arguments), Stream.of("--cluster", "cluster/cluster.json"))
                 .toArray());
     }
 
-    private Run reachline(Object... arguments) throws Exception {
-        return Run.reachline(folder, arguments);
+    private CommandRun reachline(Object... arguments) throws Exception {
+        return CommandRun.reachline(folder, arguments);
     }
 }

@@ -199,7 +199,7 @@ final class LongTracesTest {
 
     private List<Integer> traceLengths(String declarations, String method) throws IOException {
         Path model = Files.writeString(folder.resolve("model.tnces"), ORDER + declarations);
-        Run run = Run.of(
+        CommandRun run = CommandRun.of(
                 "check",
                 model,
                 "--json",

@@ -12,14 +12,14 @@ import org.reachline.cli.option.SizeConverter;
 class MainTest {
     @Test
     void aMisspeltCommandGetsASuggestion() {
-        assertThat(Run.of("chek").expect(2).err()).contains("reachline check");
+        assertThat(CommandRun.of("chek").expect(2).err()).contains("reachline check");
     }
 
     @Test
     void helpListsTheCommandsAndTheirOptions() {
-        assertThat(Run.of("--help").expect(0).out()).contains("check", "submit", "cluster", "generate");
-        assertThat(Run.of("help", "submit").expect(0).out()).contains("--no-reuse");
-        assertThat(Run.of("cluster", "up", "--help").expect(0).out()).contains("--nodes");
+        assertThat(CommandRun.of("--help").expect(0).out()).contains("check", "submit", "cluster", "generate");
+        assertThat(CommandRun.of("help", "submit").expect(0).out()).contains("--no-reuse");
+        assertThat(CommandRun.of("cluster", "up", "--help").expect(0).out()).contains("--nodes");
     }
 
     @Test

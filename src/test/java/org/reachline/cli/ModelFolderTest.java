@@ -31,7 +31,7 @@ class ModelFolderTest {
         Files.createSymbolicLink(night.resolve("loop"), Path.of("."));
         Files.writeString(night.resolve("junit.xml"), "<testsuites/>");
 
-        Run run = Run.of("check", night, "--json", "--data", folder.resolve("data"), "--threads", 1)
+        CommandRun run = CommandRun.of("check", night, "--json", "--data", folder.resolve("data"), "--threads", 1)
                 .expect(1);
 
         assertThat(run.results())
@@ -53,7 +53,7 @@ class ModelFolderTest {
                 night.resolve("net.xml"),
                 NET.replace("?>", "?><!-- <a> --><!DOCTYPE pnml [<!ELEMENT net ANY><!-- <b> -->]><?c <d> ?>"));
 
-        Run run = Run.of("check", night, "--json", "--data", folder.resolve("data"), "--threads", 1)
+        CommandRun run = CommandRun.of("check", night, "--json", "--data", folder.resolve("data"), "--threads", 1)
                 .expect(1);
 
         assertThat(run.results()).map(result -> Path.of(result.model())).containsExactly(night.resolve("net.xml"));

@@ -191,7 +191,7 @@ class MorningTest {
         Path typo = write("r2/main.tnces", OLD + mistake);
         Path junit = folder.resolve("junit.xml");
 
-        Run submitted = run("submit", "--cluster", typo).expect(2);
+        CommandRun submitted = run("submit", "--cluster", typo).expect(2);
         Result result = run(
                         "result",
                         "--cluster",
@@ -222,7 +222,7 @@ class MorningTest {
         Path split = write("r2/main.tnces", "import \"modes.tnces\" import \"../lib.tnces\"");
         Path empty = write("r3/main.tnces", "# nothing yet");
 
-        Run run = run("check", "--data", "--json", folder).expect(2);
+        CommandRun run = run("check", "--data", "--json", folder).expect(2);
 
         assertThat(run.results())
                 .extracting(result -> Path.of(result.model()))
@@ -297,7 +297,7 @@ class MorningTest {
                 .withCatalog(List.of(new Peer("only", "plant_server", server.port() - 1, "here")))
                 .write(file);
 
-        Run status = Run.launch(
+        CommandRun status = CommandRun.launch(
                 folder,
                 Path.of(System.getProperty("java.home"), "bin", "java"),
                 "-Djdk.net.hosts.file=" + hosts,
@@ -317,9 +317,9 @@ class MorningTest {
         return Files.writeString(file, text);
     }
 
-    private static Run run(String command, String venue, Object... arguments) {
+    private static CommandRun run(String command, String venue, Object... arguments) {
         Path place = home.resolve(venue.equals("--data") ? "data" : "cluster.json");
-        return Run.of(Stream.concat(Stream.of(command, venue, place), Stream.of(arguments))
+        return CommandRun.of(Stream.concat(Stream.of(command, venue, place), Stream.of(arguments))
                 .toArray());
     }
 }

@@ -129,7 +129,7 @@ class OutputFilesTest {
         String secret = cluster.credentials().secret();
         Files.writeString(file, Files.readString(file).replace(secret, secret + ending));
 
-        assertThat(Run.of("status", "--cluster", file).expect(2).err())
+        assertThat(CommandRun.of("status", "--cluster", file).expect(2).err())
                 .contains("not printable ASCII")
                 .doesNotContain(secret);
     }
@@ -176,12 +176,12 @@ class OutputFilesTest {
                 configuration C { instance a : Counter  instance b : Counter  instance c : Counter }
                 """);
         Path pipe = folder.resolve("graph.aut");
-        Run.launch(folder, "mkfifo", pipe).expect(0);
+        CommandRun.launch(folder, "mkfifo", pipe).expect(0);
 
         // If the check itself meets the limit, nothing is written, and it gets twice the time.
         for (int seconds = 2; ; seconds *= 2) {
             String limit = "--time-limit=" + seconds;
-            FutureTask<Run> export = new FutureTask<>(() -> local("export", model, "-o", pipe, limit));
+            FutureTask<CommandRun> export = new FutureTask<>(() -> local("export", model, "-o", pipe, limit));
             Thread.ofPlatform().start(export);
             try (InputStream graph = Files.newInputStream(pipe)) {
                 if (graph.read() >= 0) {
@@ -195,9 +195,9 @@ class OutputFilesTest {
         }
     }
 
-    private Run local(Object... command) {
+    private CommandRun local(Object... command) {
         Object[] options = {"--cluster=", "--threads=2", "--data=" + folder.resolve("data")};
-        return Run.of(ObjectArrays.concat(command, options, Object.class));
+        return CommandRun.of(ObjectArrays.concat(command, options, Object.class));
     }
 
     private Path write(String name, String text) throws IOException {

@@ -58,7 +58,7 @@ final class OwnPropertiesTest {
                         tuple("pushes", false, null),
                         tuple("ends_slow", true, null));
         for (String name : List.of("arrives_soon", "wears", "pushes")) {
-            Run.of("replay", model, trace(name)).expect(0);
+            CommandRun.of("replay", model, trace(name)).expect(0);
         }
     }
 
@@ -117,7 +117,7 @@ final class OwnPropertiesTest {
                         tuple("exclusive", true, null),
                         tuple("open", false, null),
                         tuple("most", true, BigInteger.valueOf(3)));
-        Run.of("replay", formulas, net, trace("open")).expect(0);
+        CommandRun.of("replay", formulas, net, trace("open")).expect(0);
     }
 
     @Test
@@ -138,22 +138,22 @@ final class OwnPropertiesTest {
     @Test
     void aQueryCountsStatesAndLeadsToOne() throws IOException {
         Path model = write("model.tnces", Models.PUSHER + PROPERTIES);
-        String answer = Run.of("query", "--cluster=", "--data=" + folder, "--json", model, "in Slow and EF ctl.idle")
+        String answer = CommandRun.of("query", "--cluster=", "--data=" + folder, "--json", model, "in Slow and EF ctl.idle")
                 .expect(0)
                 .out();
 
         assertThat(answer).contains("\"states\":3,");
-        Run.of("replay", model, write("answer.json", answer)).expect(0);
+        CommandRun.of("replay", model, write("answer.json", answer)).expect(0);
     }
 
-    private Run check(Path model, String... options) {
-        return Run.of(Stream.concat(
+    private CommandRun check(Path model, String... options) {
+        return CommandRun.of(Stream.concat(
                         Stream.of("check", "--cluster=", "--threads=2", "--data=" + folder.resolve("data"), model),
                         Stream.of(options))
                 .toArray());
     }
 
-    private static List<PropertyResult> own(Run run) {
+    private static List<PropertyResult> own(CommandRun run) {
         return ((Result.Complete) run.expect(1).results().getFirst())
                 .properties().stream()
                         .filter(property -> Allowance.named(property.name()).isEmpty())
@@ -161,7 +161,7 @@ final class OwnPropertiesTest {
     }
 
     private String replay(Path model, String trace) throws IOException {
-        return Run.of("replay", model, write("forged.json", trace)).expect(1).out();
+        return CommandRun.of("replay", model, write("forged.json", trace)).expect(1).out();
     }
 
     private Path trace(String property) throws IOException {

@@ -86,7 +86,7 @@ class ParquetCommandTest {
     @Test
     void theFilesHoldTheSameStatesAndEdgesAsTheTexts() throws IOException, SQLException {
         export(Models.PALLET_LOOP, "graph").expect(0);
-        Run.of(
+        CommandRun.of(
                         "export",
                         folder.resolve("model.tnces"),
                         "--data",
@@ -225,12 +225,12 @@ class ParquetCommandTest {
         assertThat(folder.resolve("graph")).doesNotExist();
     }
 
-    private Run export(String text, String output, String... options) throws IOException {
+    private CommandRun export(String text, String output, String... options) throws IOException {
         Path model = Files.writeString(folder.resolve("model.tnces"), text);
         Object[] command = {
             "export", model, "--data", folder.resolve("data"), "--format=parquet", "-o", folder.resolve(output)
         };
-        return Run.of(ObjectArrays.concat(command, options, Object.class));
+        return CommandRun.of(ObjectArrays.concat(command, options, Object.class));
     }
 
     private static Map<String, String> checksums(Path export) throws IOException {

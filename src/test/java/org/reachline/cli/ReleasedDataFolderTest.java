@@ -24,7 +24,7 @@ class ReleasedDataFolderTest {
     @Test
     void storedResultsAreWorkedOutAgain() {
         Result.Complete result =
-                complete(Run.of("check", "--json", "--data", folder.resolve("local"), folder.resolve("pusher.tnces"))
+                complete(CommandRun.of("check", "--json", "--data", folder.resolve("local"), folder.resolve("pusher.tnces"))
                         .expect(1));
 
         assertThat(result.states()).isEqualTo(8);
@@ -38,7 +38,7 @@ class ReleasedDataFolderTest {
         Files.writeString(model, Files.readString(model).replaceAll("(?m)^switch .*$", ""));
 
         Result.Complete result =
-                complete(Run.of("check", "--json", "--method", "compose", "--data", folder.resolve("local"), model)
+                complete(CommandRun.of("check", "--json", "--method", "compose", "--data", folder.resolve("local"), model)
                         .expect(1));
 
         assertThat(result.work().configurationsReused()).isZero();
@@ -48,7 +48,7 @@ class ReleasedDataFolderTest {
 
     @Test
     void aKilledCheckStartsAgain() {
-        Result.Complete result = complete(Run.of(
+        Result.Complete result = complete(CommandRun.of(
                         "check",
                         "--json",
                         "--no-reuse",
@@ -64,7 +64,7 @@ class ReleasedDataFolderTest {
         assertThat(result.edges()).isEqualTo(1_506_317);
     }
 
-    private static Result.Complete complete(Run run) {
+    private static Result.Complete complete(CommandRun run) {
         return (Result.Complete) run.results().getFirst();
     }
 }

@@ -132,7 +132,7 @@ final class ReplayClaimsTest {
                 """);
         Path traces = folder.resolve("traces");
 
-        assertThat(Run.of(
+        assertThat(CommandRun.of(
                                 "check",
                                 "--cluster=",
                                 "--threads=1",
@@ -144,7 +144,7 @@ final class ReplayClaimsTest {
                         .out())
                 .contains("no_time_lock FAILS");
         try (Stream<Path> files = Files.list(traces)) {
-            assertThat(Run.of("replay", model, files.findAny().orElseThrow())
+            assertThat(CommandRun.of("replay", model, files.findAny().orElseThrow())
                             .expect(3)
                             .out())
                     .contains("Every entry is an edge");
@@ -162,8 +162,8 @@ final class ReplayClaimsTest {
                 .formatted(property);
     }
 
-    private Run replay(String model, String trace) throws IOException {
-        return Run.of(
+    private CommandRun replay(String model, String trace) throws IOException {
+        return CommandRun.of(
                 "replay",
                 Files.writeString(folder.resolve("model.tnces"), model),
                 Files.writeString(folder.resolve("trace.json"), trace));

@@ -59,8 +59,8 @@ class ReplayCommandTest {
         assertThat(replay(content).expect(2).err()).contains("is not a trace file");
     }
 
-    private Run replay(String trace) throws IOException {
-        return Run.of(
+    private CommandRun replay(String trace) throws IOException {
+        return CommandRun.of(
                 "replay",
                 Files.writeString(folder.resolve("pusher.tnces"), Models.PUSHER),
                 Files.writeString(folder.resolve("trace.json"), trace));

@@ -52,8 +52,8 @@ final class SetConstantsTest {
         assertThat(Files.readAllLines(graph).getFirst()).containsIgnoringWhitespaces("des (0, 4, 5)");
         try (var files = Files.list(traces)) {
             Path trace = files.findFirst().orElseThrow();
-            Run.of("replay", model, trace, "--set=trays=3").expect(0);
-            Run.of("replay", model, trace).expect(1);
+            CommandRun.of("replay", model, trace, "--set=trays=3").expect(0);
+            CommandRun.of("replay", model, trace).expect(1);
         }
     }
 
@@ -78,7 +78,7 @@ final class SetConstantsTest {
             parts=2          | --set names parts twice
             """)
     void aBadValueIsRefused(String setting, String message) {
-        Run refused = setting.startsWith("parts")
+        CommandRun refused = setting.startsWith("parts")
                 ? run("check", "--set=" + setting, "--set=" + setting)
                 : run("check", "--set=" + setting);
 
@@ -97,8 +97,8 @@ final class SetConstantsTest {
                         .fingerprint());
     }
 
-    private Run run(String command, String... options) {
+    private CommandRun run(String command, String... options) {
         Object[] start = {command, model, "--data=" + folder.resolve("data"), "--threads=1"};
-        return Run.of(ObjectArrays.concat(start, options, Object.class));
+        return CommandRun.of(ObjectArrays.concat(start, options, Object.class));
     }
 }

@@ -87,15 +87,15 @@ class StoreGrowthTest {
     }
 
     private long reusedConfigurations() throws Exception {
-        Run check = reachline("check", "--json", "--cluster", "cluster/cluster.json", "line.tnces");
+        CommandRun check = reachline("check", "--json", "--cluster", "cluster/cluster.json", "line.tnces");
         return ((Result.Complete) check.results().getFirst()).work().configurationsReused();
     }
 
     private void up(int nodes) throws Exception {
-        Run.clusterUp(folder, nodes, firstPort).expect(0);
+        CommandRun.clusterUp(folder, nodes, firstPort).expect(0);
     }
 
-    private Run reachline(Object... arguments) throws Exception {
-        return Run.reachline(folder, arguments);
+    private CommandRun reachline(Object... arguments) throws Exception {
+        return CommandRun.reachline(folder, arguments);
     }
 }

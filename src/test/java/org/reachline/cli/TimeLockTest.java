@@ -31,9 +31,9 @@ final class TimeLockTest {
 
         try (Stream<Path> files = Files.list(traces)) {
             Path trace = files.findAny().orElseThrow();
-            Run.of("replay", folder.resolve("model.tnces"), trace).expect(0);
+            CommandRun.of("replay", folder.resolve("model.tnces"), trace).expect(0);
             Files.writeString(trace, Files.readString(trace).replaceFirst("\\[\\{.*}]", "[]"));
-            assertThat(Run.of("replay", folder.resolve("model.tnces"), trace)
+            assertThat(CommandRun.of("replay", folder.resolve("model.tnces"), trace)
                             .expect(1)
                             .out())
                     .contains("no time lock");
@@ -65,7 +65,7 @@ final class TimeLockTest {
     }
 
     /** With 30 lamps the model has over 1e9 states. */
-    private Run check(String monitor, int lamps, String rule, String option) throws IOException {
+    private CommandRun check(String monitor, int lamps, String rule, String option) throws IOException {
         String instances = IntStream.range(0, lamps)
                 .mapToObj("instance l%d : Lamp "::formatted)
                 .collect(Collectors.joining());
@@ -77,6 +77,6 @@ final class TimeLockTest {
             configuration Cell { instance press : Press  instance monitor : Monitor  connect press.down -> monitor.down  %s }
             """.formatted(monitor, instances);
         Path model = Files.writeString(folder.resolve("model.tnces"), text + rule);
-        return Run.of("check", "--cluster=", "--threads=2", "--data=" + folder.resolve("data"), option, model);
+        return CommandRun.of("check", "--cluster=", "--threads=2", "--data=" + folder.resolve("data"), option, model);
     }
 }

@@ -38,14 +38,14 @@ class TokensTest {
 
     @AfterEach
     void stop() throws Exception {
-        Run.reachline(folder, "cluster", "down", "--data", "cluster").expect(0);
+        CommandRun.reachline(folder, "cluster", "down", "--data", "cluster").expect(0);
     }
 
     @Test
     void aTokenSubmitsAsItsOwnerReadsAllCancelsItsOwnAndEndsWhenRevoked() throws Exception {
         Files.writeString(folder.resolve("pusher.tnces"), Models.PUSHER);
         Files.writeString(folder.resolve("endless.tnces"), Models.GROWS_BEHIND_TESTS_FOR_ZERO);
-        Run.clusterUp(folder, 3, ReservedPorts.take(6)).expect(0);
+        CommandRun.clusterUp(folder, 3, ReservedPorts.take(6)).expect(0);
         run("token", "create", "Ada Müller", "-o", "./ada.json", OPERATOR).expect(0);
         run("token", "create", "bob", "-o", "./bob.json", OPERATOR).expect(0);
         ClusterFile cluster = ClusterFile.read(folder.resolve("cluster/cluster.json"));
@@ -68,7 +68,7 @@ class TokensTest {
 
         String adas = submitEndless(ADA);
         String bobs = submitEndless(BOB);
-        Run cancel = run("cancel", bobs, adas, ADA).expect(2);
+        CommandRun cancel = run("cancel", bobs, adas, ADA).expect(2);
         assertThat(cancel.err()).contains(bobs + " belongs to bob");
         assertThat(cancel.out()).contains(adas + " cancelled");
         assertThat(run("result", adas, BOB).expect(3).err()).contains("cancelled by Ada Müller");
@@ -81,7 +81,7 @@ class TokensTest {
         assertThat(cluster.catalog()).allMatch(member -> send(member, "/", token, null) == 401);
         stop();
         assertThat(storedText()).contains("tokens/grant/").doesNotContain(token.substring(token.lastIndexOf('.')));
-        Run.reachline(folder, "cluster", "up", "--data", "cluster").expect(0);
+        CommandRun.reachline(folder, "cluster", "up", "--data", "cluster").expect(0);
         assertThat(run("status", ADA).expect(3).err()).contains("revoked");
         run("status", BOB).expect(0);
         run("token", "create", "Ada Müller", "-o", "./ada.json", OPERATOR).expect(0);
@@ -89,7 +89,7 @@ class TokensTest {
     }
 
     private void assertOnlyServesJobs(ClusterFile cluster, String token) throws Exception {
-        assertThat(Run.reachline(folder, "node", "--data", "rogue", "--threads", 1, "--memory", "200m", ADA)
+        assertThat(CommandRun.reachline(folder, "node", "--data", "rogue", "--threads", 1, "--memory", "200m", ADA)
                         .expect(2)
                         .err())
                 .contains("holds a token");
@@ -155,8 +155,8 @@ class TokensTest {
     }
 
     /** Runs a client's command in this process, with "./" for the test's folder. */
-    private Run run(String... arguments) {
-        return Run.of(Stream.of(arguments)
+    private CommandRun run(String... arguments) {
+        return CommandRun.of(Stream.of(arguments)
                 .map(word -> word.replace("./", folder + "/"))
                 .toArray());
     }

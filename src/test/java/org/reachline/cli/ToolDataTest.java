@@ -35,8 +35,8 @@ final class ToolDataTest {
                 .contains("DEADLOCK", "2 states, 1 edge", "tool_data Other");
     }
 
-    private Run check(String net, String option) throws IOException {
+    private CommandRun check(String net, String option) throws IOException {
         Path file = Files.writeString(folder.resolve("net.pnml"), net);
-        return Run.of("check", "--cluster=", "--threads=1", "--data=" + folder.resolve("data"), option, file);
+        return CommandRun.of("check", "--cluster=", "--threads=1", "--data=" + folder.resolve("data"), option, file);
     }
 }

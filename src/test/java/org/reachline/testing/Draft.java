@@ -68,7 +68,7 @@ public final class Draft {
     /** Returns the same model with every name changed, everything reordered, and declarations moved between files. */
     public Draft restyled(long seed) {
         Dice dice = new Dice(seed);
-        return new Draft(Edits.reordered(Edits.renamed(sections, dice), dice), dice.between(1, 4));
+        return new Draft(DraftEdits.reordered(DraftEdits.renamed(sections, dice), dice), dice.between(1, 4));
     }
 
     /**
@@ -78,7 +78,7 @@ public final class Draft {
     public Draft changed(long seed) {
         Dice dice = new Dice(seed);
         String before = structure();
-        return Stream.generate(() -> new Draft(Edits.changed(sections, dice), fileCount))
+        return Stream.generate(() -> new Draft(DraftEdits.changed(sections, dice), fileCount))
                 .limit(10_000)
                 .filter(draft -> draft.isValid()
                         && !draft.structure().equals(before)

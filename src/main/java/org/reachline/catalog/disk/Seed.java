@@ -55,7 +55,7 @@ public record Seed(Position position, long changedAtMillis, SortedMap<String, Lo
             }
         }
         borrow(lacking, lender, table);
-        Snapshot snapshot = draft.snapshots().write(table);
+        TableSnapshot snapshot = draft.snapshots().write(table);
         draft.spareSnapshot().linkFrom(own.files().folder().resolveSibling(Copy.SPARE), snapshot.valueFiles());
     }
 

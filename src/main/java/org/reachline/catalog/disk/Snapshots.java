@@ -26,7 +26,7 @@ public record Snapshots(Path folder) {
     private static final int VERSION = 2;
 
     /** A table, and the snapshot that it was read from unless there was none. */
-    public record Opened(Table table, Optional<Snapshot> snapshot) {}
+    public record Opened(Table table, Optional<TableSnapshot> snapshot) {}
 
     /** Returns an empty table that keeps its values in this folder. */
     public Table newTable(Position position, long changedAtMillis) {
@@ -34,9 +34,9 @@ public record Snapshots(Path folder) {
     }
 
     /** Stores a table of this folder, which must not change meanwhile, and then deletes everything else. */
-    public Snapshot write(Table table) throws IOException {
+    public TableSnapshot write(Table table) throws IOException {
         TableIndex index = table.compact();
-        Snapshot snapshot = describe(index);
+        TableSnapshot snapshot = describe(index);
         ChecksummedFile.write(snapshot.index(), VERSION, index::writeTo);
         table.noteSnapshot();
         keepOnly(snapshot.files());
@@ -73,7 +73,7 @@ public record Snapshots(Path folder) {
         // Its writer may have died before its name was durable, and what it replaces is about to be deleted.
         DurableFiles.sync(folder);
         DurableFiles.sync(folder.resolve(".."));
-        Snapshot snapshot = describe(table.index());
+        TableSnapshot snapshot = describe(table.index());
         keepOnly(snapshot.files());
         return new Opened(table, Optional.of(snapshot));
     }
@@ -85,8 +85,8 @@ public record Snapshots(Path folder) {
                 .max(Comparator.naturalOrder());
     }
 
-    private Snapshot describe(TableIndex index) {
-        return new Snapshot(
+    private TableSnapshot describe(TableIndex index) {
+        return new TableSnapshot(
                 index.position(),
                 folder.resolve(
                         String.format(Locale.ROOT, "%019d", index.position().index())),

@@ -72,7 +72,7 @@ public record SpareSnapshot(Path folder, Snapshots original) {
             return false;
         }
         for (Path file : wanted) {
-            Snapshot.verify(file);
+            TableSnapshot.verify(file);
         }
         for (Path file : wanted) {
             copy(file, spareOf(file));
@@ -90,7 +90,7 @@ public record SpareSnapshot(Path folder, Snapshots original) {
     public void discard(List<Path> files) throws IOException {
         if (Folders.exists(folder)) {
             for (Path file : files) {
-                Snapshot.verify(file);
+                TableSnapshot.verify(file);
             }
             Folders.deleteIfExists(folder);
         }
@@ -130,7 +130,7 @@ public record SpareSnapshot(Path folder, Snapshots original) {
 
     private static boolean isSound(Path file) throws IOException {
         try {
-            Snapshot.verify(file);
+            TableSnapshot.verify(file);
             return true;
         } catch (DamageException | ReadFailure _) {
             return false;

@@ -125,7 +125,7 @@ public final class Table {
     /** Throws {@link DamageException} if a file of values is missing or has changed. */
     public void verifyFiles() throws IOException {
         for (long file : index().usedBytesByFile().keySet()) {
-            Snapshot.verify(files.path(file));
+            TableSnapshot.verify(files.path(file));
         }
     }
 

@@ -22,12 +22,12 @@ final class LeftoverCollector {
 
     private final Transport transport;
     private final LeftoverOffers offers;
-    private final Merger merger;
+    private final LeftoverMerger merger;
     private final CompletableFuture<?> leadEnded;
     private final Cache<String, Leftover> lately =
             CacheBuilder.newBuilder().expireAfterWrite(RETRY_AFTER).build();
 
-    LeftoverCollector(Transport transport, LeftoverOffers offers, Merger merger, CompletableFuture<?> leadEnded) {
+    LeftoverCollector(Transport transport, LeftoverOffers offers, LeftoverMerger merger, CompletableFuture<?> leadEnded) {
         this.transport = transport;
         this.offers = offers;
         this.merger = merger;

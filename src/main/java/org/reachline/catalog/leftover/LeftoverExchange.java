@@ -76,7 +76,7 @@ public final class LeftoverExchange implements Leftovers, AutoCloseable {
     }
 
     @Override
-    public CompletableFuture<Void> collect(Merger merger, List<Peer> members, CompletableFuture<?> leadEnded) {
+    public CompletableFuture<Void> collect(LeftoverMerger merger, List<Peer> members, CompletableFuture<?> leadEnded) {
         boolean failover = System.nanoTime() - followedAtNanos < FAILOVER.toNanos();
         LeftoverCollector collector = new LeftoverCollector(transport, offers, merger, leadEnded);
         CompletableFuture<Void> tried = new CompletableFuture<>();

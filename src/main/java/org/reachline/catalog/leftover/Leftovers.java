@@ -11,7 +11,7 @@ public interface Leftovers {
      *
      * @return completes once the leftovers of the nodes that answer now have been tried, so that the leader may serve
      */
-    CompletableFuture<Void> collect(Merger merger, List<Peer> members, CompletableFuture<?> leadEnded);
+    CompletableFuture<Void> collect(LeftoverMerger merger, List<Peer> members, CompletableFuture<?> leadEnded);
 
     /** Returns those that this node has heard of in the last seconds. */
     List<Leftover> known();

@@ -16,7 +16,7 @@ import org.apache.ratis.statemachine.StateMachineStorage;
 import org.apache.ratis.statemachine.impl.FileListSnapshotInfo;
 import org.jspecify.annotations.Nullable;
 import org.reachline.catalog.disk.Copy;
-import org.reachline.catalog.disk.Snapshot;
+import org.reachline.catalog.disk.TableSnapshot;
 import org.reachline.catalog.protocol.Position;
 import org.reachline.platform.store.DurableFiles;
 import org.reachline.platform.store.Folders;
@@ -26,7 +26,7 @@ final class SnapshotStorage implements StateMachineStorage {
     /** A longer gap between two chunks means that the sending has ended. */
     private static final Duration SENDING_GAP = Duration.ofSeconds(5);
 
-    private record Published(Snapshot snapshot, SnapshotInfo info) {}
+    private record Published(TableSnapshot snapshot, SnapshotInfo info) {}
 
     private final Copy copy;
     private volatile Optional<Published> latest = Optional.empty();
@@ -36,7 +36,7 @@ final class SnapshotStorage implements StateMachineStorage {
         this.copy = copy;
     }
 
-    void publish(Snapshot snapshot) {
+    void publish(TableSnapshot snapshot) {
         List<FileInfo> files =
                 snapshot.files().stream().map(file -> new FileInfo(file, null)).toList();
         Position position = snapshot.position();

@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 import org.reachline.catalog.disk.Copy;
 import org.reachline.catalog.disk.DamageException;
 import org.reachline.catalog.disk.ReadFailure;
-import org.reachline.catalog.disk.Snapshot;
+import org.reachline.catalog.disk.TableSnapshot;
 import org.reachline.catalog.disk.Snapshots;
 import org.reachline.catalog.disk.Table;
 import org.reachline.catalog.disk.Watermark;
@@ -194,7 +194,7 @@ final class TableMachine extends BaseStateMachine {
         List<Path> files = snapshots.files();
         try {
             if (mayWrite() && files.contains(file)) {
-                Snapshot.verify(file);
+                TableSnapshot.verify(file);
                 spare.update(files, List.of(file));
             }
         } catch (DamageException | ReadFailure e) {

@@ -64,7 +64,7 @@ public final class JobEndings {
 
     /** Reads an ending that an earlier lead stored. */
     EndRecord.Brief inherit(String id) {
-        EndRecord.Brief end = Placement.applied(stored(id).brief(), lead.get(JobKeys.PLACED_END + id));
+        EndRecord.Brief end = LedgerPosition.applied(stored(id).brief(), lead.get(JobKeys.PLACED_END + id));
         uptime.notBefore(end.endedUptimeMillis());
         return end;
     }

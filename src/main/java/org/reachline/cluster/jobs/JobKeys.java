@@ -12,7 +12,7 @@ final class JobKeys {
 
     static final String RESULT = "result/";
 
-    /** A {@link Placement}, for a job that came from a leftover copy. */
+    /** A {@link LedgerPosition}, for a job that came from a leftover copy. */
     static final String PLACED_JOB = "placed-job/";
 
     /** For an ending that came from a leftover copy, its time by this catalog's {@link UptimeClock}. */

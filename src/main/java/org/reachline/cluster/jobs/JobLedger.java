@@ -248,7 +248,7 @@ public final class JobLedger {
 
     private JobRecord inherit(byte[] record) {
         StoredJob stored = StoredJob.read(record);
-        JobRecord job = Placement.applied(
+        JobRecord job = LedgerPosition.applied(
                 stored.job(), lead.get(PLACED_JOB + stored.job().id()));
         parts.retain(stored.digests());
         footprint.addJob(job, record.length);
@@ -273,7 +273,7 @@ public final class JobLedger {
 
     private LedgerEntry enter(LeftoverJob found, Map<String, byte[]> puts) {
         parts.adopt(found.stored().digests(), found.parts(), puts);
-        Placement place = new Placement(nextSequence, uptime.nowMillis() - found.ageMillis());
+        LedgerPosition place = new LedgerPosition(nextSequence, uptime.nowMillis() - found.ageMillis());
         JobRecord job = found.stored().job().placed(place);
         puts.put(JOB + job.id(), found.record());
         puts.put(PLACED_JOB + job.id(), Records.write(place));

@@ -27,7 +27,7 @@ public record JobRecord(
                 id, key, owner, model, options, "", sequence, submittedMillis, submittedUptimeMillis, query);
     }
 
-    JobRecord placed(Placement place) {
+    JobRecord placed(LedgerPosition place) {
         return new JobRecord(
                 id,
                 key,

@@ -21,7 +21,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.TimeoutException;
 import org.reachline.catalog.Catalog;
 import org.reachline.catalog.disk.DamageException;
-import org.reachline.catalog.leftover.Merger;
+import org.reachline.catalog.leftover.LeftoverMerger;
 import org.reachline.catalog.leftover.PagedTable;
 import org.reachline.cluster.ConflictException;
 import org.reachline.cluster.MissingPartsException;
@@ -34,7 +34,7 @@ import org.slf4j.LoggerFactory;
  * <p>It reads and compares on the caller's thread, and passes each change to the ledgers' thread. It takes no
  * checkpoints, notes or lists of nodes: those belong to the attempts of another history.
  */
-public final class LeftoverImporter implements Merger {
+public final class LeftoverImporter implements LeftoverMerger {
     private static final Logger LOG = LoggerFactory.getLogger(LeftoverImporter.class);
 
     /** No more than about this is written before the writes so far are durable, so that clients' writes get their turn. */

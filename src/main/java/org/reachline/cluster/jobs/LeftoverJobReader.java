@@ -69,7 +69,7 @@ final class LeftoverJobReader {
     private LeftoverJob.Ending ending(String id, String endKey, String resultKey, Map<String, byte[]> values)
             throws DamageException {
         byte[] end = required(endKey, values);
-        EndRecord.Brief brief = Placement.applied(
+        EndRecord.Brief brief = LedgerPosition.applied(
                 EndRecord.read(end).brief(), Optional.ofNullable(values.get(JobKeys.PLACED_END + id)));
         return new LeftoverJob.Ending(end, required(resultKey, values), brief, ageOf(brief.endedUptimeMillis()));
     }
@@ -79,7 +79,7 @@ final class LeftoverJobReader {
     }
 
     private static JobRecord placed(String id, Map<String, byte[]> values) throws DamageException {
-        return Placement.applied(
+        return LedgerPosition.applied(
                 StoredJob.read(required(JobKeys.JOB + id, values)).job(),
                 Optional.ofNullable(values.get(JobKeys.PLACED_JOB + id)));
     }

@@ -12,7 +12,7 @@ import org.reachline.explore.tables.MarkingStore;
 import org.reachline.explore.tables.StretchCursor;
 import org.reachline.explore.tables.TableStretch;
 import org.reachline.states.part.PackedPart;
-import org.reachline.states.part.PartCutter;
+import org.reachline.states.part.GraphPartCutter;
 import org.reachline.states.symbolic.SetDiagrams;
 import org.reachline.states.symbolic.SetGraph;
 import org.reachline.states.symbolic.marking.MarkingCodec;
@@ -20,7 +20,7 @@ import org.reachline.states.symbolic.marking.MarkingCodec;
 /** Gives the markings and visited sets of an owner that has finished its search, as parts. Each thread of its team cuts one at a time. */
 final class TimedParts extends AbstractIterator<PackedPart> {
     private final SearchTeam team;
-    private final List<PartCutter> cutters;
+    private final List<GraphPartCutter> cutters;
     private final Queue<PackedPart> finished = new ConcurrentLinkedQueue<>();
 
     /** The team's helpers leave after the last part. */
@@ -28,7 +28,7 @@ final class TimedParts extends AbstractIterator<PackedPart> {
         this.team = team;
         List<SetGraph> graphs = team.graphs();
         Deque<TableStretch> stretches = new ConcurrentLinkedDeque<>(TableStretch.of(store, _ -> true, graphs.size()));
-        int mostUnits = PartCutter.unitsFor(tableBytes / graphs.size());
+        int mostUnits = GraphPartCutter.unitsFor(tableBytes / graphs.size());
         cutters = graphs.stream()
                 .map(graph -> cutterOf(graph, new StretchCursor(stretches), mostUnits))
                 .toList();
@@ -50,10 +50,10 @@ final class TimedParts extends AbstractIterator<PackedPart> {
         return finished.remove();
     }
 
-    private static PartCutter cutterOf(SetGraph graph, StretchCursor cursor, int mostUnits) {
+    private static GraphPartCutter cutterOf(SetGraph graph, StretchCursor cursor, int mostUnits) {
         MarkingCodec codec = graph.codec();
         LongMarkings longs = new LongMarkings(codec);
-        return new PartCutter(
+        return new GraphPartCutter(
                 cutter -> cursor.giveNext(next -> cutter.add(
                         codec.configurationOf(next.table.cells, next.slot),
                         longs.of(next.table.cells, next.slot),

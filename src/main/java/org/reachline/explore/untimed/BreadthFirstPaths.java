@@ -27,7 +27,7 @@ import org.reachline.platform.failure.NoVerdictException;
 import org.reachline.platform.memory.MemoryAccount;
 import org.reachline.platform.memory.MemoryPool;
 import org.reachline.semantics.interpreter.Interpreter;
-import org.reachline.states.graph.Expander;
+import org.reachline.states.graph.StateExpander;
 import org.reachline.states.graph.StateBuffer;
 import org.reachline.states.graph.StateGraph;
 
@@ -50,7 +50,7 @@ final class BreadthFirstPaths implements PathSearch {
     private final Interpreter interpreter;
     private final MemoryPool pool;
     private final MemoryAccount memory;
-    private final Expander expander;
+    private final StateExpander expander;
     private final StateFiles queue;
     private final StateBuffer successors = new StateBuffer();
     private final long[] chunk;
@@ -175,7 +175,7 @@ final class BreadthFirstPaths implements PathSearch {
         }
         successors.setLength(0);
         int done = expander.expand(chunk, 0, count, successors);
-        for (Expander.Sighting sighting : expander.sightings()) {
+        for (StateExpander.Sighting sighting : expander.sightings()) {
             if (wanted.remove(sighting.goal())) {
                 met.add(new Met(sighting.goal(), chunkPositions[sighting.index()]));
             }

@@ -4,7 +4,7 @@ import com.google.common.collect.Streams;
 import java.util.List;
 import org.reachline.explore.shard.Sighting;
 import org.reachline.explore.shard.SightingLog;
-import org.reachline.states.graph.Expander;
+import org.reachline.states.graph.StateExpander;
 import org.reachline.states.graph.StateBuffer;
 import org.reachline.states.graph.StateGraph;
 import org.reachline.states.graph.Tally;
@@ -16,7 +16,7 @@ import org.reachline.states.graph.Tally;
 final class Expansion {
     private final StateGraph graph;
     private final SightingLog sightings = new SightingLog();
-    private Expander expander;
+    private StateExpander expander;
     private List<Tally> inherited;
 
     Expansion(StateGraph graph) {
@@ -25,12 +25,12 @@ final class Expansion {
         inherited = expander.tallies();
     }
 
-    /** As {@link Expander#expand}. */
+    /** As {@link StateExpander#expand}. */
     int expand(long[] states, int from, int to, StateBuffer out) {
         try {
             return expander.expand(states, from, to, out);
         } finally {
-            for (Expander.Sighting met : expander.sightings()) {
+            for (StateExpander.Sighting met : expander.sightings()) {
                 sightings.add(
                         met.goal(), () -> graph.unpack(states, met.index()).marking());
             }

@@ -22,7 +22,7 @@ import org.reachline.states.graph.StateGraph;
 import org.reachline.states.graph.Tally;
 import org.reachline.states.markings.MarkingDiagram;
 import org.reachline.states.part.PackedPart;
-import org.reachline.states.part.PartCutter;
+import org.reachline.states.part.GraphPartCutter;
 
 /**
  * One owner's packed states, and the path of each through it: passed on if it is another's, looked up in the visited set
@@ -281,7 +281,7 @@ final class PackedShards implements MemoryShards {
 
     @Override
     public Iterator<PackedPart> parts() {
-        return StateLister.parts(graph, visited, PartCutter.unitsFor(memoryBytes()));
+        return StateLister.parts(graph, visited, GraphPartCutter.unitsFor(memoryBytes()));
     }
 
     @Override

@@ -4,7 +4,7 @@ import java.util.Arrays;
 import java.util.SplittableRandom;
 import org.reachline.explore.shard.BitCensus;
 import org.reachline.explore.untimed.table.VisitedSet;
-import org.reachline.states.graph.Expander;
+import org.reachline.states.graph.StateExpander;
 import org.reachline.states.graph.OutgrownException;
 import org.reachline.states.graph.StateBuffer;
 import org.reachline.states.graph.StateGraph;
@@ -21,7 +21,7 @@ final class StateBitSampler {
     private final BitCensus census;
     private final StateBuffer successors = new StateBuffer();
     private final SplittableRandom random = new SplittableRandom(0);
-    private Expander expander;
+    private StateExpander expander;
 
     private StateBitSampler(StateGraph graph) {
         this.graph = graph;

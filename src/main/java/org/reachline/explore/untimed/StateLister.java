@@ -12,7 +12,7 @@ import org.reachline.states.markings.MarkingDiagram;
 import org.reachline.states.markings.MarkingDiagram.Kind;
 import org.reachline.states.part.ClockDiagrams;
 import org.reachline.states.part.PackedPart;
-import org.reachline.states.part.PartCutter;
+import org.reachline.states.part.GraphPartCutter;
 
 /** Lists an owner's finished states, as diagrams or as parts. */
 final class StateLister {
@@ -45,7 +45,7 @@ final class StateLister {
 
     static Iterator<PackedPart> parts(StateGraph graph, VisitedSet visited, int mostUnits) {
         VisitedSet.Reading reading = visited.new Reading();
-        return new PartCutter(
+        return new GraphPartCutter(
                 cutter -> reading.show(STATES_AT_ONCE, state -> cutter.add(graph.configurationOf(state[0]), state, 0)),
                 ClockDiagrams.UNTIMED,
                 graph::fields,

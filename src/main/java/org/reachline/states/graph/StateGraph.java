@@ -38,5 +38,5 @@ public interface StateGraph {
     /** Returns the fields that hold the markings of a configuration. */
     List<PackedField> fields(int configuration);
 
-    Expander newExpander();
+    StateExpander newExpander();
 }

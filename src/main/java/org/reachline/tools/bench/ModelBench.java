@@ -21,7 +21,7 @@ public final class ModelBench {
     private final Setup setup;
     private final SavedAnswers saved;
     private final PrintWriter out;
-    private final Audit audit;
+    private final AnswerAudit audit;
     private final List<Trial> trials = new ArrayList<>();
     private final List<Double> peerSeconds = new ArrayList<>();
 
@@ -33,11 +33,11 @@ public final class ModelBench {
         this.setup = setup;
         this.saved = saved;
         this.out = out;
-        this.audit = new Audit(out);
+        this.audit = new AnswerAudit(out);
     }
 
     /** Runs each tool {@code repeats} times and reports the median runs. */
-    public Audit run(int repeats, boolean withPeer, FaultPlan fault) throws IOException, InterruptedException {
+    public AnswerAudit run(int repeats, boolean withPeer, FaultPlan fault) throws IOException, InterruptedException {
         checkArgument(repeats > 0, "--repeats must be at least 1");
         Optional<Ltsmin> peer = withPeer ? findPeer() : Optional.empty();
         for (int repeat = 0; repeat < repeats; repeat++) {

@@ -31,7 +31,7 @@ public final class NightBench {
     private final Setup setup;
     private final SavedAnswers saved;
     private final PrintWriter out;
-    private final Audit audit;
+    private final AnswerAudit audit;
 
     public NightBench(Path night, Start start, Setup setup, SavedAnswers saved, PrintWriter out) throws IOException {
         this.night = NightFolder.read(night);
@@ -39,11 +39,11 @@ public final class NightBench {
         this.setup = setup;
         this.saved = saved;
         this.out = out;
-        this.audit = new Audit(out);
+        this.audit = new AnswerAudit(out);
     }
 
     /** Times the first {@code revisions}: whole if no classes are given, otherwise each of those classes apart. */
-    public Audit run(int revisions, List<LineClass> classes) throws IOException {
+    public AnswerAudit run(int revisions, List<LineClass> classes) throws IOException {
         checkArgument(revisions > 0, "--revisions must be at least 1");
         List<String> folders = night.revisions().stream().limit(revisions).toList();
         if (setup.clusterFile() != null && start != Start.NO_REUSE) {

@@ -34,7 +34,7 @@ public final class ShortJobBench {
     private final NightFolder night;
     private final Setup setup;
     private final PrintWriter out;
-    private final Audit audit;
+    private final AnswerAudit audit;
     private final String library;
 
     private record Probe(int steps, Result result, double seconds) {}
@@ -45,7 +45,7 @@ public final class ShortJobBench {
         this.night = NightFolder.read(night);
         this.setup = setup;
         this.out = out;
-        audit = new Audit(out);
+        audit = new AnswerAudit(out);
         library = IntStream.range(0, unusedModules)
                 .mapToObj(
                         "\nmodule Unused%d { place low = 1, high  transition rise : low[2, 5] -> high  transition fall : high -> low }"
@@ -54,7 +54,7 @@ public final class ShortJobBench {
     }
 
     /** Cancels what is left of the night at the end. */
-    public Audit run(int jobs, FaultPlan fault) throws IOException, InterruptedException {
+    public AnswerAudit run(int jobs, FaultPlan fault) throws IOException, InterruptedException {
         checkArgument(jobs > 0, "--jobs must be at least 1");
         try (Testbed testbed = Testbed.open(setup);
                 ClusterClient client = testbed.client()) {

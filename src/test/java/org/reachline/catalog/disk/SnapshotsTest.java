@@ -47,7 +47,7 @@ class SnapshotsTest {
     @Test
     void aSnapshotWritesOnlyWhatIsNew() throws IOException {
         fill();
-        Snapshot first = snapshots.write(table);
+        TableSnapshot first = snapshots.write(table);
         put(VALUES);
         assertThat(snapshots.write(table).valueFiles()).hasSize(4).containsAll(first.valueFiles());
         assertHolds(snapshots.open().table(), IntStream.rangeClosed(0, VALUES));
@@ -63,7 +63,7 @@ class SnapshotsTest {
             }
         }
         assertThat(table.freedBytes()).isEqualTo(42L * VALUE_BYTES);
-        Snapshot snapshot = snapshots.write(table);
+        TableSnapshot snapshot = snapshots.write(table);
         assertThat(MoreFiles.listFiles(snapshots.folder())).hasSize(2);
         assertThat(Files.size(snapshot.valueFiles().getFirst()) / VALUE_BYTES).isEqualTo(6);
         assertHolds(table, IntStream.range(0, VALUES).filter(key -> key % 8 == 0));
@@ -72,7 +72,7 @@ class SnapshotsTest {
     @Test
     void aCrashLeavesTheLastSnapshotAndNoOtherFiles() throws IOException {
         put(VALUES);
-        Snapshot snapshot = snapshots.write(table);
+        TableSnapshot snapshot = snapshots.write(table);
         fill();
         assertHolds(snapshots.open().table(), IntStream.of(VALUES));
         assertThat(MoreFiles.listFiles(snapshots.folder())).containsExactlyInAnyOrderElementsOf(snapshot.files());
@@ -113,7 +113,7 @@ class SnapshotsTest {
     @Test
     void aSeedLinksTheFilesThatItsMemberHasAndBorrowsOnlyTheRest(@TempDir Path other) throws IOException {
         fill();
-        Snapshot own = snapshots.write(table);
+        TableSnapshot own = snapshots.write(table);
         SortedMap<String, Long> wanted = table.fingerprints("");
         wanted.remove("key0");
         wanted.put("key" + VALUES, Table.fingerprint(value(VALUES)));

@@ -41,7 +41,7 @@ class SpareSnapshotTest {
         assertThatThrownBy(() -> spare.discard(files)).isInstanceOf(DamageException.class);
 
         spare.mend(spare.folder().resolveSibling("damaged"));
-        Snapshot.verify(file);
+        TableSnapshot.verify(file);
         assertThat(spare.keep(files, List.of(), 0)).isFalse();
         assertThat(spare.folder()).doesNotExist();
     }

@@ -30,7 +30,7 @@ import org.reachline.property.PlainVerdicts;
 import org.reachline.states.part.ClockDiagrams;
 import org.reachline.states.part.GraphManifest;
 import org.reachline.states.part.GraphPart;
-import org.reachline.states.part.PartCutter;
+import org.reachline.states.part.GraphPartCutter;
 import org.reachline.states.part.PartName;
 import org.reachline.states.part.PartStore;
 import org.reachline.testing.MemoryStore;
@@ -168,7 +168,7 @@ class KeptStartTest {
             List<PartName> names = new ArrayList<>();
             for (PartName name : section.parts()) {
                 GraphPart part = graphs.parts().load(name);
-                PartCutter.Feed feed = cutter -> {
+                GraphPartCutter.Feed feed = cutter -> {
                     int[] tokens = new int[section.places().length];
                     for (int row = 0; row < part.markings().size(); row++) {
                         part.markings().unpackNext(row, tokens);
@@ -179,7 +179,7 @@ class KeptStartTest {
                     }
                     return false;
                 };
-                new PartCutter(
+                new GraphPartCutter(
                                 feed,
                                 new Reversed(part.sets()),
                                 _ -> PlainFields.of(section.places().length),

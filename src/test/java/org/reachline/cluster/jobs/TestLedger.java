@@ -19,7 +19,7 @@ import org.reachline.catalog.disk.Copy;
 import org.reachline.catalog.disk.Snapshots;
 import org.reachline.catalog.disk.Table;
 import org.reachline.catalog.leftover.LocalPagedTable;
-import org.reachline.catalog.leftover.Merger;
+import org.reachline.catalog.leftover.LeftoverMerger;
 import org.reachline.catalog.leftover.PagedTable;
 import org.reachline.catalog.protocol.GroupId;
 import org.reachline.catalog.protocol.Listing;
@@ -93,7 +93,7 @@ final class TestLedger implements ClusterEnvironment, AutoCloseable {
 
     /** Returns why the leftover must be kept, if it must. */
     Optional<String> merge(PagedTable leftover) {
-        Merger importer = new LeftoverImporter(lead, new Ledgers(jobs, retention, tokens), this);
+        LeftoverMerger importer = new LeftoverImporter(lead, new Ledgers(jobs, retention, tokens), this);
         CompletableFuture<Optional<String>> merged = CompletableFuture.supplyAsync(
                 () -> {
                     try {

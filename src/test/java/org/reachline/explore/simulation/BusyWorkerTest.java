@@ -32,7 +32,7 @@ class BusyWorkerTest {
     @CsvSource({"0, 20", "0, 100", "2, 20", "2, 100"})
     void theSearchWaitsForIt(int node, int seconds) {
         for (int seed = 0; seed < 5; seed++) {
-            Simulation world = new Simulation(seed, task, 0, 3);
+            SearchSimulation world = new SearchSimulation(seed, task, 0, 3);
             Exploration exploration = world.startCalmly(world.peers, List.of());
             for (int spells = 0; spells < 20 && !exploration.outcome().isDone(); spells++) {
                 world.timeline.runUntil(exploration.outcome()::isDone, Duration.ofSeconds(2));
@@ -50,7 +50,7 @@ class BusyWorkerTest {
     @CsvSource({"40, 0", "40, 100", "200, 0", "200, 100", "200, 300"})
     void theSearchWaitsForABusyCoordinator(int seconds, int workerSeconds) {
         for (int seed = 0; seed < 5; seed++) {
-            Simulation world = new Simulation(seed, task, 0, 3);
+            SearchSimulation world = new SearchSimulation(seed, task, 0, 3);
             Exploration exploration = world.startCalmly(world.peers, List.of());
             runUntil(world, exploration, Progress.Phase.SEARCHING);
             world.node(world.peers.getLast())
@@ -66,7 +66,7 @@ class BusyWorkerTest {
 
     @Test
     void workersLeaveIfTheirBusyCoordinatorIsLost() {
-        Simulation world = new Simulation(0, task, 0, 3);
+        SearchSimulation world = new SearchSimulation(0, task, 0, 3);
         runUntil(world, world.startCalmly(world.peers, List.of()), Progress.Phase.SEARCHING);
         MemoryPool memory = world.node(world.peers.getLast()).memory();
         world.node(world.peers.getFirst()).occupyCoordinator(Duration.ofHours(1).toNanos());
@@ -82,12 +82,12 @@ class BusyWorkerTest {
     @ParameterizedTest
     @CsvSource({"3, true", "3, false", "1, true", "1, false"})
     void aCountIsStuckOnlyIfItsWorkerHangs(int nodes, boolean hangs) {
-        Simulation world = new Simulation(0, task, 0, nodes);
+        SearchSimulation world = new SearchSimulation(0, task, 0, nodes);
         world.space =
                 new SmallSpace(new ClockSetSpace(task, new WorkLimits(2, 32)), 1, 0, true, (_, _) -> Optional.empty());
         Exploration exploration = world.startCalmly(world.peers, List.of());
         runUntil(world, exploration, Progress.Phase.COUNTING);
-        SimulatedNode node = world.node(world.peers.getLast());
+        SimulatedSearchNode node = world.node(world.peers.getLast());
         if (hangs) {
             node.hangWorkers(Duration.ofHours(1).toNanos());
         } else {
@@ -110,7 +110,7 @@ class BusyWorkerTest {
     @ParameterizedTest
     @CsvSource({"3, worker", "3, hung", "3, coordinator", "1, worker", "1, hung", "1, coordinator"})
     void theWorkClockOfASilentSearchRunsUnlessItHangs(int nodes, String party) {
-        Simulation world = new Simulation(0, task, 0, nodes);
+        SearchSimulation world = new SearchSimulation(0, task, 0, nodes);
         Exploration exploration = world.startCalmly(world.peers, List.of());
         runUntil(world, exploration, Progress.Phase.SEARCHING);
         long hourNanos = Duration.ofHours(1).toNanos();
@@ -129,15 +129,15 @@ class BusyWorkerTest {
         assertThat(exploration.workClockNanos() > beforeNanos).isEqualTo(!party.equals("hung"));
     }
 
-    private static void runUntil(Simulation world, Exploration exploration, Progress.Phase phase) {
+    private static void runUntil(SearchSimulation world, Exploration exploration, Progress.Phase phase) {
         world.timeline.runUntil(() -> exploration.progress().phase() == phase, Duration.ofHours(1));
     }
 
     @Test
     void aNodeThatIsLostWhileItsWorkerIsBusyStillEndsTheAttempt() {
-        Simulation world = new Simulation(0, task, 0, 3);
+        SearchSimulation world = new SearchSimulation(0, task, 0, 3);
         Exploration exploration = world.startCalmly(world.peers, List.of());
-        SimulatedNode node = world.node(world.peers.getLast());
+        SimulatedSearchNode node = world.node(world.peers.getLast());
         node.occupyWorkers(Duration.ofHours(1).toNanos());
         world.timeline.runUntil(exploration.outcome()::isDone, Duration.ofMinutes(2));
         assertThat(exploration.outcome()).isNotDone();

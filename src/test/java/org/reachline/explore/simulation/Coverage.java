@@ -77,7 +77,7 @@ final class Coverage {
     final Table<Integer, Integer, Integer> lastRounds = HashBasedTable.create();
 
     int spilledFiles;
-    private final Simulation world;
+    private final SearchSimulation world;
     private final Set<List<Long>> called = new HashSet<>();
     private final Set<Long> spilling = new HashSet<>();
     private final Set<Long> inRounds = new HashSet<>();
@@ -88,7 +88,7 @@ final class Coverage {
 
     boolean hadFreeOwners;
 
-    Coverage(Simulation world) {
+    Coverage(SearchSimulation world) {
         this.world = world;
     }
 

@@ -19,7 +19,7 @@ class HoldingTest {
         long inRounds = LongStream.range(0, 60)
                 .parallel()
                 .filter(seed -> {
-                    Simulation world = new Simulation(seed, SmallLines.task(seed), 0, 2 + (int) (seed % 5), scouts);
+                    SearchSimulation world = new SearchSimulation(seed, SmallLines.task(seed), 0, 2 + (int) (seed % 5), scouts);
                     Exploration exploration = world.startCalmly(world.peers, List.of());
                     world.timeline.runUntil(exploration.outcome()::isDone, Duration.ofHours(1));
 

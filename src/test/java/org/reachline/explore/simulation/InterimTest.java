@@ -30,7 +30,7 @@ class InterimTest {
                 property begins : AF order.done
                 property few : AG order.done < 6"""));
         Task task = new Task(parsed.model(), List.of(0), false, Lists.transform(parsed.properties(), Property::claim));
-        Simulation world = new Simulation(0, task, 0, 2);
+        SearchSimulation world = new SearchSimulation(0, task, 0, 2);
         Exploration search = world.startCalmly(world.peers, List.of());
 
         for (int number = 1; number <= 3; number++) {
@@ -55,7 +55,7 @@ class InterimTest {
                 configuration A { instance loop : Loop  instance order : Order }
                 property few : AG order.done < 2""".formatted(wayOut)));
         Task task = new Task(parsed.model(), List.of(0), false, Lists.transform(parsed.properties(), Property::claim));
-        Simulation world = new Simulation(0, task, 0, 2);
+        SearchSimulation world = new SearchSimulation(0, task, 0, 2);
 
         Exploration search = world.startCalmly(world.peers, List.of());
         world.timeline.runUntil(

@@ -51,14 +51,14 @@ class LostCopiesTest {
         });
     }
 
-    private Stream<Simulation> packedWorlds() {
+    private Stream<SearchSimulation> packedWorlds() {
         return LongStream.iterate(0, seed -> seed + 1)
-                .mapToObj(seed -> new Simulation(seed, task, 0, 4))
+                .mapToObj(seed -> new SearchSimulation(seed, task, 0, 4))
                 .filter(world -> world.space.real() instanceof PackedSpace
                         && world.peers.stream().map(Peer::machine).distinct().count() == 4);
     }
 
-    private void loseKeeperAndLaterSearcher(Simulation world, boolean comesBackEmpty) {
+    private void loseKeeperAndLaterSearcher(SearchSimulation world, boolean comesBackEmpty) {
         Peer searcher = world.peers.get(0);
         Peer keeper = world.peers.get(1);
         List<Peer> spares = world.peers.subList(1, 3);

@@ -26,7 +26,7 @@ class LostOwnerTest {
     void theAttemptIsRepeatedIfTheStatesFitOnlySeveralNodes() {
         long states = PlainExplorer.explore(task).work().exploredStates();
 
-        assertThat(afterTheLoss(SimulatedNode.MEMORY_BYTES * 9 / 8 / states).outcome())
+        assertThat(afterTheLoss(SimulatedSearchNode.MEMORY_BYTES * 9 / 8 / states).outcome())
                 .failsWithin(Duration.ZERO)
                 .withThrowableThat()
                 .withCauseInstanceOf(InterruptedAttemptException.class);
@@ -39,7 +39,7 @@ class LostOwnerTest {
 
     private Exploration afterTheLoss(long bytesPerState) {
         // With this seed the search backwards begins at once.
-        Simulation world = new Simulation(3, task, bytesPerState, 4);
+        SearchSimulation world = new SearchSimulation(3, task, bytesPerState, 4);
         Exploration exploration = world.startCalmly(world.peers, List.of());
         world.timeline.runUntil(
                 () -> world.coverage.reached.contains(Coverage.Feature.JUDGED_ON_SEVERAL_NODES), Duration.ofHours(1));

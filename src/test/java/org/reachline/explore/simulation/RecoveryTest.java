@@ -24,7 +24,7 @@ class RecoveryTest {
             module Counter { place left = 11, done  transition count : left -> done }
             configuration Grid { instance a : Counter  instance b : Counter  instance c : Counter }
             """));
-    private final Simulation world = new Simulation(1, task, 0, 4);
+    private final SearchSimulation world = new SearchSimulation(1, task, 0, 4);
     private final List<Peer> holders = world.peers.subList(0, 3);
 
     private void saveAndLosePower(int commits) {

@@ -44,7 +44,7 @@ class ScoutingTest {
 
     @Test
     void aSearchGoesOnWithoutAScoutThatFails() {
-        Simulation world = newWorld(0);
+        SearchSimulation world = newWorld(0);
         world.space = world.space.scoutingBy(_ -> new EndlessScout(
                 () -> {
                     throw new OutOfMemoryError("Java heap space");
@@ -59,7 +59,7 @@ class ScoutingTest {
     @Test
     void aScoutGivesUpItsMemoryToTheSearch() {
         long states = PlainExplorer.explore(task).work().exploredStates();
-        Simulation world = newWorld(SimulatedNode.MEMORY_BYTES / 4 / states);
+        SearchSimulation world = newWorld(SimulatedSearchNode.MEMORY_BYTES / 4 / states);
         world.space = world.space.scoutingBy(pool -> {
             MemoryAccount memory = new MemoryAccount(pool);
             memory.take(memory.roomBytes());
@@ -74,7 +74,7 @@ class ScoutingTest {
 
     @Test
     void aSearchThatResumesOnMoreCoresKeepsItsCheckpoint() {
-        Simulation world = newWorld(0);
+        SearchSimulation world = newWorld(0);
         List<Peer> first = world.peers.subList(0, 1);
         Exploration alone = world.startCalmly(first, List.of());
         world.timeline.runUntil(() -> world.catalog.commits() == 2, Duration.ofHours(1));
@@ -90,7 +90,7 @@ class ScoutingTest {
 
     @Test
     void aSearchThatGetsMoreCoresSavesItsWorkFirst() {
-        Simulation world = newWorld(0);
+        SearchSimulation world = newWorld(0);
         List<Peer> first = world.peers.subList(0, 1);
         world.startCalmly(first, List.of());
         world.timeline.runUntil(() -> world.catalog.commits() == 1, Duration.ofHours(1));
@@ -112,15 +112,15 @@ class ScoutingTest {
         finish(world, resumed);
     }
 
-    private Simulation newWorld(long bytesPerState) {
+    private SearchSimulation newWorld(long bytesPerState) {
         return LongStream.range(0, 100)
-                .mapToObj(seed -> new Simulation(seed, task, bytesPerState, 3, true))
+                .mapToObj(seed -> new SearchSimulation(seed, task, bytesPerState, 3, true))
                 .filter(drawn -> drawn.space.real() instanceof ClockSetSpace)
                 .findFirst()
                 .orElseThrow();
     }
 
-    private void finish(Simulation world, Exploration exploration) {
+    private void finish(SearchSimulation world, Exploration exploration) {
         world.timeline.runUntil(exploration.outcome()::isDone, Duration.ofHours(1));
         assertThat(exploration.outcome()).isCompleted();
         Outcomes.assertRight(task, exploration.outcome().join());

@@ -32,8 +32,8 @@ class ShrinkingTest {
     @Test
     void aWorkerThatHasGivenItsShardsAwayIsReplacedWithItsTables() {
         // The work of packed states is their number, so the chain is narrow.
-        Simulation world = LongStream.range(0, 100)
-                .mapToObj(seed -> new Simulation(seed, task, 0, 3))
+        SearchSimulation world = LongStream.range(0, 100)
+                .mapToObj(seed -> new SearchSimulation(seed, task, 0, 3))
                 .filter(drawn -> drawn.space.real() instanceof PackedSpace)
                 .findFirst()
                 .orElseThrow();
@@ -49,7 +49,7 @@ class ShrinkingTest {
 
     @Test
     void theLossOfANodeThatStillHoldsStatesInterruptsTheSearchAtOnce() {
-        Simulation world = new Simulation(1, task, 0, 3);
+        SearchSimulation world = new SearchSimulation(1, task, 0, 3);
         Exploration exploration = startAndShrink(world);
         Peer leaver = world.peers.getLast();
         world.node(leaver).pause(Duration.ofDays(1).toNanos());
@@ -62,7 +62,7 @@ class ShrinkingTest {
 
     @Test
     void theLossOfANodeThatHasHandedItsStatesOverCostsNothing() {
-        Simulation world = new Simulation(1, task, 0, 3);
+        SearchSimulation world = new SearchSimulation(1, task, 0, 3);
         Exploration exploration = startAndShrink(world);
         Peer leaver = world.peers.getLast();
         world.timeline.runUntil(() -> exploration.progress().states() > 2_000, Duration.ofHours(1));
@@ -74,7 +74,7 @@ class ShrinkingTest {
         Outcomes.assertRight(task, exploration.outcome().getNow(null));
     }
 
-    private static Exploration startAndShrink(Simulation world) {
+    private static Exploration startAndShrink(SearchSimulation world) {
         Exploration exploration = world.startCalmly(world.peers, List.of());
         world.timeline.runUntil(() -> exploration.progress().states() > 20, Duration.ofHours(1));
         exploration.resize(List.of(new Assignment.Member(world.peers.getFirst(), 1)));
@@ -91,7 +91,7 @@ class ShrinkingTest {
                 configuration Line { instance plant : Plant }
                 """));
         // With this seed the search backwards would begin at once.
-        Simulation world = new Simulation(3, deep, 0, 3);
+        SearchSimulation world = new SearchSimulation(3, deep, 0, 3);
         Exploration exploration = world.startCalmly(world.peers, List.of());
         world.timeline.runUntil(() -> exploration.progress().phase() == Progress.Phase.COUNTING, Duration.ofHours(1));
         exploration.resize(List.of(new Assignment.Member(world.peers.getFirst(), 1)));

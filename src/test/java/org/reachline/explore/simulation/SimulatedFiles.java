@@ -23,10 +23,10 @@ final class SimulatedFiles implements RunFiles {
     private static final int DISK_MILLIS = 30;
     private static final long TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(10);
 
-    private final Simulation world;
-    private final SimulatedNode node;
+    private final SearchSimulation world;
+    private final SimulatedSearchNode node;
 
-    SimulatedFiles(Simulation world, SimulatedNode node) {
+    SimulatedFiles(SearchSimulation world, SimulatedSearchNode node) {
         this.world = world;
         this.node = node;
     }

@@ -120,7 +120,7 @@ class SimulationTest {
         assertThat(LongStream.range(0, 48)
                         .parallel()
                         // Packed states get no stretches, and would be spread over slow links for hours.
-                        .filter(seed -> new Simulation(seed, task, 0, 1).space.real() instanceof ClockSetSpace)
+                        .filter(seed -> new SearchSimulation(seed, task, 0, 1).space.real() instanceof ClockSetSpace)
                         .mapToObj(seed -> failureOf(seed, () -> simulate(seed, task, 0), reached))
                         .flatMap(Optional::stream))
                 .isEmpty();
@@ -139,7 +139,7 @@ class SimulationTest {
         Multiset<Coverage.Feature> reached = ConcurrentHashMultiset.create();
         assertThat(LongStream.range(FIRST_SEED, FIRST_SEED + SEEDS / 100)
                         .parallel()
-                        .filter(seed -> new Simulation(seed, task, 0, 1).space.real() instanceof ClockSetSpace)
+                        .filter(seed -> new SearchSimulation(seed, task, 0, 1).space.real() instanceof ClockSetSpace)
                         .mapToObj(seed -> failureOf(seed, () -> simulate(seed, task, bytesPerState), reached))
                         .flatMap(Optional::stream))
                 .isEmpty();
@@ -151,7 +151,7 @@ class SimulationTest {
         int loans = 0;
         for (long seed = FIRST_SEED; seed < FIRST_SEED + SEEDS / 30; seed++) {
             Task task = SmallLines.task(seed);
-            Simulation simulation = new Simulation(seed, task, bytesPerState(task, 5), 1 + (int) (seed % 3), true);
+            SearchSimulation simulation = new SearchSimulation(seed, task, bytesPerState(task, 5), 1 + (int) (seed % 3), true);
             simulation.borrowsMemory = true;
             simulation.run();
             assertThat(failureOf(seed, () -> simulation, ConcurrentHashMultiset.create()))
@@ -190,14 +190,14 @@ class SimulationTest {
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void noVerdictIsWrongWhenMemoryIsShort(boolean free) {
-        List<Simulation> runs = LongStream.range(FIRST_SEED, FIRST_SEED + SEEDS / 16)
+        List<SearchSimulation> runs = LongStream.range(FIRST_SEED, FIRST_SEED + SEEDS / 16)
                 .parallel()
                 .mapToObj(seed -> {
                     Task task = withClaims(4 * seed);
                     return simulate(seed, task, bytesPerState(task, 1) / (1 + seed % 2), free);
                 })
                 .toList();
-        for (Simulation run : runs) {
+        for (SearchSimulation run : runs) {
             run.answers.forEach(answer -> Outcomes.assertRight(run.space.task(), answer));
             // An attempt that still runs when another has given up is aborted.
             assertThat(run.breaches).allMatch(breach -> breach.contains("out of memory") || breach.endsWith("aborted"));
@@ -267,10 +267,10 @@ class SimulationTest {
                 .allMatch(feature -> reached.count(feature) >= seeds / 100, reached.toString());
     }
 
-    private static Simulation simulateWords(long seed) {
+    private static SearchSimulation simulateWords(long seed) {
         Task task = seed % 5 == 2 ? withClaims(seed) : taskOf(seed);
         long bytesPerState = seed % 5 == 4 ? bytesPerState(task, 3 + seed / 5 % 5) : 0;
-        Simulation simulation = new Simulation(
+        SearchSimulation simulation = new SearchSimulation(
                 seed, task, bytesPerState, seed % 50 == 3 ? MANY_NODES / 3 : 1 + (int) (seed % 7), false, seed % 7 < 3);
         if (simulation.space.real() instanceof ClockSetSpace) {
             simulation.space = simulation.space.beginningWith(
@@ -284,8 +284,8 @@ class SimulationTest {
     @Test
     void aSeedReplaysExactly() {
         for (long seed = 1; seed <= 5; seed++) {
-            Simulation first = simulate(seed);
-            Simulation second = simulate(seed);
+            SearchSimulation first = simulate(seed);
+            SearchSimulation second = simulate(seed);
             assertThat(second.timeline.added()).isEqualTo(first.timeline.added());
             assertThat(second.answers).isEqualTo(first.answers);
         }
@@ -299,7 +299,7 @@ class SimulationTest {
         };
     }
 
-    private static Simulation simulate(long seed) {
+    private static SearchSimulation simulate(long seed) {
         Task task = taskOf(seed);
         // Only lines have so many markings that no shard is too large by itself.
         return simulate(seed, task, seed % 5 == 4 ? bytesPerState(task, 3 + seed / 5 % 6) : 0);
@@ -308,28 +308,28 @@ class SimulationTest {
     /** Returns the demand at which all states take so many halves of one node's memory. */
     private static long bytesPerState(Task task, long halves) {
         return halves
-                * SimulatedNode.MEMORY_BYTES
+                * SimulatedSearchNode.MEMORY_BYTES
                 / 2
                 / PlainExplorer.explore(task).work().exploredStates();
     }
 
     /** Some seeds let the owners leave their rounds. If they do, the seed must also pass in rounds. */
-    private static Simulation simulate(long seed, Task task, long bytesPerState) {
-        Simulation simulation = simulate(seed, task, bytesPerState, seed % 7 < 3 || seed % 49 == 48);
+    private static SearchSimulation simulate(long seed, Task task, long bytesPerState) {
+        SearchSimulation simulation = simulate(seed, task, bytesPerState, seed % 7 < 3 || seed % 49 == 48);
         if (simulation.coverage.hadFreeOwners) {
             assertRight(simulate(seed, task, bytesPerState, false));
         }
         return simulation;
     }
 
-    private static Simulation simulate(long seed, Task task, long bytesPerState, boolean free) {
-        Simulation simulation = new Simulation(
+    private static SearchSimulation simulate(long seed, Task task, long bytesPerState, boolean free) {
+        SearchSimulation simulation = new SearchSimulation(
                 seed, task, bytesPerState, seed % 49 == 48 ? MANY_NODES : 1 + (int) (seed % 6), true, free);
         simulation.run();
         return simulation;
     }
 
-    private static void assertRight(Simulation simulation) {
+    private static void assertRight(SearchSimulation simulation) {
         assertThat(simulation.breaches).as("breaches").isEmpty();
         assertThat(simulation.answers).as("answers").isNotEmpty();
         simulation.answers.forEach(answer -> Outcomes.assertRight(simulation.space.task(), answer));
@@ -339,9 +339,9 @@ class SimulationTest {
         return failureOf(seed, () -> simulate(seed), reached);
     }
 
-    private static Optional<String> failureOf(long seed, Supplier<Simulation> run, Multiset<Coverage.Feature> reached) {
+    private static Optional<String> failureOf(long seed, Supplier<SearchSimulation> run, Multiset<Coverage.Feature> reached) {
         try {
-            Simulation simulation = run.get();
+            SearchSimulation simulation = run.get();
             assertRight(simulation);
             reached.addAll(simulation.coverage.reached);
             return Optional.empty();

@@ -40,7 +40,7 @@ class SpreadingTest {
     @ParameterizedTest
     @ValueSource(longs = {0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11})
     void aSearchThatOutgrowsOneNodeTakesTheRestOfItsGroup(long seed) {
-        Simulation world = newWorld(seed, UnaryOperator.identity());
+        SearchSimulation world = newWorld(seed, UnaryOperator.identity());
 
         Exploration exploration = world.startCalmly(world.peers, List.of());
         world.timeline.runUntil(exploration.outcome()::isDone, Duration.ofHours(1));
@@ -54,7 +54,7 @@ class SpreadingTest {
     @ParameterizedTest
     @ValueSource(longs = {0, 1, 2})
     void aWideSearchThatShowsNoWorkIsNotTakenForAChain(long seed) {
-        Simulation world = newWorld(
+        SearchSimulation world = newWorld(
                 seed,
                 real -> changing(
                         StateSpace.class,
@@ -75,8 +75,8 @@ class SpreadingTest {
     void aSearchThatOutgrowsOneNodeAfterItsCountTakesTheRestOfItsGroup(long seed) {
         Task judged = new Task(task.model(), task.entries(), false, List.of(ALWAYS_ENDS));
         long states = PlainExplorer.explore(task).work().exploredStates();
-        Simulation world = new Simulation(seed, judged, SimulatedNode.MEMORY_BYTES * 3 / 40 / states, 6);
-        world.peers.forEach(peer -> world.node(peer).memory().reserve(SimulatedNode.MEMORY_BYTES * 9 / 10));
+        SearchSimulation world = new SearchSimulation(seed, judged, SimulatedSearchNode.MEMORY_BYTES * 3 / 40 / states, 6);
+        world.peers.forEach(peer -> world.node(peer).memory().reserve(SimulatedSearchNode.MEMORY_BYTES * 9 / 10));
         world.space = new SmallSpace(
                 world.space.real(), 1 << 30, world.space.bytesPerState(), world.space.inRounds(), world.space.scouts());
 
@@ -92,8 +92,8 @@ class SpreadingTest {
             because = "all nodes get equal parts, whatever their memory",
             failsWith = "out of memory: the limit of 1024 MiB is reached")
     void aNodeWithLittleMemoryGetsFewStates() {
-        Simulation world = newWorld(0, UnaryOperator.identity());
-        world.node(world.peers.getLast()).memory().reserve(SimulatedNode.MEMORY_BYTES * 9 / 10);
+        SearchSimulation world = newWorld(0, UnaryOperator.identity());
+        world.node(world.peers.getLast()).memory().reserve(SimulatedSearchNode.MEMORY_BYTES * 9 / 10);
 
         Exploration exploration = world.startCalmly(world.peers, List.of());
         world.timeline.runUntil(exploration.outcome()::isDone, Duration.ofHours(1));
@@ -101,9 +101,9 @@ class SpreadingTest {
         assertThat(exploration.outcome()).isCompleted();
     }
 
-    private Simulation newWorld(long seed, UnaryOperator<StateSpace> change) {
+    private SearchSimulation newWorld(long seed, UnaryOperator<StateSpace> change) {
         long states = PlainExplorer.explore(task).work().exploredStates();
-        Simulation world = new Simulation(seed, task, 3 * SimulatedNode.MEMORY_BYTES / states, 6);
+        SearchSimulation world = new SearchSimulation(seed, task, 3 * SimulatedSearchNode.MEMORY_BYTES / states, 6);
         SmallSpace drawn = world.space;
         // The frontier alone never calls for a second owner.
         world.space = new SmallSpace(

@@ -13,7 +13,7 @@ import org.reachline.explore.shard.MemoryShards;
 import org.reachline.explore.shard.StateSpace;
 import org.reachline.testing.Outcomes;
 
-/** Takes searches with teams through the faults of a {@link Simulation}. A seed fixes the model and the nodes, but not the threads' timing. */
+/** Takes searches with teams through the faults of a {@link SearchSimulation}. A seed fixes the model and the nodes, but not the threads' timing. */
 class TeamSimulationTest {
     private static final int SEEDS = Integer.getInteger("simulation.seeds", 60);
 
@@ -21,8 +21,8 @@ class TeamSimulationTest {
     void everyAnswerOfATeamIsRightWhateverFails() {
         Multiset<String> askedOfTeams = HashMultiset.create();
         for (long seed = 0; seed < SEEDS; seed++) {
-            Simulation world =
-                    new Simulation(seed, SmallLines.task(seed), 0, 1 + (int) (seed % 12), false, seed % 7 < 3);
+            SearchSimulation world =
+                    new SearchSimulation(seed, SmallLines.task(seed), 0, 1 + (int) (seed % 12), false, seed % 7 < 3);
             world.threadsOfNodes = 4;
             world.space = world.space.around(watched(world.space.real(), askedOfTeams));
 

@@ -6,7 +6,7 @@ import java.util.List;
 import java.util.SplittableRandom;
 import org.reachline.explore.shard.Sighting;
 import org.reachline.model.State;
-import org.reachline.states.graph.Expander;
+import org.reachline.states.graph.StateExpander;
 import org.reachline.states.graph.OutgrownException;
 import org.reachline.states.graph.StateBuffer;
 import org.reachline.states.graph.StateGraph;
@@ -79,12 +79,12 @@ record TightGraphs(StateGraphs real, int tightEncodings) implements StateGraphs 
         }
 
         @Override
-        public Expander newExpander() {
+        public StateExpander newExpander() {
             return new TightExpander(real, real.newExpander());
         }
     }
 
-    private record TightExpander(StateGraph graph, Expander real) implements Expander {
+    private record TightExpander(StateGraph graph, StateExpander real) implements StateExpander {
         @Override
         public int expand(long[] states, int from, int to, StateBuffer out) {
             for (int index = from; index < to; index++) {

@@ -63,16 +63,16 @@ class TraceMemoryTest {
                 configuration Line { instance plant : Plant }
                 """));
         long states = PlainExplorer.explore(grid).work().exploredStates();
-        Simulation world = new Simulation(3, grid, SimulatedNode.MEMORY_BYTES * 3 / 40 / states, 6);
+        SearchSimulation world = new SearchSimulation(3, grid, SimulatedSearchNode.MEMORY_BYTES * 3 / 40 / states, 6);
         // The search stays on one node, which has room for the states but not for their moves.
         world.space = new SmallSpace(
                 world.space.real(), 1 << 30, world.space.bytesPerState(), world.space.inRounds(), world.space.scouts());
-        world.peers.forEach(peer -> world.node(peer).memory().reserve(SimulatedNode.MEMORY_BYTES * 9 / 10));
+        world.peers.forEach(peer -> world.node(peer).memory().reserve(SimulatedSearchNode.MEMORY_BYTES * 9 / 10));
         world.lastResort = true;
         // The coordinator has no room for a search of its own.
         world.node(world.peers.getFirst())
                 .memory()
-                .reserve(SimulatedNode.MEMORY_BYTES - SimulatedNode.MEMORY_BYTES * 9 / 10);
+                .reserve(SimulatedSearchNode.MEMORY_BYTES - SimulatedSearchNode.MEMORY_BYTES * 9 / 10);
 
         Exploration exploration = world.startCalmly(world.peers, List.of());
         exploration.resize(world.peers.stream()
@@ -104,8 +104,8 @@ class TraceMemoryTest {
                 false,
                 List.of(parsed.properties().getFirst().claim()));
         long states = PlainExplorer.explore(Task.of(parsed.model())).work().exploredStates();
-        Simulation world = new Simulation(3, grid, SimulatedNode.MEMORY_BYTES * 3 / 40 / states, 6);
-        world.peers.forEach(peer -> world.node(peer).memory().reserve(SimulatedNode.MEMORY_BYTES * 9 / 10));
+        SearchSimulation world = new SearchSimulation(3, grid, SimulatedSearchNode.MEMORY_BYTES * 3 / 40 / states, 6);
+        world.peers.forEach(peer -> world.node(peer).memory().reserve(SimulatedSearchNode.MEMORY_BYTES * 9 / 10));
         Exploration exploration = world.startCalmly(world.peers.subList(0, 1), List.of());
         world.timeline.runUntil(() -> exploration.progress().phase() == Progress.Phase.COUNTING, Duration.ofHours(1));
         assertThat(exploration.outcome()).isNotDone();
@@ -128,7 +128,7 @@ class TraceMemoryTest {
     private CompletableFuture<Outcome> outcome(boolean coordinatorFull, boolean lastResort) {
         long states = PlainExplorer.explore(task).work().exploredStates();
         // With this seed the search backwards begins at once.
-        Simulation world = new Simulation(3, task, SimulatedNode.MEMORY_BYTES * 3 / 4 / states, 1);
+        SearchSimulation world = new SearchSimulation(3, task, SimulatedSearchNode.MEMORY_BYTES * 3 / 4 / states, 1);
         world.lastResort = lastResort;
         Exploration exploration = world.startCalmly(world.peers, List.of());
         MemoryPool memory = world.node(world.peers.getFirst()).memory();

@@ -20,7 +20,7 @@ import org.reachline.model.task.Task;
 import org.reachline.model.task.Witness;
 import org.reachline.semantics.interpreter.Interpreter;
 import org.reachline.semantics.interpreter.StandstillSearch;
-import org.reachline.states.graph.Expander;
+import org.reachline.states.graph.StateExpander;
 import org.reachline.states.graph.OutgrownException;
 import org.reachline.states.graph.StateBuffer;
 import org.reachline.states.graph.StateGraph;
@@ -33,7 +33,7 @@ public final class GraphSearch {
     private static final int MAX_BATCH = 150;
 
     private final StateGraph graph;
-    private final Expander expander;
+    private final StateExpander expander;
     private final SplittableRandom random;
     private final Set<List<Long>> seen = new HashSet<>();
     private final List<long[]> pending = new ArrayList<>();
@@ -125,7 +125,7 @@ public final class GraphSearch {
         for (int next = 0; next < count; ) {
             StateBuffer out = new StateBuffer();
             next = expander.expand(batch, next, count, out);
-            for (Expander.Sighting sighting : expander.sightings()) {
+            for (StateExpander.Sighting sighting : expander.sightings()) {
                 assertThat(goals.put(sighting.goal(), graph.unpack(batch, sighting.index())))
                         .isNull();
             }

@@ -14,7 +14,7 @@ import org.reachline.platform.failure.NoVerdictException;
 import org.reachline.platform.store.Store;
 import org.reachline.semantics.step.Nets;
 import org.reachline.states.encoding.probe.Probe;
-import org.reachline.states.graph.Expander;
+import org.reachline.states.graph.StateExpander;
 import org.reachline.states.graph.OutgrownException;
 import org.reachline.states.graph.StateBuffer;
 import org.reachline.states.graph.StateGraph;
@@ -152,7 +152,7 @@ class PackedGraphsTest {
 
     /** Returns the start of the tree of paths from the entry. */
     private static long[] firstSuccessors(StateGraph graph) {
-        Expander expander = graph.newExpander();
+        StateExpander expander = graph.newExpander();
         StateBuffer out = new StateBuffer();
         expander.expand(graph.entry(0), 0, 1, out);
         for (int next = 0; !out.full(); next++) {

@@ -17,7 +17,7 @@ import org.reachline.platform.store.Store;
 import org.reachline.semantics.step.Nets;
 import org.reachline.states.encoding.field.FieldGraphs;
 import org.reachline.states.encoding.part.PartGraphs;
-import org.reachline.states.graph.Expander;
+import org.reachline.states.graph.StateExpander;
 import org.reachline.states.graph.OutgrownException;
 import org.reachline.states.graph.StateBuffer;
 import org.reachline.states.graph.StateGraph;
@@ -49,7 +49,7 @@ class StoredPackingTest {
     }
 
     private static void addFirstStates(Hasher digest, Task task, StateGraph graph) {
-        Expander expander = graph.newExpander();
+        StateExpander expander = graph.newExpander();
         Deque<long[]> frontier =
                 new ArrayDeque<>(List.of(graph.entry(task.entries().getFirst())));
         try {

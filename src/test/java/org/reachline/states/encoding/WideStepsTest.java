@@ -11,7 +11,7 @@ import org.reachline.model.task.Task;
 import org.reachline.platform.store.Store;
 import org.reachline.semantics.step.Nets;
 import org.reachline.states.encoding.probe.Probe;
-import org.reachline.states.graph.Expander;
+import org.reachline.states.graph.StateExpander;
 import org.reachline.states.graph.StateBuffer;
 import org.reachline.states.graph.StateGraph;
 import org.reachline.testing.KnownIssue;
@@ -22,7 +22,7 @@ class WideStepsTest {
     @CsvSource({"PARTS, ''", "PARTS, firing concurrent", "COMPACT_FIELDS, ''", "COMPACT_FIELDS, firing concurrent"})
     void stepsToFewStatesAreAllCountedInLittleRoom(Encoding.Kind kind, String firing) {
         StateGraph graph = open(broadcast(21, 3, firing), kind);
-        Expander expander = graph.newExpander();
+        StateExpander expander = graph.newExpander();
         StateBuffer out = new StateBuffer();
 
         expander.expand(graph.entry(0), 0, 1, out);

@@ -56,12 +56,12 @@ class PartCutterTest {
     /** Each marking begins with its configuration. */
     private static List<PackedPart> cut(Set<List<Integer>> markings, int mostUnits) {
         Iterator<List<Integer>> left = markings.iterator();
-        PartCutter.Feed feed = cutter -> {
+        GraphPartCutter.Feed feed = cutter -> {
             List<Integer> next = left.next();
             cutter.add(next.getFirst(), PlainFields.pack(Ints.toArray(next.subList(1, next.size()))), 0);
             return left.hasNext();
         };
-        return ImmutableList.copyOf(new PartCutter(
+        return ImmutableList.copyOf(new GraphPartCutter(
                 feed,
                 ClockDiagrams.UNTIMED,
                 _ -> PlainFields.of(markings.iterator().next().size() - 1),

@@ -110,7 +110,7 @@ final class BenchTest {
                 "{\"model\": \"pusher.tnces\", \"states\": %s, \"edges\": %s, \"deadlock\": %s}\n"
                         .formatted(states, edges, deadlock));
 
-        Audit audit = new ModelBench(model, LOCAL, SavedAnswers.read(answers, false), new PrintWriter(output))
+        AnswerAudit audit = new ModelBench(model, LOCAL, SavedAnswers.read(answers, false), new PrintWriter(output))
                 .run(1, true, NO_FAULT);
 
         assertThat(audit.foundWrong()).isEqualTo(wrong);
@@ -122,7 +122,7 @@ final class BenchTest {
     void aModelWithNoVerdictGetsNoFigures() throws Exception {
         Path model = Files.writeString(folder.resolve("bad.tnces"), "module {");
 
-        Audit audit =
+        AnswerAudit audit =
                 new ModelBench(model, LOCAL, SavedAnswers.none(), new PrintWriter(output)).run(1, false, NO_FAULT);
 
         assertThat(audit.foundMissing()).isTrue();

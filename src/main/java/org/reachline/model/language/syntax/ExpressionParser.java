@@ -66,11 +66,11 @@ record ExpressionParser(Tokens tokens) {
     }
 
     Operand term() {
-        return tokens.at(Token.Kind.NAME) ? new Reference(tokens.separated(".", tokens::name)) : tokens.numeralOrName();
+        return tokens.at(SourceToken.Kind.NAME) ? new Reference(tokens.separated(".", tokens::name)) : tokens.numeralOrName();
     }
 
     /** Whether a name before this token is a part of a path, a sum or a comparison. */
-    static boolean continuesTerm(Token token) {
+    static boolean continuesTerm(SourceToken token) {
         return token.is(".") || token.is("+") || RELATIONS.keySet().stream().anyMatch(token::is);
     }
 }

@@ -45,7 +45,7 @@ final class Lexer {
         }
     }
 
-    Token next() {
+    SourceToken next() {
         skipSpace();
         while (peek() == '#') {
             skipWhile(character -> !isLineBreak(character));
@@ -54,22 +54,22 @@ final class Lexer {
         Location start = here();
         int first = peek();
         if (first == END) {
-            return new Token(Token.Kind.END, "", start);
+            return new SourceToken(SourceToken.Kind.END, "", start);
         }
         if (first == '"') {
             return string(start);
         }
         if (isDigit(first)) {
-            return new Token(Token.Kind.NUMBER, word(start), start);
+            return new SourceToken(SourceToken.Kind.NUMBER, word(start), start);
         }
         if (first < ASCII_END ? continuesAsciiName(first) : Character.isUnicodeIdentifierStart(first)) {
             String word = word(start);
-            return new Token(KEYWORDS.contains(word) ? Token.Kind.KEYWORD : Token.Kind.NAME, word, start);
+            return new SourceToken(KEYWORDS.contains(word) ? SourceToken.Kind.KEYWORD : SourceToken.Kind.NAME, word, start);
         }
         return sign(start);
     }
 
-    private Token string(Location start) {
+    private SourceToken string(Location start) {
         advance();
         int from = offset;
         skipWhile(character -> character != '"' && !isLineBreak(character));
@@ -78,10 +78,10 @@ final class Lexer {
             throw new ModelException(start, "this string has no closing '\"' on its line");
         }
         advance();
-        return new Token(Token.Kind.STRING, content, start);
+        return new SourceToken(SourceToken.Kind.STRING, content, start);
     }
 
-    private Token sign(Location start) {
+    private SourceToken sign(Location start) {
         boolean mayPair = offset + 1 < text.length && (text[offset + 1] == '>' || text[offset + 1] == '=');
         int length = mayPair && PAIRS.contains(new String(text, offset, 2)) ? 2 : 1;
         if (length == 1 && SIGNS.indexOf(text[offset]) < 0) {
@@ -89,7 +89,7 @@ final class Lexer {
         }
         offset += length;
         column += length;
-        return new Token(Token.Kind.SIGN, new String(text, offset - length, length), start);
+        return new SourceToken(SourceToken.Kind.SIGN, new String(text, offset - length, length), start);
     }
 
     /** Most words are ASCII, which needs neither Unicode's tables nor normalising. */

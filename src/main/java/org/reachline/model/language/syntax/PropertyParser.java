@@ -25,7 +25,7 @@ public final class PropertyParser {
         Tokens tokens = new Tokens(label, text.getBytes(StandardCharsets.UTF_8));
         PropertyParser parser = new PropertyParser(tokens);
         PropertyExpression formula = parser.implication(0);
-        if (!tokens.at(Token.Kind.END)) {
+        if (!tokens.at(SourceToken.Kind.END)) {
             throw parser.misplaced("the end of the formula");
         }
         return formula;
@@ -34,7 +34,7 @@ public final class PropertyParser {
     /** Reads what follows the word {@code property}, up to the end of the file or one of the words that start a declaration. */
     Declaration.Property property(List<String> keywords) {
         Declaration.Property property = property();
-        if (!tokens.at(Token.Kind.END) && keywords.stream().noneMatch(tokens::at)) {
+        if (!tokens.at(SourceToken.Kind.END) && keywords.stream().noneMatch(tokens::at)) {
             throw misplaced("the end of the property");
         }
         return property;
@@ -82,7 +82,7 @@ public final class PropertyParser {
     /** Whether a word that is not reserved starts a member of a block, and is not the name that ends the one before. */
     static boolean atMember(Tokens tokens) {
         return (tokens.at("property") || tokens.at("fair") || tokens.at("rare"))
-                && tokens.following().kind() == Token.Kind.NAME
+                && tokens.following().kind() == SourceToken.Kind.NAME
                 && !tokens.following().is("anytime");
     }
 
@@ -126,7 +126,7 @@ public final class PropertyParser {
         ExpressionParser atoms = new ExpressionParser(tokens);
         // The places of a PNML net may have any name.
         return new PropertyExpression.Atom(atoms.atom(
-                () -> tokens.at(Token.Kind.STRING) ? new Reference(List.of(tokens.string())) : atoms.term()));
+                () -> tokens.at(SourceToken.Kind.STRING) ? new Reference(List.of(tokens.string())) : atoms.term()));
     }
 
     private PropertyExpression until(int depth) {
@@ -144,7 +144,7 @@ public final class PropertyParser {
         if (!tokens.at(word)) {
             return false;
         }
-        Token next = tokens.following();
+        SourceToken next = tokens.following();
         return switch (next.kind()) {
             case NAME, NUMBER, STRING -> tokens.accept(word);
             case KEYWORD, SIGN, END -> (next.is("not") || next.is("(")) && tokens.accept(word);

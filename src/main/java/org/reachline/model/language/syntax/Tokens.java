@@ -14,15 +14,15 @@ import org.reachline.model.language.diagnostic.Spelling;
 /** A cursor over a file's tokens, with the small phrases that all parsers share. Not thread-safe. */
 final class Tokens {
     private final Lexer lexer;
-    private Token current;
-    private @Nullable Token following;
+    private SourceToken current;
+    private @Nullable SourceToken following;
 
     Tokens(String file, byte[] bytes) {
         lexer = new Lexer(file, bytes);
         current = lexer.next();
     }
 
-    boolean at(Token.Kind kind) {
+    boolean at(SourceToken.Kind kind) {
         return current.kind() == kind;
     }
 
@@ -34,15 +34,15 @@ final class Tokens {
         return current.location();
     }
 
-    Token take() {
-        Token taken = current;
+    SourceToken take() {
+        SourceToken taken = current;
         current = following();
         following = null;
         return taken;
     }
 
     /** Returns the token after the current one. */
-    Token following() {
+    SourceToken following() {
         if (following == null) {
             following = lexer.next();
         }
@@ -66,7 +66,7 @@ final class Tokens {
         }
         String choices =
                 Arrays.stream(words).collect(Collectors.joining("', '", words.length > 1 ? "one of '" : "'", "'"));
-        String hint = at(Token.Kind.NAME) ? Spelling.suggestion(current.text(), List.of(words)) : "";
+        String hint = at(SourceToken.Kind.NAME) ? Spelling.suggestion(current.text(), List.of(words)) : "";
         throw new ModelException(location(), "expected " + choices + " but found " + current.describe() + hint);
     }
 
@@ -80,18 +80,18 @@ final class Tokens {
     }
 
     Name name() {
-        return text(Token.Kind.NAME, "a name");
+        return text(SourceToken.Kind.NAME, "a name");
     }
 
     Name string() {
-        return text(Token.Kind.STRING, "a file name in double quotes");
+        return text(SourceToken.Kind.STRING, "a file name in double quotes");
     }
 
-    private Name text(Token.Kind kind, String wanted) {
+    private Name text(SourceToken.Kind kind, String wanted) {
         if (!at(kind)) {
             throw unexpected(wanted);
         }
-        Token token = take();
+        SourceToken token = take();
         return new Name(token.text(), token.location());
     }
 
@@ -103,10 +103,10 @@ final class Tokens {
 
     /** Reads an integer, or the name of a parameter or constant. */
     Operand numeralOrName() {
-        if (at(Token.Kind.NAME)) {
+        if (at(SourceToken.Kind.NAME)) {
             return new Reference(List.of(name()));
         }
-        if (!at(Token.Kind.NUMBER)) {
+        if (!at(SourceToken.Kind.NUMBER)) {
             throw unexpected("a name or a number");
         }
         Integer value = Ints.tryParse(current.text());

@@ -36,8 +36,8 @@ record TransitionParser(Tokens tokens) {
     }
 
     private List<Member.Arc> arcs(boolean timed) {
-        boolean any = (tokens.at(Token.Kind.NAME) && !PropertyParser.atMember(tokens))
-                || tokens.at(Token.Kind.NUMBER)
+        boolean any = (tokens.at(SourceToken.Kind.NAME) && !PropertyParser.atMember(tokens))
+                || tokens.at(SourceToken.Kind.NUMBER)
                 || tokens.at("(");
         return any ? tokens.separated("+", () -> arc(timed)) : List.of();
     }

@@ -5,12 +5,12 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import org.reachline.semantics.interpreter.StandstillSearch;
-import org.reachline.states.graph.Expander;
+import org.reachline.states.graph.StateExpander;
 import org.reachline.states.graph.StateBuffer;
 import org.reachline.states.graph.Tally;
 
 /** Sorts states into blocks by configuration, and has each block expanded. One thread uses it at a time. */
-final class BlockExpander implements Expander {
+final class BlockExpander implements StateExpander {
     private final StatePrefix frame;
     private final int words;
     private final ConfigurationExpander[] expanders;

@@ -9,7 +9,7 @@ import org.reachline.model.Switch;
 import org.reachline.model.task.Goal;
 import org.reachline.semantics.interpreter.StandstillSearch;
 import org.reachline.semantics.step.Nets;
-import org.reachline.states.graph.Expander.Sighting;
+import org.reachline.states.graph.StateExpander.Sighting;
 import org.reachline.states.graph.StateBuffer;
 import org.reachline.states.graph.Tally;
 

@@ -9,7 +9,7 @@ import java.util.List;
 import java.util.function.Supplier;
 import org.reachline.model.Invariant;
 import org.reachline.model.State;
-import org.reachline.states.graph.Expander;
+import org.reachline.states.graph.StateExpander;
 import org.reachline.states.graph.StateBuffer;
 import org.reachline.states.graph.StateGraph;
 import org.reachline.states.markings.PackedField;
@@ -71,7 +71,7 @@ public final class PackedGraph implements StateGraph {
     }
 
     @Override
-    public Expander newExpander() {
+    public StateExpander newExpander() {
         return new BlockExpander(packing, kernels.stream().map(Supplier::get).toList(), provenInvariants);
     }
 }

@@ -6,11 +6,11 @@ import java.util.function.BooleanSupplier;
 import org.reachline.testing.EventClock;
 
 /** Simulated time in nanoseconds, with random delays. */
-final class Timeline {
+final class SimulatedTimeline {
     private final EventClock clock = new EventClock();
     private final SplittableRandom random;
 
-    Timeline(SplittableRandom random) {
+    SimulatedTimeline(SplittableRandom random) {
         this.random = random;
     }
 

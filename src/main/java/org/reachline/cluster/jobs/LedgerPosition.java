@@ -6,10 +6,10 @@ import java.util.Optional;
  * Where a job stands in this catalog's order, and on its {@link UptimeClock}. A record from a leftover copy is stored
  * byte for byte, so it still has the other catalog's numbers, and these are kept beside it.
  */
-record Placement(long sequence, long submittedUptimeMillis) {
+record LedgerPosition(long sequence, long submittedUptimeMillis) {
     /** Returns a job with the numbers of its stored placement, if it has one. */
     static JobRecord applied(JobRecord job, Optional<byte[]> stored) {
-        return stored.map(value -> job.placed(Records.read(value, Placement.class)))
+        return stored.map(value -> job.placed(Records.read(value, LedgerPosition.class)))
                 .orElse(job);
     }
 

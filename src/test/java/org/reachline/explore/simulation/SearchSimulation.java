@@ -24,11 +24,11 @@ import org.reachline.platform.transport.Peer;
  * starts new attempts without ending the old ones. Everything follows from the seed. It records every answer that any
  * attempt gives, and every breach of the protocol's own rules.
  */
-final class Simulation {
+final class SearchSimulation {
     private static final String RUN = "run";
 
     final SplittableRandom random;
-    final Timeline timeline;
+    final SimulatedTimeline timeline;
     /** A test may replace it before it starts an attempt. */
     SmallSpace space;
 
@@ -44,12 +44,12 @@ final class Simulation {
     int loans;
     final SearchLimits limits;
     final List<Peer> peers;
-    final SimulatedCatalog catalog = new SimulatedCatalog(this);
+    final SimulatedCheckpointLog catalog = new SimulatedCheckpointLog(this);
     final Coverage coverage = new Coverage(this);
     final List<Outcome> answers = new ArrayList<>();
     final List<String> breaches = new ArrayList<>();
-    private final Map<Peer, SimulatedNode> nodes = new HashMap<>();
-    private final List<SimulatedNode> lives = new ArrayList<>();
+    private final Map<Peer, SimulatedSearchNode> nodes = new HashMap<>();
+    private final List<SimulatedSearchNode> lives = new ArrayList<>();
     private final double dropChance;
     private final boolean uneven;
     private final int calmMillis;
@@ -62,19 +62,19 @@ final class Simulation {
     /** The attempts before this one may have met a fault. */
     private long firstUndisturbed;
 
-    Simulation(long seed, Task task, long bytesPerState, int nodeCount) {
+    SearchSimulation(long seed, Task task, long bytesPerState, int nodeCount) {
         this(seed, task, bytesPerState, nodeCount, false);
     }
 
     /** With {@code scouts}, a deep graph is searched in stretches. */
-    Simulation(long seed, Task task, long bytesPerState, int nodeCount, boolean scouts) {
+    SearchSimulation(long seed, Task task, long bytesPerState, int nodeCount, boolean scouts) {
         this(seed, task, bytesPerState, nodeCount, scouts, false);
     }
 
     /** With {@code free}, owners on any two machines may leave their rounds. */
-    Simulation(long seed, Task task, long bytesPerState, int nodeCount, boolean scouts, boolean free) {
+    SearchSimulation(long seed, Task task, long bytesPerState, int nodeCount, boolean scouts, boolean free) {
         random = new SplittableRandom(seed);
-        timeline = new Timeline(random);
+        timeline = new SimulatedTimeline(random);
         uneven = random.nextBoolean();
         space = SmallSpace.of(task, bytesPerState, scouts, random);
         limits = new SearchLimits(
@@ -129,7 +129,7 @@ final class Simulation {
         }
     }
 
-    SimulatedNode node(Peer peer) {
+    SimulatedSearchNode node(Peer peer) {
         return nodes.get(peer);
     }
 
@@ -147,7 +147,7 @@ final class Simulation {
     }
 
     private void boot(Peer peer, SimulatedDisk disk) {
-        lives.add(new SimulatedNode(this, peer, disk, uneven ? 5_000L << (4 * random.nextInt(3)) : 0));
+        lives.add(new SimulatedSearchNode(this, peer, disk, uneven ? 5_000L << (4 * random.nextInt(3)) : 0));
         nodes.put(peer, lives.getLast());
     }
 
@@ -175,7 +175,7 @@ final class Simulation {
         });
     }
 
-    private void strike(SimulatedNode victim) {
+    private void strike(SimulatedSearchNode victim) {
         switch (random.nextInt(7)) {
             case 0 -> victim.pause(timeline.delayNanos(90_000));
             case 1 -> restart(victim);
@@ -192,7 +192,7 @@ final class Simulation {
         }
     }
 
-    void restart(SimulatedNode victim) {
+    void restart(SimulatedSearchNode victim) {
         victim.crash();
         boot(victim.self(), victim.disk);
     }
@@ -235,7 +235,7 @@ final class Simulation {
                 false,
                 random.nextInt(400));
         long number = ++attempt;
-        SimulatedNode leading = node(leader);
+        SimulatedSearchNode leading = node(leader);
         boolean paused = nodes.values().stream().anyMatch(node -> !node.answers());
         current = leading.host.start(
                 new Assignment(RUN, number, new byte[0], options, members, spares, () -> true), catalog.open(number));

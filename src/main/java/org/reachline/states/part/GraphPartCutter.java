@@ -21,7 +21,7 @@ import org.reachline.states.markings.PackedRows;
  * Cuts an owner's markings into parts, in the order in which they come. It only reads the owner's sets, and holds about one part at a
  * time. One thread uses it at a time.
  */
-public final class PartCutter extends AbstractIterator<PackedPart> {
+public final class GraphPartCutter extends AbstractIterator<PackedPart> {
     /** Drafts take some 50 bytes for each unit of their size. This keeps them to a few percent of the owner's tables. */
     private static final int TABLE_BYTES_PER_UNIT = 512;
 
@@ -42,7 +42,7 @@ public final class PartCutter extends AbstractIterator<PackedPart> {
     @FunctionalInterface
     public interface Feed {
         /** Calls {@link #add} for a few more, and returns false once it has given all. */
-        boolean giveSome(PartCutter cutter);
+        boolean giveSome(GraphPartCutter cutter);
     }
 
     /**
@@ -50,7 +50,7 @@ public final class PartCutter extends AbstractIterator<PackedPart> {
      * @param timedPlaces gives {@link GraphPart#timedPlaces} for a configuration
      * @param mostUnits how many branches and words of markings a part may have, unless one set alone has more
      */
-    public PartCutter(
+    public GraphPartCutter(
             Feed feed,
             ClockDiagrams diagrams,
             IntFunction<List<PackedField>> fields,

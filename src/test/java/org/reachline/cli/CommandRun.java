@@ -15,18 +15,18 @@ import org.reachline.check.Result;
 import org.reachline.check.report.Json;
 
 /** What a command printed, and how it ended. */
-record Run(int exitCode, String out, String err) {
+record CommandRun(int exitCode, String out, String err) {
     /** Runs a command in this process. */
-    static Run of(Object... arguments) {
+    static CommandRun of(Object... arguments) {
         StringWriter out = new StringWriter();
         StringWriter err = new StringWriter();
         int exitCode = Main.run(
                 new PrintWriter(out), new PrintWriter(err), words(arguments).toArray(String[]::new));
-        return new Run(exitCode, out.toString(), err.toString());
+        return new CommandRun(exitCode, out.toString(), err.toString());
     }
 
     /** Runs a program as a process of its own, in a folder and in the plainest locale. */
-    static Run launch(Path folder, Object... command) throws IOException, InterruptedException {
+    static CommandRun launch(Path folder, Object... command) throws IOException, InterruptedException {
         Path out = Files.createTempFile(folder, "out", null);
         Path err = Files.createTempFile(folder, "err", null);
         ProcessBuilder builder = new ProcessBuilder(words(command))
@@ -44,18 +44,18 @@ record Run(int exitCode, String out, String err) {
         } finally {
             process.destroyForcibly();
         }
-        return new Run(process.exitValue(), Files.readString(out), Files.readString(err));
+        return new CommandRun(process.exitValue(), Files.readString(out), Files.readString(err));
     }
 
     /** Runs the checkout's launcher in a folder. */
-    static Run reachline(Path folder, Object... arguments) throws IOException, InterruptedException {
+    static CommandRun reachline(Path folder, Object... arguments) throws IOException, InterruptedException {
         return launch(
                 folder,
                 Stream.concat(Stream.of(Main.launcher()), Stream.of(arguments)).toArray());
     }
 
     /** Starts small nodes in the folder's subfolder {@code cluster}. */
-    static Run clusterUp(Path folder, int nodes, int firstPort) throws IOException, InterruptedException {
+    static CommandRun clusterUp(Path folder, int nodes, int firstPort) throws IOException, InterruptedException {
         return reachline(
                 folder,
                 "cluster",
@@ -72,7 +72,7 @@ record Run(int exitCode, String out, String err) {
                 "cluster");
     }
 
-    Run expect(int expectedExitCode) {
+    CommandRun expect(int expectedExitCode) {
         assertThat(exitCode).as("the exit code of %s", this).isEqualTo(expectedExitCode);
         return this;
     }

@@ -11,13 +11,13 @@ import java.util.concurrent.ExecutionException;
 import java.util.stream.Collectors;
 
 /** What a record shows: the breaches, and how much was put to the test. */
-record Verdict(
+record AuditVerdict(
         List<Breach> breaches,
         Map<String, Long> jobsByStatus,
         Map<String, Long> resumedJobs,
         int requests,
         int counterexamples) {
-    static Verdict of(Workload workload, List<Exchange> record, List<Command> furtherReplayers, Path traces)
+    static AuditVerdict of(Workload workload, List<Exchange> record, List<Command> furtherReplayers, Path traces)
             throws IOException, InterruptedException, ExecutionException {
         var breaches = new LinkedHashSet<>(AnswerRules.check(workload, record));
         breaches.addAll(HistoryRules.check(record));
@@ -36,7 +36,7 @@ record Verdict(
                 .filter(end -> end.reply().at("/work/resumed_states").asLong() > 0)
                 .map(end -> end.submission().model().equals(Workload.UNTIMED) ? "untimed" : "timed")
                 .forEach(kind -> resumed.merge(kind, 1L, Long::sum));
-        return new Verdict(
+        return new AuditVerdict(
                 List.copyOf(breaches),
                 jobsByStatus,
                 resumed,

@@ -4,14 +4,14 @@ import java.io.PrintWriter;
 import java.util.List;
 
 /** Counts how a benchmark's answers compared, and prints each one that is wrong or missing. Not thread-safe. */
-public final class Audit {
+public final class AnswerAudit {
     private final PrintWriter out;
     private int right;
     private int wrong;
     private int unchecked;
     private int missing;
 
-    Audit(PrintWriter out) {
+    AnswerAudit(PrintWriter out) {
         this.out = out;
     }
 

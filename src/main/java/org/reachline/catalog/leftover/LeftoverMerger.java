@@ -4,7 +4,7 @@ import java.io.IOException;
 import java.util.Optional;
 
 /** Knows what the catalog's keys mean, and so what to take from a leftover. Each lead has its own. */
-public interface Merger {
+public interface LeftoverMerger {
     /**
      * Blocks until all that the leftover adds is durable, as a majority has confirmed after the last comparison. May be
      * repeated after a failure at any point.

@@ -3,7 +3,7 @@ package org.reachline.model.language.syntax;
 import org.reachline.model.Location;
 
 /** One word or sign of a file. The text of a name or string is in NFC. */
-record Token(Kind kind, String text, Location location) {
+record SourceToken(Kind kind, String text, Location location) {
     enum Kind {
         NAME,
         KEYWORD,

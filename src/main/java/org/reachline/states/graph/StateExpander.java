@@ -4,7 +4,7 @@ import java.util.List;
 import org.reachline.model.task.Goal;
 
 /** Computes successors, and counts what it expands. One thread uses it at a time. */
-public interface Expander {
+public interface StateExpander {
     /**
      * Expands the states of index {@code from} up to {@code to} and appends their successors inside the task. It may
      * leave out self-loops and what the hints allow, and may stop early, after at least one state, once {@code out} is

@@ -7,7 +7,7 @@ import java.util.stream.Stream;
 import org.reachline.catalog.protocol.Position;
 
 /** The files that hold a table as of one position. */
-public record Snapshot(Position position, Path index, List<Path> valueFiles) {
+public record TableSnapshot(Position position, Path index, List<Path> valueFiles) {
     /** Throws {@link DamageException} if one of a snapshot's files is missing or has changed. */
     public static void verify(Path file) throws IOException {
         ChecksummedFile.verify(file);

@@ -9,7 +9,7 @@ import java.util.function.UnaryOperator;
 import java.util.regex.Pattern;
 
 /** Edits the text of random models. */
-final class Edits {
+final class DraftEdits {
     private static final Pattern WORD = Pattern.compile("(?U)\\b[\\p{L}_]\\w*");
     private static final Pattern NUMBER = Pattern.compile("(?U)\\b\\d+\\b");
     private static final Pattern LIST = Pattern.compile("(?<=: |-> )[^:>]+ \\+ [^:>]+?(?= ->| when | on |$)");
@@ -29,7 +29,7 @@ final class Edits {
             List.of(" <= ", " < "),
             List.of("^connect .*", ""));
 
-    private Edits() {}
+    private DraftEdits() {}
 
     static List<Section> renamed(List<Section> sections, Dice dice) {
         Map<String, String> names = new HashMap<>();

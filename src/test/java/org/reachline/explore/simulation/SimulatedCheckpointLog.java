@@ -17,8 +17,8 @@ import org.reachline.platform.store.Cbor;
 import org.reachline.platform.transport.Peer;
 
 /** The run's checkpoint log. It requires that what is committed is durable, and is not deleted while it is the newest. */
-final class SimulatedCatalog {
-    private final Simulation world;
+final class SimulatedCheckpointLog {
+    private final SearchSimulation world;
     private final Map<String, byte[]> everWritten = new HashMap<>();
     private final Deque<byte[]> committed = new ArrayDeque<>();
 
@@ -28,7 +28,7 @@ final class SimulatedCatalog {
     private long lastAttempt;
     private long savedStates;
 
-    SimulatedCatalog(Simulation world) {
+    SimulatedCheckpointLog(SearchSimulation world) {
         this.world = world;
     }
 

@@ -20,7 +20,7 @@ import org.reachline.platform.transport.Peer;
 /**
  * One life of a node, from its start to its crash. It runs the real host, coordinator and workers on simulated time.
  */
-final class SimulatedNode implements SearchEnvironment {
+final class SimulatedSearchNode implements SearchEnvironment {
     static final long MEMORY_BYTES = 1L << 30;
 
     private static final int STEP_MILLIS = 8;
@@ -34,8 +34,8 @@ final class SimulatedNode implements SearchEnvironment {
 
     final ActorHost host = new ActorHost(this);
     final SimulatedDisk disk;
-    private final Simulation world;
-    private final Timeline timeline;
+    private final SearchSimulation world;
+    private final SimulatedTimeline timeline;
     private final Peer self;
     private final MemoryPool memory = new MemoryPool(MEMORY_BYTES);
 
@@ -49,7 +49,7 @@ final class SimulatedNode implements SearchEnvironment {
     private boolean workersHang;
     private boolean crashed;
 
-    SimulatedNode(Simulation world, Peer self, SimulatedDisk disk, long readingNanos) {
+    SimulatedSearchNode(SearchSimulation world, Peer self, SimulatedDisk disk, long readingNanos) {
         this.readingNanos = readingNanos;
         this.world = world;
         this.self = self;
@@ -122,7 +122,7 @@ final class SimulatedNode implements SearchEnvironment {
         }
         world.coverage.sending(envelope);
         if (!world.dropsMessage()) {
-            SimulatedNode receiver = world.node(to);
+            SimulatedSearchNode receiver = world.node(to);
             int maxMillis = world.random.nextInt(ONE_STRAGGLER_IN) == 0 ? STRAGGLER_MILLIS : NETWORK_MILLIS;
             receiver.later(timeline.delayNanos(maxMillis), () -> {
                 if (!receiver.crashed) {

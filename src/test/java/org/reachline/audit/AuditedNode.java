@@ -6,7 +6,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 
 /** One node's process. Every operation may be repeated. For one thread. */
-final class Node {
+final class AuditedNode {
     private final String name;
     private final boolean member;
     private final Disk disk;
@@ -16,7 +16,7 @@ final class Node {
     private Process process;
     private int logStart;
 
-    Node(String name, boolean member, Disk disk, Clock clock, Command command, Path log) {
+    AuditedNode(String name, boolean member, Disk disk, Clock clock, Command command, Path log) {
         this.name = name;
         this.member = member;
         this.disk = disk;

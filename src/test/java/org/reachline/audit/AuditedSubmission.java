@@ -8,7 +8,7 @@ import java.util.Map;
  *
  * @param options as the HTTP API takes them
  */
-record Submission(String label, String owner, String model, Map<String, Object> options) {
+record AuditedSubmission(String label, String owner, String model, Map<String, Object> options) {
     /** Adds a large file to each model, so that the members take snapshots and send them to each other. */
     static final String BULKY_OWNER = "bulky";
 

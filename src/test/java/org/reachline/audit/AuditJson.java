@@ -9,10 +9,10 @@ import java.nio.file.Path;
 import java.util.List;
 
 /** The audit's JSON, which shares no types with the product's. */
-final class Json {
+final class AuditJson {
     static final ObjectMapper MAPPER = new ObjectMapper();
 
-    private Json() {}
+    private AuditJson() {}
 
     /** A reply as it came: a tree, or a text node if it is no JSON. */
     static JsonNode reply(String text) {

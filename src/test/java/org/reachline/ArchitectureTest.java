@@ -1,7 +1,5 @@
 package org.reachline;
 
-import java.io.IOException;
-import java.util.stream.Stream;
 import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAnyPackage;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
 import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
@@ -11,9 +9,11 @@ import com.tngtech.archunit.core.domain.JavaClass;
 import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
+import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class ArchitectureTest {
@@ -65,13 +65,15 @@ class ArchitectureTest {
     }
 
     @Test
-void noTwoFilesOfTheProductOrItsTestsShareAName() throws IOException {
-try (Stream<Path> files = Files.walk(Path.of("src"))) {
-assertThat(files.map(file -> file.getFileName().toString()).filter(name -> name.endsWith(".java") && !name.equals("package-info.java"))).doesNotHaveDuplicates();
-}
-}
+    void noTwoFilesOfTheProductOrItsTestsShareAName() throws IOException {
+        try (Stream<Path> files = Files.walk(Path.of("src"))) {
+            assertThat(files.map(file -> file.getFileName().toString())
+                            .filter(name -> name.endsWith(".java") && !name.equals("package-info.java")))
+                    .doesNotHaveDuplicates();
+        }
+    }
 
-private static String[] patterns(List<String> layers) {
+    private static String[] patterns(List<String> layers) {
         return layers.stream().map(layer -> "org.reachline." + layer + "..").toArray(String[]::new);
     }
 }

@@ -85,13 +85,15 @@ class AuditTest {
     @Test
     void aLostJobIsCaught() {
         assertCaught(
-                Promise.NOTHING_LOST, afterTheEnd(Kind.READ, complete().job(), 404, AuditJson.MAPPER.createObjectNode()));
+                Promise.NOTHING_LOST,
+                afterTheEnd(Kind.READ, complete().job(), 404, AuditJson.MAPPER.createObjectNode()));
     }
 
     @Test
     void aSecondJobForOneKeyIsCaught() {
         assertCaught(
-                Promise.ONE_JOB_FOR_A_KEY, afterTheEnd(Kind.SUBMIT, "another", 201, AuditJson.MAPPER.createObjectNode()));
+                Promise.ONE_JOB_FOR_A_KEY,
+                afterTheEnd(Kind.SUBMIT, "another", 201, AuditJson.MAPPER.createObjectNode()));
     }
 
     @Test

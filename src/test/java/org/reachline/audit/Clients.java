@@ -104,7 +104,8 @@ final class Clients implements AutoCloseable {
         }));
     }
 
-    private void follow(AuditedSubmission submission, SplittableRandom random) throws IOException, InterruptedException {
+    private void follow(AuditedSubmission submission, SplittableRandom random)
+            throws IOException, InterruptedException {
         Exchange job = submit(submission, random);
         if (job.succeeded()) {
             awaitEnd(job, random);
@@ -114,7 +115,8 @@ final class Clients implements AutoCloseable {
         }
     }
 
-    private void cancelSoon(AuditedSubmission submission, SplittableRandom random) throws IOException, InterruptedException {
+    private void cancelSoon(AuditedSubmission submission, SplittableRandom random)
+            throws IOException, InterruptedException {
         Exchange job = submit(submission, random);
         if (job.succeeded()) {
             insist(member -> recorder.submit(member, submission), random);
@@ -123,7 +125,8 @@ final class Clients implements AutoCloseable {
         }
     }
 
-    private Exchange submit(AuditedSubmission submission, SplittableRandom random) throws IOException, InterruptedException {
+    private Exchange submit(AuditedSubmission submission, SplittableRandom random)
+            throws IOException, InterruptedException {
         return remember(insist(member -> recorder.submit(member, submission), random));
     }
 

@@ -46,8 +46,10 @@ record Injector(Cluster cluster, Machines machines, FaultLog log) {
                 }
             }
             case FULL_FOLLOWER_AND_NEW_LEADER -> {
-                AuditedNode follower =
-                        others.stream().filter(AuditedNode::isMember).findFirst().orElseThrow();
+                AuditedNode follower = others.stream()
+                        .filter(AuditedNode::isMember)
+                        .findFirst()
+                        .orElseThrow();
                 log.note("  filling " + follower);
                 follower.disk().fillNearly();
                 victim.kill();
@@ -121,7 +123,8 @@ record Injector(Cluster cluster, Machines machines, FaultLog log) {
     /**
      * Leaves a majority of members up, none of which holds the last acknowledged writes. Plain Raft would lose those.
      */
-    private void leaveStaleMajority(AuditedNode forgetful, List<AuditedNode> others) throws IOException, InterruptedException {
+    private void leaveStaleMajority(AuditedNode forgetful, List<AuditedNode> others)
+            throws IOException, InterruptedException {
         List<AuditedNode> behind = others.stream()
                 .filter(AuditedNode::isMember)
                 .limit(cluster.members().size() / 2)

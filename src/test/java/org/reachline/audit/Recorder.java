@@ -95,7 +95,8 @@ final class Recorder {
         return append(Kind.LIST, null, "", member, sent, api.get(member, "jobs?limit=" + MOST_LISTED_JOBS));
     }
 
-    private Exchange append(Kind kind, AuditedSubmission submission, String job, String server, long sent, Api.Reply reply)
+    private Exchange append(
+            Kind kind, AuditedSubmission submission, String job, String server, long sent, Api.Reply reply)
             throws IOException {
         var exchange =
                 new Exchange(kind, submission, job, server, sent, System.nanoTime(), reply.status(), reply.body());

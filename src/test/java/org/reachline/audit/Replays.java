@@ -46,7 +46,8 @@ final class Replays {
         Files.createDirectories(traces);
         var replays = new ArrayList<Callable<Optional<Breach>>>();
         for (Claim claim : claims(record)) {
-            Path trace = Files.writeString(traces.resolve(replays.size() + ".json"), AuditJson.line(claim.counterexample()));
+            Path trace =
+                    Files.writeString(traces.resolve(replays.size() + ".json"), AuditJson.line(claim.counterexample()));
             Path model = workload.folder().resolve(claim.model());
             replays.add(() -> judge(Command.of("replay", model, trace), replayHere(model, trace)));
             for (Command replayer : furtherReplayers) {

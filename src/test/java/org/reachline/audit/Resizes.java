@@ -15,7 +15,8 @@ final class Resizes {
     private Resizes() {}
 
     /** Waits for the next resize, and returns the node that coordinates the group, or nothing if none comes soon. */
-    static Optional<AuditedNode> awaitCoordinator(Cluster cluster, AuditedNode leader) throws IOException, InterruptedException {
+    static Optional<AuditedNode> awaitCoordinator(Cluster cluster, AuditedNode leader)
+            throws IOException, InterruptedException {
         int seen = leader.logSinceStart().length();
         long start = System.nanoTime();
         while (System.nanoTime() - start < PATIENCE.toNanos()) {

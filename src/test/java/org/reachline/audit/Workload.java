@@ -102,8 +102,9 @@ record Workload(Path folder, Map<String, JsonNode> answers) {
     /** The {@code sources} of a submission: all files in the model's folder. */
     JsonNode sources(String model) throws IOException {
         Path main = folder.resolve(model);
-        ObjectNode sources =
-                AuditJson.MAPPER.createObjectNode().put("main", main.getFileName().toString());
+        ObjectNode sources = AuditJson.MAPPER
+                .createObjectNode()
+                .put("main", main.getFileName().toString());
         ObjectNode files = sources.putObject("files");
         try (Stream<Path> paths = Files.walk(main.getParent())) {
             for (Path file : paths.filter(Files::isRegularFile).sorted().toList()) {

@@ -46,8 +46,8 @@ class ClusterCommandTest {
         Path file = folder.resolve("cluster.json");
         CommandRun.of("cluster", "init", "-o", file, "alpha=127.0.0.1:7500").expect(0);
 
-        CommandRun node =
-                CommandRun.of("node", "--cluster", file, "--data", folder.resolve("node"), "--name", "alpha", "--port", 7502);
+        CommandRun node = CommandRun.of(
+                "node", "--cluster", file, "--data", folder.resolve("node"), "--name", "alpha", "--port", 7502);
 
         assertThat(node.expect(2).err()).contains("has alpha at 127.0.0.1:7500");
     }

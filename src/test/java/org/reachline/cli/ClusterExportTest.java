@@ -67,7 +67,9 @@ class ClusterExportTest {
                 .hasSameTextualContentAs(folder.resolve("alone.parquet/manifest.json"))
                 .content()
                 .contains("\"states\":" + checked.states() + ",\"edges\":" + checked.edges());
-        assertThat(CommandRun.of("status", "--cluster", cluster, "--json").expect(0).out())
+        assertThat(CommandRun.of("status", "--cluster", cluster, "--json")
+                        .expect(0)
+                        .out())
                 .as("the model was not explored again")
                 .contains("\"ended_jobs\":1");
         Path small = Files.writeString(folder.resolve("pusher.tnces"), Models.PUSHER);

@@ -71,7 +71,8 @@ class ExtremeJobsTest {
 
     @AfterAll
     static void stopNodes() throws Exception {
-        CommandRun.launch(home, Main.launcher(), "cluster", "down", "--data", ".").expect(0);
+        CommandRun.launch(home, Main.launcher(), "cluster", "down", "--data", ".")
+                .expect(0);
     }
 
     static Stream<Arguments> models() {

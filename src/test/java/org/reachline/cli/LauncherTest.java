@@ -105,7 +105,8 @@ class LauncherTest {
     void theHeapIsLimitedToTheMemoryAndALittleMore(String option, long mebibytes) throws Exception {
         String script =
                 "REACHLINE_JAVA_OPTIONS=-XX:+PrintFlagsFinal ./reachline check \"$0\" $1 2>&1 | grep -w MaxHeapSize";
-        String flag = CommandRun.launch(folder, "sh", "-c", script, pusher, option).out();
+        String flag =
+                CommandRun.launch(folder, "sh", "-c", script, pusher, option).out();
 
         assertThat(Long.parseLong(flag.replaceAll("\\D", "")) >> 20).isBetween(mebibytes - 8, mebibytes + 8);
     }

@@ -138,7 +138,8 @@ final class OwnPropertiesTest {
     @Test
     void aQueryCountsStatesAndLeadsToOne() throws IOException {
         Path model = write("model.tnces", Models.PUSHER + PROPERTIES);
-        String answer = CommandRun.of("query", "--cluster=", "--data=" + folder, "--json", model, "in Slow and EF ctl.idle")
+        String answer = CommandRun.of(
+                        "query", "--cluster=", "--data=" + folder, "--json", model, "in Slow and EF ctl.idle")
                 .expect(0)
                 .out();
 
@@ -161,7 +162,9 @@ final class OwnPropertiesTest {
     }
 
     private String replay(Path model, String trace) throws IOException {
-        return CommandRun.of("replay", model, write("forged.json", trace)).expect(1).out();
+        return CommandRun.of("replay", model, write("forged.json", trace))
+                .expect(1)
+                .out();
     }
 
     private Path trace(String property) throws IOException {

@@ -23,8 +23,8 @@ class ReleasedDataFolderTest {
 
     @Test
     void storedResultsAreWorkedOutAgain() {
-        Result.Complete result =
-                complete(CommandRun.of("check", "--json", "--data", folder.resolve("local"), folder.resolve("pusher.tnces"))
+        Result.Complete result = complete(
+                CommandRun.of("check", "--json", "--data", folder.resolve("local"), folder.resolve("pusher.tnces"))
                         .expect(1));
 
         assertThat(result.states()).isEqualTo(8);
@@ -37,8 +37,8 @@ class ReleasedDataFolderTest {
         Path model = folder.resolve("pusher.tnces");
         Files.writeString(model, Files.readString(model).replaceAll("(?m)^switch .*$", ""));
 
-        Result.Complete result =
-                complete(CommandRun.of("check", "--json", "--method", "compose", "--data", folder.resolve("local"), model)
+        Result.Complete result = complete(
+                CommandRun.of("check", "--json", "--method", "compose", "--data", folder.resolve("local"), model)
                         .expect(1));
 
         assertThat(result.work().configurationsReused()).isZero();

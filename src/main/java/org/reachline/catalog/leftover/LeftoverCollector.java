@@ -27,7 +27,8 @@ final class LeftoverCollector {
     private final Cache<String, Leftover> lately =
             CacheBuilder.newBuilder().expireAfterWrite(RETRY_AFTER).build();
 
-    LeftoverCollector(Transport transport, LeftoverOffers offers, LeftoverMerger merger, CompletableFuture<?> leadEnded) {
+    LeftoverCollector(
+            Transport transport, LeftoverOffers offers, LeftoverMerger merger, CompletableFuture<?> leadEnded) {
         this.transport = transport;
         this.offers = offers;
         this.merger = merger;

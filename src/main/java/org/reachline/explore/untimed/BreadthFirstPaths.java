@@ -27,8 +27,8 @@ import org.reachline.platform.failure.NoVerdictException;
 import org.reachline.platform.memory.MemoryAccount;
 import org.reachline.platform.memory.MemoryPool;
 import org.reachline.semantics.interpreter.Interpreter;
-import org.reachline.states.graph.StateExpander;
 import org.reachline.states.graph.StateBuffer;
+import org.reachline.states.graph.StateExpander;
 import org.reachline.states.graph.StateGraph;
 
 /**

@@ -4,8 +4,8 @@ import com.google.common.collect.Streams;
 import java.util.List;
 import org.reachline.explore.shard.Sighting;
 import org.reachline.explore.shard.SightingLog;
-import org.reachline.states.graph.StateExpander;
 import org.reachline.states.graph.StateBuffer;
+import org.reachline.states.graph.StateExpander;
 import org.reachline.states.graph.StateGraph;
 import org.reachline.states.graph.Tally;
 

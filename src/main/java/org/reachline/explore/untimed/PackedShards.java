@@ -21,8 +21,8 @@ import org.reachline.states.graph.StateBuffer;
 import org.reachline.states.graph.StateGraph;
 import org.reachline.states.graph.Tally;
 import org.reachline.states.markings.MarkingDiagram;
-import org.reachline.states.part.PackedPart;
 import org.reachline.states.part.GraphPartCutter;
+import org.reachline.states.part.PackedPart;
 
 /**
  * One owner's packed states, and the path of each through it: passed on if it is another's, looked up in the visited set

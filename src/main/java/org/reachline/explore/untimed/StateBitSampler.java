@@ -4,9 +4,9 @@ import java.util.Arrays;
 import java.util.SplittableRandom;
 import org.reachline.explore.shard.BitCensus;
 import org.reachline.explore.untimed.table.VisitedSet;
-import org.reachline.states.graph.StateExpander;
 import org.reachline.states.graph.OutgrownException;
 import org.reachline.states.graph.StateBuffer;
+import org.reachline.states.graph.StateExpander;
 import org.reachline.states.graph.StateGraph;
 
 /**

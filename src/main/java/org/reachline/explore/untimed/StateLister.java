@@ -11,8 +11,8 @@ import org.reachline.states.markings.MarkingCollector;
 import org.reachline.states.markings.MarkingDiagram;
 import org.reachline.states.markings.MarkingDiagram.Kind;
 import org.reachline.states.part.ClockDiagrams;
-import org.reachline.states.part.PackedPart;
 import org.reachline.states.part.GraphPartCutter;
+import org.reachline.states.part.PackedPart;
 
 /** Lists an owner's finished states, as diagrams or as parts. */
 final class StateLister {

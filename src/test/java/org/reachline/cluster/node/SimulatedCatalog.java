@@ -12,8 +12,8 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import org.reachline.catalog.Catalog;
 import org.reachline.catalog.leftover.Leftover;
-import org.reachline.catalog.leftover.Leftovers;
 import org.reachline.catalog.leftover.LeftoverMerger;
+import org.reachline.catalog.leftover.Leftovers;
 import org.reachline.cluster.schedule.Lead;
 import org.reachline.platform.store.Cbor;
 import org.reachline.platform.transport.Peer;
@@ -25,7 +25,8 @@ import org.reachline.platform.transport.Peer;
 final class SimulatedCatalog {
     static final Leftovers NO_LEFTOVERS = new Leftovers() {
         @Override
-        public CompletableFuture<Void> collect(LeftoverMerger merger, List<Peer> members, CompletableFuture<?> leadEnded) {
+        public CompletableFuture<Void> collect(
+                LeftoverMerger merger, List<Peer> members, CompletableFuture<?> leadEnded) {
             return CompletableFuture.completedFuture(null);
         }
 

@@ -19,7 +19,8 @@ class HoldingTest {
         long inRounds = LongStream.range(0, 60)
                 .parallel()
                 .filter(seed -> {
-                    SearchSimulation world = new SearchSimulation(seed, SmallLines.task(seed), 0, 2 + (int) (seed % 5), scouts);
+                    SearchSimulation world =
+                            new SearchSimulation(seed, SmallLines.task(seed), 0, 2 + (int) (seed % 5), scouts);
                     Exploration exploration = world.startCalmly(world.peers, List.of());
                     world.timeline.runUntil(exploration.outcome()::isDone, Duration.ofHours(1));
 

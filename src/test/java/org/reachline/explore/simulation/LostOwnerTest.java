@@ -26,7 +26,8 @@ class LostOwnerTest {
     void theAttemptIsRepeatedIfTheStatesFitOnlySeveralNodes() {
         long states = PlainExplorer.explore(task).work().exploredStates();
 
-        assertThat(afterTheLoss(SimulatedSearchNode.MEMORY_BYTES * 9 / 8 / states).outcome())
+        assertThat(afterTheLoss(SimulatedSearchNode.MEMORY_BYTES * 9 / 8 / states)
+                        .outcome())
                 .failsWithin(Duration.ZERO)
                 .withThrowableThat()
                 .withCauseInstanceOf(InterruptedAttemptException.class);

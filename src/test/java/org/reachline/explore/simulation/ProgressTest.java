@@ -16,7 +16,8 @@ class ProgressTest {
     @ValueSource(booleans = {false, true})
     void theCountNeverFallsWhenNothingFails(boolean free) {
         LongStream.range(0, 24).parallel().forEach(seed -> {
-            SearchSimulation world = new SearchSimulation(seed, SmallLines.task(seed), 0, 2 + (int) (seed % 5), true, free);
+            SearchSimulation world =
+                    new SearchSimulation(seed, SmallLines.task(seed), 0, 2 + (int) (seed % 5), true, free);
             Exploration exploration = world.startCalmly(world.peers, List.of());
             List<Long> shown = new ArrayList<>(List.of(0L));
             world.timeline.runUntil(

@@ -151,7 +151,8 @@ class SimulationTest {
         int loans = 0;
         for (long seed = FIRST_SEED; seed < FIRST_SEED + SEEDS / 30; seed++) {
             Task task = SmallLines.task(seed);
-            SearchSimulation simulation = new SearchSimulation(seed, task, bytesPerState(task, 5), 1 + (int) (seed % 3), true);
+            SearchSimulation simulation =
+                    new SearchSimulation(seed, task, bytesPerState(task, 5), 1 + (int) (seed % 3), true);
             simulation.borrowsMemory = true;
             simulation.run();
             assertThat(failureOf(seed, () -> simulation, ConcurrentHashMultiset.create()))
@@ -339,7 +340,8 @@ class SimulationTest {
         return failureOf(seed, () -> simulate(seed), reached);
     }
 
-    private static Optional<String> failureOf(long seed, Supplier<SearchSimulation> run, Multiset<Coverage.Feature> reached) {
+    private static Optional<String> failureOf(
+            long seed, Supplier<SearchSimulation> run, Multiset<Coverage.Feature> reached) {
         try {
             SearchSimulation simulation = run.get();
             assertRight(simulation);

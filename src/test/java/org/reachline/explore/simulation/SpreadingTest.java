@@ -75,7 +75,8 @@ class SpreadingTest {
     void aSearchThatOutgrowsOneNodeAfterItsCountTakesTheRestOfItsGroup(long seed) {
         Task judged = new Task(task.model(), task.entries(), false, List.of(ALWAYS_ENDS));
         long states = PlainExplorer.explore(task).work().exploredStates();
-        SearchSimulation world = new SearchSimulation(seed, judged, SimulatedSearchNode.MEMORY_BYTES * 3 / 40 / states, 6);
+        SearchSimulation world =
+                new SearchSimulation(seed, judged, SimulatedSearchNode.MEMORY_BYTES * 3 / 40 / states, 6);
         world.peers.forEach(peer -> world.node(peer).memory().reserve(SimulatedSearchNode.MEMORY_BYTES * 9 / 10));
         world.space = new SmallSpace(
                 world.space.real(), 1 << 30, world.space.bytesPerState(), world.space.inRounds(), world.space.scouts());

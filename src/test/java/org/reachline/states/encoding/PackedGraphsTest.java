@@ -14,9 +14,9 @@ import org.reachline.platform.failure.NoVerdictException;
 import org.reachline.platform.store.Store;
 import org.reachline.semantics.step.Nets;
 import org.reachline.states.encoding.probe.Probe;
-import org.reachline.states.graph.StateExpander;
 import org.reachline.states.graph.OutgrownException;
 import org.reachline.states.graph.StateBuffer;
+import org.reachline.states.graph.StateExpander;
 import org.reachline.states.graph.StateGraph;
 
 class PackedGraphsTest {

@@ -17,9 +17,9 @@ import org.reachline.platform.store.Store;
 import org.reachline.semantics.step.Nets;
 import org.reachline.states.encoding.field.FieldGraphs;
 import org.reachline.states.encoding.part.PartGraphs;
-import org.reachline.states.graph.StateExpander;
 import org.reachline.states.graph.OutgrownException;
 import org.reachline.states.graph.StateBuffer;
+import org.reachline.states.graph.StateExpander;
 import org.reachline.states.graph.StateGraph;
 import org.reachline.testing.RandomModels;
 

@@ -11,8 +11,8 @@ import org.reachline.model.task.Task;
 import org.reachline.platform.store.Store;
 import org.reachline.semantics.step.Nets;
 import org.reachline.states.encoding.probe.Probe;
-import org.reachline.states.graph.StateExpander;
 import org.reachline.states.graph.StateBuffer;
+import org.reachline.states.graph.StateExpander;
 import org.reachline.states.graph.StateGraph;
 import org.reachline.testing.KnownIssue;
 

@@ -66,7 +66,9 @@ record ExpressionParser(Tokens tokens) {
     }
 
     Operand term() {
-        return tokens.at(SourceToken.Kind.NAME) ? new Reference(tokens.separated(".", tokens::name)) : tokens.numeralOrName();
+        return tokens.at(SourceToken.Kind.NAME)
+                ? new Reference(tokens.separated(".", tokens::name))
+                : tokens.numeralOrName();
     }
 
     /** Whether a name before this token is a part of a path, a sum or a comparison. */

@@ -64,7 +64,8 @@ final class Lexer {
         }
         if (first < ASCII_END ? continuesAsciiName(first) : Character.isUnicodeIdentifierStart(first)) {
             String word = word(start);
-            return new SourceToken(KEYWORDS.contains(word) ? SourceToken.Kind.KEYWORD : SourceToken.Kind.NAME, word, start);
+            return new SourceToken(
+                    KEYWORDS.contains(word) ? SourceToken.Kind.KEYWORD : SourceToken.Kind.NAME, word, start);
         }
         return sign(start);
     }

@@ -5,8 +5,8 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import org.reachline.semantics.interpreter.StandstillSearch;
-import org.reachline.states.graph.StateExpander;
 import org.reachline.states.graph.StateBuffer;
+import org.reachline.states.graph.StateExpander;
 import org.reachline.states.graph.Tally;
 
 /** Sorts states into blocks by configuration, and has each block expanded. One thread uses it at a time. */

@@ -9,8 +9,8 @@ import org.reachline.model.Switch;
 import org.reachline.model.task.Goal;
 import org.reachline.semantics.interpreter.StandstillSearch;
 import org.reachline.semantics.step.Nets;
-import org.reachline.states.graph.StateExpander.Sighting;
 import org.reachline.states.graph.StateBuffer;
+import org.reachline.states.graph.StateExpander.Sighting;
 import org.reachline.states.graph.Tally;
 
 /** Expands blocks of one configuration, counts them and watches for its goals. One thread uses it at a time. */

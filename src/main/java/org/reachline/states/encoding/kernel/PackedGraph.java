@@ -9,8 +9,8 @@ import java.util.List;
 import java.util.function.Supplier;
 import org.reachline.model.Invariant;
 import org.reachline.model.State;
-import org.reachline.states.graph.StateExpander;
 import org.reachline.states.graph.StateBuffer;
+import org.reachline.states.graph.StateExpander;
 import org.reachline.states.graph.StateGraph;
 import org.reachline.states.markings.PackedField;
 

@@ -33,6 +33,7 @@ final class EdgeFinder {
     private final int configuration;
     private final IndexedNet net;
     private final Stepper stepper;
+    private final MemberRanker ranker;
     private final State state;
     private final long[] key;
     private final Map<IntList, MoveTarget> known = new HashMap<>();
@@ -89,6 +90,7 @@ final class EdgeFinder {
         configuration = state.configuration();
         net = graph.nets.get(configuration);
         stepper = new Stepper(net);
+        ranker = new MemberRanker(graph.sets);
         starters = new Starter[net.transitionCount()];
     }
 
@@ -151,7 +153,7 @@ final class EdgeFinder {
             if (++edges % EDGES_PER_POLL == 0) {
                 Interruption.poll();
             }
-            visitor.edge(wait, target.action, target.idAfter(visit, key, state.clocks(), wait));
+            visitor.edge(wait, target.action, target.idAfter(visit, key, state.clocks(), wait, ranker));
         }
     }
 

@@ -133,7 +133,7 @@ final class MoveTarget {
      *
      * @param sourceVisit changes whenever the source's marking does
      */
-    long idAfter(long sourceVisit, long[] sourceKey, long[] clocks, long wait) {
+    long idAfter(long sourceVisit, long[] sourceKey, long[] clocks, long wait, MemberRanker ranker) {
         if (visit != sourceVisit) {
             visit = sourceVisit;
             findMarking(sourceKey);
@@ -142,7 +142,7 @@ final class MoveTarget {
             int source = levelSources[level];
             values[level] = source == RESET ? 0 : WaitRange.advance(clocks[source], wait, levelStops[level]);
         }
-        long rank = graph.sets.rankOf(root, values, levels);
+        long rank = ranker.rankOf(root, values, levels);
         checkState(rank >= 0, NOT_CLOSED);
         return graph.idOf(firstRank + rank);
     }

@@ -85,28 +85,6 @@ record RankedSets(MemorySegment words) {
         return branch == branches(node) ? size(node) : word(node + HEADER_WORDS + 2L * branch + 1);
     }
 
-    /** Returns the rank of the member with these values on the first few levels, or a negative number if there is none. */
-    long rankOf(long root, long[] values, int levels) {
-        long rank = 0;
-        long node = root;
-        for (int level = 0; level < levels; level++) {
-            long value = values[level];
-            int branch = 0;
-            for (int count = branches(node); count > 1; count -= count >> 1) {
-                branch += low(node, branch + (count >> 1)) <= value ? count >> 1 : 0;
-            }
-            long child = child(node, branch);
-            long offset = value - low(node, branch);
-            long within = before(node, branch) + offset * size(child);
-            if (offset < 0 || within >= before(node, branch + 1)) {
-                return -1;
-            }
-            rank += within;
-            node = child;
-        }
-        return rank;
-    }
-
     private long word(long index) {
         return words.getAtIndex(ValueLayout.JAVA_LONG, index);
     }

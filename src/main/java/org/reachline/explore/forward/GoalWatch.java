@@ -46,10 +46,11 @@ final class GoalWatch {
         }
     }
 
-    /** A source, whose moves have been found, has a state that no edge leaves. */
+    /** A source has a state that no edge leaves. */
     void seeDeadlock(int source) {
-        deadlocked[states.configuration(source)] = true;
-        sight(new Goal(Goal.Kind.DEADLOCK, states.configuration(source), 0), source);
+        int configuration = graph.codec().configurationOf(states.markings, source * states.words);
+        deadlocked[configuration] = true;
+        sight(new Goal(Goal.Kind.DEADLOCK, configuration, 0), source);
     }
 
     /** Looks for both kinds of goals in all the sources, whose moves have been found. */

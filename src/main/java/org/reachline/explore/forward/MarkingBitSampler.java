@@ -1,5 +1,6 @@
 package org.reachline.explore.forward;
 
+import org.reachline.states.words.MoveLists;
 import static org.reachline.states.clocks.Sets.EMPTY;
 
 import java.util.Arrays;
@@ -50,7 +51,10 @@ final class MarkingBitSampler {
                 graph.clear();
                 graph.addSource(store.markingOf(number), 0);
                 graph.findTargets();
-                addChanges(graph.sources, graph.moves, census);
+                MoveLists moves = graph.moves;
+                for (int move = moves.firstMove(graph.listOf(0)); move < moves.end(graph.listOf(0)); move = moves.after(move)) {
+                    addChange(graph.sources, moves.cells, moves.targetOf(move), census);
+                }
             }
         }
         return census;
@@ -79,15 +83,14 @@ final class MarkingBitSampler {
             // The search will find that too, when it expands the marking.
             moves.size = 0;
         }
-        addChanges(source, moves, census);
+        for (int move = 0; move < moves.size; move++) {
+            addChange(source, moves.targets, move * source.words, census);
+        }
     }
 
-    private static void addChanges(StateSets source, Moves moves, BitCensus census) {
+    private static void addChange(StateSets source, int[] targets, int at, BitCensus census) {
         for (int word = 0; word < source.words; word++) {
-            for (int move = 0; move < moves.size; move++) {
-                int changed = source.markings[word] ^ moves.targets[move * source.words + word];
-                census.addChange(word * Integer.SIZE, Integer.toUnsignedLong(changed));
-            }
+            census.addChange(word * Integer.SIZE, Integer.toUnsignedLong(source.markings[word] ^ targets[at + word]));
         }
     }
 }

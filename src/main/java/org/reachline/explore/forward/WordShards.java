@@ -74,7 +74,7 @@ final class WordShards implements MemoryShards {
         census = new WordCensus(moves);
         homes = new HomeShards(moves, graph.sources.capacity());
         post = new WordPost(
-                store, census, homes, codec.words(), graph.sources.capacity(), portions.batchBytes(), memory);
+                store, census, homes, graph, portions.batchBytes(), memory);
         goals = new GoalWatch(moves, graph.sources);
         survey = new WordSurvey(moves, graph, store, memory);
         expander = new WordExpander(graph, codec, store, post, census, new WordExpander.Watch() {

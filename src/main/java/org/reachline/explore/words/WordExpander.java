@@ -1,5 +1,6 @@
 package org.reachline.explore.words;
 
+import org.reachline.states.symbolic.TimingShape;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import org.jspecify.annotations.Nullable;
 import org.reachline.explore.shard.Lending;
@@ -166,8 +167,9 @@ public final class WordExpander implements WordGraph.Visitor {
     private long expand() {
         long imageWork = graph.expand(this);
         for (int source = 0; source < sources.size; source++) {
-            census.addStates(sources.configuration(source), graph.statesOf(source), sources.exits(source));
-            if (sources.shape(source).instant && hasOpenSwitch(source) && isUrgent(source)) {
+            TimingShape shape = graph.shapeOf(source);
+            census.addStates(shape.configuration, graph.statesOf(source), graph.moves.exits(graph.listOf(source)));
+            if (shape.instant && hasOpenSwitch(source) && isUrgent(source)) {
                 flag(source);
             }
         }
@@ -179,29 +181,25 @@ public final class WordExpander implements WordGraph.Visitor {
     public void rests(int source, boolean stuck) {
         flag(source);
         if (stuck && hasOpenSwitch(source)) {
-            census.noteSwitchOnly(sources.configuration(source));
+            census.noteSwitchOnly(graph.shapeOf(source).configuration);
         } else if (stuck) {
             watch.seeDeadlock(source);
         }
     }
 
     @Override
-    public void moves(int move, int steps, long edges, WordList image, ClockFields fields) {
-        Moves moves = graph.moves;
-        int source = moves.sources[move];
-        census.addEdges(sources.configuration(source), moves.step(move), edges);
-        int at = move * sources.words;
-        int depth = depths[source] + steps;
-        post.send(LetterKind.OFFER, moves.targets, at, depth, image, fields.keyBytes());
+    public void moves(int source, int move, int steps, long edges, WordList image, ClockFields fields) {
+        census.addEdges(graph.shapeOf(source).configuration, graph.moves.stepOf(move), edges);
+        post.sendAlong(move, depths[source] + steps, image, fields.keyBytes());
         work += WORK_PER_LETTER;
     }
 
     private boolean hasOpenSwitch(int source) {
-        return sources.exits(source) > 0 || sources.switchesInside(source);
+        return graph.moves.hasOpenSwitch(graph.listOf(source));
     }
 
     private boolean isUrgent(int source) {
-        int configuration = sources.configuration(source);
+        int configuration = graph.shapeOf(source).configuration;
         return codec.nets().hasUrgentSwitch(configuration)
                 && codec.nets().isUrgent(configuration, codec.unpackTokens(sources.markings, source * sources.words));
     }

@@ -1,5 +1,7 @@
 package org.reachline.explore.words;
 
+import org.reachline.states.words.WordGraph;
+import org.reachline.states.words.MoveLists;
 import com.google.common.collect.AbstractIterator;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayDeque;
@@ -22,6 +24,8 @@ public final class WordPost {
     /** So many full batches are worth sending at once. */
     private static final int LARGE_BATCHES = 2;
 
+    private static final int NO_MOVE = 0;
+
     private final WordStore store;
     private final WordCensus census;
     private final int markingWords;
@@ -31,7 +35,14 @@ public final class WordPost {
     private final int[] numbers;
     private final HomeShards homes;
     private final WordList list;
+    private final MoveLists moves;
+
+    /** Letters from this owner to itself. */
     private final LetterWriter own;
+
+    // Letters whose shards are not known yet, and the move of each, at which its shard is then noted.
+    private final LetterWriter unaddressed;
+    private final IntArrayList unaddressedMoves = new IntArrayList();
 
     /** The words that other owners have lent this one, a few letters in each batch. */
     final Deque<byte[]> loans = new ArrayDeque<>();
@@ -54,18 +65,18 @@ public final class WordPost {
     /** The next marking that may have to be handed over, or 0. */
     private int leaving;
 
-    /** @param atOnce how many markings are worked on together */
     public WordPost(
             WordStore store,
             WordCensus census,
             HomeShards homes,
-            int markingWords,
-            int atOnce,
+            WordGraph graph,
             int batchBytes,
             MemoryAccount memory) {
         this.store = store;
         this.census = census;
-        this.markingWords = markingWords;
+        markingWords = graph.sources.words;
+        moves = graph.moves;
+        int atOnce = graph.sources.capacity();
         this.batchBytes = batchBytes;
         this.memory = memory;
         letters = new LetterReader(markingWords, atOnce);
@@ -73,6 +84,7 @@ public final class WordPost {
         numbers = new int[atOnce];
         list = new WordList(memory);
         own = new LetterWriter(markingWords, memory);
+        unaddressed = new LetterWriter(markingWords, memory);
         loan = new LetterWriter(markingWords, memory);
     }
 
@@ -91,7 +103,32 @@ public final class WordPost {
     /** Writes a letter for the marking that begins at {@code at}. It sets out with the next {@link #deliver}. */
     void send(LetterKind kind, int[] markings, int at, int depth, WordList words, int keyBytes) {
         int count = kind == LetterKind.FLAG ? 0 : words.size;
-        own.add(LetterWriter.heading(kind, 0, depth, keyBytes), markings, at, words, 0, count);
+        sendUnaddressed(NO_MOVE, LetterWriter.heading(kind, 0, depth, keyBytes), markings, at, words, count);
+    }
+
+    /** Does the same with an offer to the target of one of the graph's moves, which lasts until then. */
+    void sendAlong(int move, int depth, WordList words, int keyBytes) {
+        int shard = moves.noteOf(move);
+        int at = moves.targetOf(move);
+        long heading = LetterWriter.heading(LetterKind.OFFER, Math.max(0, shard), depth, keyBytes);
+        if (shard == MoveLists.NO_NOTE) {
+            sendUnaddressed(move, heading, moves.cells, at, words, words.size);
+            return;
+        }
+        int owner = ownerOf(moves.cells, at, shard);
+        if (owner == self) {
+            own.add(heading, moves.cells, at, words, 0, words.size);
+        } else {
+            sendTo(owner, heading, moves.cells, at, words, 0, words.size);
+        }
+    }
+
+    private void sendUnaddressed(int move, long heading, int[] markings, int at, WordList words, int count) {
+        int next = 0;
+        do {
+            next = unaddressed.addSome(heading, markings, at, words, next, count);
+            unaddressedMoves.add(move);
+        } while (next < count);
     }
 
     /** Writes a stretch of a list to another owner. */
@@ -106,13 +143,16 @@ public final class WordPost {
     }
 
     void deliver() {
-        sort(own.bytes, own.size, false);
+        sort(own.bytes, own.size);
         own.size = 0;
+        if (unaddressed.size > 0) {
+            sortUnaddressed();
+        }
     }
 
     public void absorb(byte[] batch) {
         if (LetterReader.hasLetters(batch)) {
-            sort(batch, batch.length, true);
+            sort(batch, batch.length);
         } else {
             census.absorb(batch);
         }
@@ -213,15 +253,12 @@ public final class WordPost {
         }
     }
 
-    private void sort(byte[] bytes, int length, boolean haveShards) {
+    private void sort(byte[] bytes, int length) {
         letters.open(bytes, length);
         while (letters.readSome()) {
             store.find(letters, numbers);
-            if (!haveShards) {
-                findShards();
-            }
             for (int letter = 0; letter < letters.size; letter++) {
-                sort(letter, !haveShards && numbers[letter] != 0);
+                sort(letter);
             }
             if (loan.size > 0) {
                 loans.add(loan.take());
@@ -229,23 +266,30 @@ public final class WordPost {
         }
     }
 
-    /** Nothing is expanded while shards move, so a marking that is here stays here, and needs no shard. */
-    private void findShards() {
-        for (int letter = 0; letter < letters.size; letter++) {
-            if (numbers[letter] == 0) {
-                homes.ask(letters.markings, letter * markingWords);
+    private void sortUnaddressed() {
+        letters.open(unaddressed.bytes, unaddressed.size);
+        for (int first = 0; letters.readSome(); first += letters.size) {
+            store.find(letters, numbers);
+            for (int letter = 0; letter < letters.size; letter++) {
+                if (numbers[letter] == 0) {
+                    homes.ask(letters.markings, letter * markingWords);
+                }
+            }
+            int[] shards = homes.findAll();
+            for (int letter = 0, asked = 0; letter < letters.size; letter++) {
+                letters.setShard(letter, numbers[letter] == 0 ? shards[asked++] : store.shardOf(numbers[letter]));
+                if (unaddressedMoves.getInt(first + letter) != NO_MOVE) {
+                    moves.note(unaddressedMoves.getInt(first + letter), letters.shard(letter));
+                }
+                sort(letter);
             }
         }
-        int[] shards = homes.findAll();
-        for (int letter = 0, asked = 0; letter < letters.size; letter++) {
-            if (numbers[letter] == 0) {
-                letters.setShard(letter, shards[asked++]);
-            }
-        }
+        unaddressed.size = 0;
+        unaddressedMoves.clear();
     }
 
-    private void sort(int letter, boolean isOwn) {
-        int owner = isOwn ? self : ownerOf(letters.markings, letter * markingWords, letters.shard(letter));
+    private void sort(int letter) {
+        int owner = ownerOf(letters.markings, letter * markingWords, letters.shard(letter));
         if (letters.kind(letter) == LetterKind.LOAN) {
             letters.copy(letter, loan);
             loanedWords += letters.count(letter);

@@ -46,6 +46,15 @@ final class DecisionTrees {
                 | Integer.toUnsignedLong(firstStep == StepLists.NONE ? -1 : firstStep << FLAG_BITS | IS_LEAF);
     }
 
+    static int bitsOf(long leaf) {
+        return (int) (leaf >>> Integer.SIZE);
+    }
+
+    /** Returns one of the trees of the {@link #newPair pair} that a leaf has in the place of its steps. */
+    static int ofPair(long leaf, boolean second) {
+        return indexOf(leaf) + (second ? BRANCHES + 1 : 0);
+    }
+
     static boolean hasSteps(long leaf) {
         return (int) leaf >= 0;
     }
@@ -79,6 +88,11 @@ final class DecisionTrees {
 
     int newTree() {
         return allocate(BRANCHES + 1);
+    }
+
+    /** Makes two trees, and returns the first. */
+    int newPair() {
+        return allocate(2 * (BRANCHES + 1));
     }
 
     /** Returns the first node of a tree that asks anything, if it has one. */

@@ -1,5 +1,6 @@
 package org.reachline.states.symbolic;
 
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import static org.reachline.states.clocks.Sets.EMPTY;
 
 import java.util.ArrayList;
@@ -183,7 +184,7 @@ public final class SetGraph {
         boolean overflows = hasCounters && codec.anyOverflows(moves.targets, moves.size);
         for (int move = 0; overflows && move < moves.size; move++) {
             int source = moves.sources[move];
-            requireFit(from, moves, move, () -> pick(from, source, from.sets[source], _ -> true));
+            requireFit(moves.targets, move * from.words, () -> pick(from, source, from.sets[source], _ -> true));
         }
     }
 
@@ -204,11 +205,11 @@ public final class SetGraph {
     }
 
     /** Throws {@link OutgrownException}, with a state of the source, if the target of a move that is taken does not fit the codec. */
-    public void requireFit(StateSets from, Moves moves, int move, Supplier<State> source) {
-        MarkingField full = codec.overflowing(moves.targets, move * from.words);
+    public void requireFit(int[] targets, int at, Supplier<State> source) {
+        MarkingField full = codec.overflowing(targets, at);
         if (full != null) {
             throw full.mask == Integer.MAX_VALUE
-                    ? codec.nets().get(from.configuration(moves.sources[move])).overflow(full.places[0])
+                    ? codec.nets().get(codec.configurationOf(targets, at)).overflow(full.places[0])
                     : new OutgrownException(source.get());
         }
     }
@@ -291,9 +292,13 @@ public final class SetGraph {
     /** Returns the marked timed places, in the order of their clocks. */
     public int[] clockPlaces(State state) {
         IndexedNet net = codec.nets().get(state.configuration());
-        return Arrays.stream(codec.order().places(state.configuration()))
-                .filter(place -> net.stop(place) > 0 && state.marking()[place] > 0)
-                .toArray();
+        IntArrayList marked = new IntArrayList();
+        for (int place : codec.order().places(state.configuration())) {
+            if (net.stop(place) > 0 && state.marking()[place] > 0) {
+                marked.add(place);
+            }
+        }
+        return marked.toIntArray();
     }
 
     private MoveFinder finderOf(int configuration) {

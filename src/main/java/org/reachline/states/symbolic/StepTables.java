@@ -1,5 +1,8 @@
 package org.reachline.states.symbolic;
 
+import org.reachline.semantics.step.ClockGuard;
+import java.util.function.Predicate;
+import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -26,7 +29,11 @@ final class StepTables {
     private final StepLearner learner;
     private final IntArrayList treeOfNumber = new IntArrayList();
     private final List<int[]> starts = new ArrayList<>();
+    private final Int2IntOpenHashMap treeOfStep = new Int2IntOpenHashMap();
     private int loaded;
+
+    /** The tree that the answers so far have led to, while the steps of a set are learnt. */
+    private int growing;
 
     StepTables(MoveFinder.Shared shared, int configuration, TimingShapes shapes) {
         this.shapes = shapes;
@@ -46,6 +53,7 @@ final class StepTables {
 
     void forgetTrees() {
         Arrays.fill(treeOfNumber.elements(), NO_TREE);
+        treeOfStep.clear();
     }
 
     /** Returns the number of a new tree for some spontaneous transitions. It is asked only where they are enabled. */
@@ -75,13 +83,45 @@ final class StepTables {
         return leaf;
     }
 
-    /** Returns the list for a step that {@link StepLearner#DEPENDS_ON_SET depends on the set}. The source's shape is known. */
+    /**
+     * Returns the list for a step that {@link StepLearner#DEPENDS_ON_SET depends on the set}. The source's shape is known.
+     *
+     * <p>Such a step has a tree whose leaves have either the list, or the effect of a test and a {@link DecisionTrees#newPair pair} of
+     * further trees, one for each answer of the set.
+     */
     int stepsOfSet(int step, StateSets from, int source) {
+        int number = steps.cells[step + StepLists.NUMBER];
+        int root = treeOfStep.computeIfAbsent(number, (int _) -> trees.newTree());
+        long leaf = trees.find(root, from.markings, source * from.words);
+        while (DecisionTrees.bitsOf(leaf) != 0) {
+            int next = DecisionTrees.ofPair(leaf, images.passes(from, source, DecisionTrees.bitsOf(leaf)));
+            leaf = trees.find(next, from.markings, source * from.words);
+        }
+        if (leaf == DecisionTrees.UNKNOWN) {
+            return learnStepsOfSet(effects.transitionsOf(number), root, from, source);
+        }
+        return DecisionTrees.hasSteps(leaf) ? DecisionTrees.indexOf(leaf) : StepLists.NONE;
+    }
+
+    private int learnStepsOfSet(int[] start, int root, StateSets from, int source) {
         load(from, source);
-        return learner.addSteps(
-                effects.transitionsOf(steps.cells[step + StepLists.NUMBER]),
-                guard -> images.passes(from, source, effects.ofTest(guard)),
-                StepLists.NONE);
+        int at = source * from.words;
+        growing = root;
+        Predicate<ClockGuard> wanted = guard -> {
+            int test = effects.ofTest(guard);
+            long leaf = trees.find(growing, from.markings, at);
+            if (leaf == DecisionTrees.UNKNOWN) {
+                leaf = DecisionTrees.leaf(test, trees.newPair());
+                trees.add(growing, from.markings, at, learner.questions(), leaf);
+            }
+            learner.questions().clear();
+            boolean passes = images.passes(from, source, test);
+            growing = DecisionTrees.ofPair(leaf, passes);
+            return passes;
+        };
+        int list = learner.addSteps(start, wanted, StepLists.NONE);
+        trees.add(growing, from.markings, at, learner.questions(), DecisionTrees.leaf(0, list));
+        return list;
     }
 
     private long learn(TimingShapes.Part part) {

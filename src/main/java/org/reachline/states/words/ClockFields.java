@@ -8,6 +8,9 @@ import java.util.function.IntToLongFunction;
  * the lowest bits of their fields, so adding it to the part moves them all one unit on. Immutable.
  */
 public final class ClockFields {
+    /** Tells it from the others of its {@link WordRules}. */
+    final int number;
+
     final long[] stops;
     final int[] partOf;
     final int[] shiftOf;
@@ -38,7 +41,8 @@ public final class ClockFields {
     /** For a number of bits, the clocks of the first part whose fields have fewer. */
     private final long[] narrowerThan = new long[7];
 
-    ClockFields(long[] stops) {
+    ClockFields(int number, long[] stops) {
+        this.number = number;
         this.stops = stops;
         partOf = new int[stops.length];
         shiftOf = new int[stops.length];

@@ -1,5 +1,6 @@
 package org.reachline.states.words;
 
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import static com.google.common.base.Preconditions.checkState;
 import static org.reachline.states.words.WordTiming.NEVER;
 
@@ -91,8 +92,20 @@ final class WordAction {
     }
 
     /** Returns what is equal for all that can stand for each other. */
-    List<Object> description() {
-        return List.of(source, target, switches, List.of(guard), Ints.asList(origins));
+    static LongArrayList describe(TimingShape shape, ClockFields source, Effect effect, TargetClocks clocks) {
+        LongArrayList description = new LongArrayList(2 + 3 * effect.guard().length + clocks.stops().length);
+        description.add(source.number);
+        description.add(effect.kind() == Effect.Kind.SWITCH ? -1 : effect.guard().length);
+        for (Effect.Window window : effect.guard()) {
+            description.add(Ints.indexOf(shape.clocks, window.place()));
+            description.add(window.interval().low());
+            description.add(window.interval().high());
+        }
+        for (int clock = 0; clock < clocks.stops().length; clock++) {
+            int origin = Ints.indexOf(shape.clocks, clocks.places()[clock]);
+            description.add(origin >= 0 ? origin : -clocks.stops()[clock]);
+        }
+        return description;
     }
 
     /** Does as the other for an action that is {@link #narrow}. */

@@ -1,5 +1,6 @@
 package org.reachline.states.words;
 
+import org.reachline.states.symbolic.TimingShape;
 import java.util.Arrays;
 import org.reachline.model.State;
 import org.reachline.platform.memory.MemoryAccount;
@@ -16,7 +17,7 @@ public final class WordGraph {
     /** The words of each source in turn. */
     public final WordList words;
 
-    public final Moves moves;
+    public final MoveLists moves;
 
     private final SetGraph graph;
     private final MemoryAccount memory;
@@ -28,11 +29,8 @@ public final class WordGraph {
     /** Where the words of each source begin, and then where those of the last end. */
     private final int[] starts = new int[StateSets.CAPACITY + 1];
 
-    // The moves of each source as a list that ends with -1.
-    private final int[] firstMoves = new int[StateSets.CAPACITY];
-    private int[] nextMoves = {};
-
-    private WordAction[] actions = {};
+    /** The list of each source among the {@link #moves}. */
+    private final int[] lists = new int[StateSets.CAPACITY];
 
     /** The source whose words the waits have. */
     private int open;
@@ -42,8 +40,8 @@ public final class WordGraph {
         /** Some states of a source are at rest, and some of those may have no step at any moment. */
         void rests(int source, boolean stuck);
 
-        /** One of the {@link #moves} has so many edges, at least one. They lead to a list of words, and add so much to the depth of a search. */
-        void moves(int move, int depth, long edges, WordList image, ClockFields fields);
+        /** One of a source's {@link #moves} has so many edges, at least one. They lead to a list of words, and add so much to the depth of a search. */
+        void moves(int source, int move, int depth, long edges, WordList image, ClockFields fields);
     }
 
     public WordGraph(SetGraph graph, MemoryAccount memory) {
@@ -51,15 +49,11 @@ public final class WordGraph {
         this.memory = memory;
         sources = graph.newSources(StateSets.CAPACITY);
         words = new WordList(memory);
-        moves = graph.newMoves();
         rules = new WordRules(graph, memory);
         waits = new WordWaits(graph.codec().nets(), memory);
         images = new WordImages(waits, memory);
         hasCounters = graph.codec().hasCounters();
-        sources.guardTest = (source, effect) -> {
-            open(source);
-            return images.anyPasses(rules.actionOf(sources.shape(source), effect));
-        };
+        moves = new MoveLists(graph, rules, this::passes, memory);
     }
 
     /** Drops the sources and their words. */
@@ -81,17 +75,24 @@ public final class WordGraph {
     /** Finds all the moves that some state of the sources may have, and perhaps others, with their targets. */
     public void findTargets() {
         open = -1;
-        graph.findMoves(sources, moves);
-        moves.writeTargets(sources);
+        moves.find(sources, lists);
+    }
+
+    /** Returns a source's list among the {@link #moves}, once its targets are found. */
+    public int listOf(int source) {
+        return lists[source];
+    }
+
+    /** Its targets are found. */
+    public TimingShape shapeOf(int source) {
+        return rules.shape(moves.shapeOf(lists[source]));
     }
 
     /** Returns the work, in which a word that is written quickly counts about 1. Throws {@link org.reachline.states.graph.OutgrownException} if a target does not fit the codec. */
     public long expand(Visitor visitor) {
         findTargets();
-        boolean overflows = hasCounters && graph.codec().anyOverflows(moves.targets, moves.size);
-        listMovesBySource();
         for (int source = 0; source < sources.size; source++) {
-            expand(source, overflows, visitor);
+            expand(source, visitor);
         }
         return images.takeWork();
     }
@@ -110,42 +111,32 @@ public final class WordGraph {
                 fields.pack(fields.parts(), clock -> Math.min(state.clocks()[places[clock]], fields.stops[clock])));
     }
 
-    private void listMovesBySource() {
-        if (nextMoves.length < moves.size) {
-            nextMoves = memory.resize(nextMoves, moves.sources.length);
-            actions = new WordAction[nextMoves.length];
-        }
-        Arrays.fill(firstMoves, 0, sources.size, -1);
-        for (int move = 0; move < moves.size; move++) {
-            actions[move] = rules.actionOf(sources.shape(moves.sources[move]), moves.effects[move]);
-            nextMoves[move] = firstMoves[moves.sources[move]];
-            firstMoves[moves.sources[move]] = move;
-        }
-    }
-
-    private void expand(int source, boolean overflows, Visitor visitor) {
-        WordTiming timing = open(source);
+    private void expand(int source, Visitor visitor) {
+        int list = lists[source];
+        WordTiming timing = open(source, moves.shapeOf(list));
         if (waits.anyAtRest) {
             visitor.rests(source, waits.anyStuck);
         }
-        for (int first = firstMoves[source]; first >= 0; first = nextMoves[first]) {
-            WordAction action = actions[first];
-            long edges = images.find(action, timing.instant);
-            // The other moves with this action have the same image, and leave the list.
-            for (int move = first, before = first; move >= 0; move = nextMoves[move]) {
-                if (actions[move] != action) {
-                    before = move;
-                    continue;
+        long edges = 0;
+        int imaged = -1;
+        for (int move = moves.firstMove(list), end = moves.end(list); move < end; move = moves.after(move)) {
+            WordAction action = rules.action(moves.actionOf(move));
+            if (moves.actionOf(move) != imaged) {
+                imaged = moves.actionOf(move);
+                edges = images.find(action, timing.instant);
+            }
+            if (edges > 0) {
+                if (hasCounters && moves.noteOf(move) == MoveLists.NO_NOTE) {
+                    graph.requireFit(moves.cells, moves.targetOf(move), () -> firstState(source));
                 }
-                nextMoves[before] = nextMoves[move];
-                if (edges > 0) {
-                    if (overflows) {
-                        graph.requireFit(sources, moves, move, () -> firstState(source));
-                    }
-                    visitor.moves(move, action.depth, edges, images.image, action.target);
-                }
+                visitor.moves(source, move, action.depth, edges, images.image, action.target);
             }
         }
+    }
+
+    private boolean passes(int source, int shape, WordAction action) {
+        open(source, shape);
+        return images.anyPasses(action);
     }
 
     /** Returns one of a source's states. */
@@ -160,11 +151,11 @@ public final class WordGraph {
         return state;
     }
 
-    private WordTiming open(int source) {
-        WordTiming timing = rules.timingOf(sources.shape(source));
+    private WordTiming open(int source, int shape) {
+        WordTiming timing = rules.timingOf(shape);
         if (open != source) {
             open = source;
-            waits.open(sources.shape(source), timing, words, starts[source], starts[source + 1]);
+            waits.open(rules.shape(shape), timing, words, starts[source], starts[source + 1]);
         }
         return timing;
     }

@@ -1,5 +1,7 @@
 package org.reachline.states.words;
 
+import it.unimi.dsi.fastutil.objects.ObjectArrayList;
+import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
@@ -22,36 +24,57 @@ final class WordRules {
     // About what one such object takes of the heap.
     private static final long BYTES_EACH = 400;
     private static final long BYTES_PER_CLOCK = 24;
+    private static final long BYTES_PER_EFFECT = 32;
 
     private final SetGraph graph;
     private final MemoryAccount memory;
     private final Map<LongArrayList, ClockFields> fieldsByStops = new HashMap<>();
-    private final List<WordTiming> timings = new ArrayList<>();
-    private final List<WordAction> actions = new ArrayList<>();
+    private final Map<List<Object>, WordTiming> timingsByDescription = new HashMap<>();
+    private final Map<LongArrayList, Integer> actionsByDescription = new HashMap<>();
+    private final ObjectArrayList<WordAction> actions = new ObjectArrayList<>();
 
-    /** The indexes of those, by their descriptions. */
-    private final Map<List<Object>, Integer> indexes = new HashMap<>();
+    // These are by the numbers of the shapes.
+    private final ObjectArrayList<TimingShape> shapes = new ObjectArrayList<>();
+    private final ObjectArrayList<WordTiming> timings = new ObjectArrayList<>();
 
-    /** For each shape, the index of its timing, and then pairs of an effect and the index of its action, by rising effects. */
-    private final List<int[]> rows = new ArrayList<>();
+    /** By a shape in the high half, and an effect in the low. */
+    private final Long2IntOpenHashMap actionsByEffect = new Long2IntOpenHashMap();
 
     WordRules(SetGraph graph, MemoryAccount memory) {
         this.graph = graph;
         this.memory = memory;
     }
 
-    WordTiming timingOf(TimingShape shape) {
-        return timings.get(rowOf(shape)[0]);
+    /** Returns the number by which the other methods know a shape. */
+    int learn(TimingShape shape) {
+        if (shape.id >= shapes.size() || shapes.get(shape.id) == null) {
+            addShape(shape);
+        }
+        return shape.id;
     }
 
-    WordAction actionOf(TimingShape shape, int effect) {
-        int[] row = rowOf(shape);
-        int first = 0;
-        for (int pairs = row.length / 2; pairs > 0; pairs /= 2) {
-            first += pairs - pairs / 2 & (row[2 * (first + pairs / 2) + 1] - effect) >> 31;
+    TimingShape shape(int number) {
+        return shapes.get(number);
+    }
+
+    WordTiming timingOf(int shape) {
+        return timings.get(shape);
+    }
+
+    /** Returns the number of an {@link #action}. */
+    int actionOf(int shape, int effect) {
+        long key = (long) shape << Integer.SIZE | effect;
+        int number = actionsByEffect.getOrDefault(key, -1);
+        if (number < 0) {
+            memory.take(BYTES_PER_EFFECT);
+            number = findAction(shape(shape), graph.effect(effect));
+            actionsByEffect.put(key, number);
         }
-        int at = 2 * first + 1;
-        return actions.get(at < row.length && row[at] == effect ? row[at + 1] : addAction(shape, effect, at));
+        return number;
+    }
+
+    WordAction action(int number) {
+        return actions.get(number);
     }
 
     ClockFields fieldsOf(IndexedNet net, int[] places) {
@@ -60,46 +83,34 @@ final class WordRules {
         return fieldsOf(stops);
     }
 
-    private int[] rowOf(TimingShape shape) {
-        return shape.id < rows.size() && rows.get(shape.id).length > 0 ? rows.get(shape.id) : addRow(shape);
-    }
-
-    private int[] addRow(TimingShape shape) {
-        while (rows.size() <= shape.id) {
-            rows.add(IntArrays.EMPTY_ARRAY);
-        }
+    private void addShape(TimingShape shape) {
         IndexedNet net = graph.codec().nets().get(shape.configuration);
         WordTiming timing = new WordTiming(shape, net, fieldsOf(net, shape.clocks));
-        int[] row = memory.newInts(1);
-        row[0] = indexOf(timing, timing.description(), timings, timing.deadlines.length);
-        rows.set(shape.id, row);
-        return row;
+        while (shapes.size() <= shape.id) {
+            shapes.add(null);
+            timings.add(null);
+        }
+        shapes.set(shape.id, shape);
+        timings.set(shape.id, timingsByDescription.computeIfAbsent(timing.description(), _ -> {
+            memory.take(BYTES_EACH + BYTES_PER_CLOCK * timing.deadlines.length);
+            return timing;
+        }));
     }
 
-    private int addAction(TimingShape shape, int id, int at) {
-        Effect effect = graph.effect(id);
+    private int findAction(TimingShape shape, Effect effect) {
+        ClockFields source = timingOf(shape.id).fields;
         TargetClocks clocks = graph.targetsOf(shape, effect);
-        WordAction action = new WordAction(shape, timingOf(shape).fields, effect, clocks, fieldsOf(clocks.stops()));
-        int[] row = memory.resize(rowOf(shape), rowOf(shape).length + 2L);
-        System.arraycopy(row, at, row, at + 2, row.length - at - 2);
-        row[at] = id;
-        row[at + 1] = indexOf(action, action.description(), actions, 0);
-        rows.set(shape.id, row);
-        return row[at + 1];
-    }
-
-    private <T> int indexOf(T rule, List<Object> description, List<T> all, int clocks) {
-        return indexes.computeIfAbsent(description, _ -> {
-            memory.take(BYTES_EACH + BYTES_PER_CLOCK * clocks);
-            all.add(rule);
-            return all.size() - 1;
+        return actionsByDescription.computeIfAbsent(WordAction.describe(shape, source, effect, clocks), description -> {
+            memory.take(BYTES_EACH + (long) Long.BYTES * description.size());
+            actions.add(new WordAction(shape, source, effect, clocks, fieldsOf(clocks.stops())));
+            return actions.size() - 1;
         });
     }
 
     private ClockFields fieldsOf(long[] stops) {
         return fieldsByStops.computeIfAbsent(LongArrayList.wrap(stops), _ -> {
             memory.take(BYTES_EACH + BYTES_PER_CLOCK * stops.length);
-            return new ClockFields(stops);
+            return new ClockFields(fieldsByStops.size(), stops);
         });
     }
 }

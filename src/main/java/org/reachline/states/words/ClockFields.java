@@ -1,5 +1,6 @@
 package org.reachline.states.words;
 
+import java.util.stream.LongStream;
 import java.util.Arrays;
 import java.util.function.IntToLongFunction;
 
@@ -41,6 +42,9 @@ public final class ClockFields {
     /** For a number of bits, the clocks of the first part whose fields have fewer. */
     private final long[] narrowerThan = new long[7];
 
+    /** For each bit of the first part's widest field, the clocks whose fields have it. */
+    private final long[] havingBit;
+
     ClockFields(int number, long[] stops) {
         this.number = number;
         this.stops = stops;
@@ -72,6 +76,10 @@ public final class ClockFields {
         firstStopped = stopped[0];
         mayRun = pack(last + 1, clock -> stops[clock] > 1 ? 1 : 0)[0];
         aboveStops = pack(last + 1, clock -> maskOf[clock] - stops[clock])[0];
+        havingBit = LongStream.range(0, Integer.SIZE)
+                .map(bit -> pack(all.length, clock -> maskOf[clock] >>> bit & 1)[0])
+                .takeWhile(clocks -> clocks != 0)
+                .toArray();
         clocksBefore = new int[last + 1];
         for (int part = 1; part <= last; part++) {
             clocksBefore[part] = clocksBefore[part - 1] + Long.bitCount(all[part - 1]);
@@ -117,6 +125,11 @@ public final class ClockFields {
         return Long.expand(Long.compress((key & ~highest) + ~highest | key, highest), part == 0 ? firstAll : all[part]);
     }
 
+    /** The key has one part. */
+    boolean hasZero(long key) {
+        return ((key - firstAll) & ~key & firstHighestBits) != 0;
+    }
+
     long running(int part, long key) {
         return nonZero(part, key) & nonZero(part, key ^ (part == 0 ? firstStopped : stopped[part]));
     }
@@ -131,12 +144,30 @@ public final class ClockFields {
         return mayRun;
     }
 
+    /** Returns the least value of some clocks, at least one, in a key of one part. It compares all at once, from the highest bit down. */
+    long least(long key, long clocks) {
+        long least = 0;
+        long candidates = clocks;
+        for (int bit = havingBit.length - 1; bit >= 0; bit--) {
+            long clear = candidates & ~(key >>> bit & havingBit[bit]);
+            long allSet = ((clear - 1) & ~clear) >> 63;
+            candidates = clear | (candidates & allSet);
+            least = 2 * least - allSet;
+        }
+        return least;
+    }
+
+    /** Returns after how many units the first of those clocks stops. */
+    long untilStop(long key, long clocks) {
+        return least(firstStopped - key, clocks);
+    }
+
     /** Whether some clocks of a key of one part are all still below their stops after 0 to 62 units. */
     boolean stayBelowStops(long key, long clocks, int units) {
         long raised = key + aboveStops;
         long added = (units + 1) * clocks;
         long carries = (raised & added) | ((raised | added) & ~(raised + added));
         int bits = Integer.SIZE - Integer.numberOfLeadingZeros(units + 1);
-        return ((carries & highestBits[0]) | (clocks & narrowerThan[bits])) == 0;
+        return ((carries & firstHighestBits) | (clocks & narrowerThan[bits])) == 0;
     }
 }

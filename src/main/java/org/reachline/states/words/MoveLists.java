@@ -13,7 +13,7 @@ import org.reachline.states.symbolic.marking.PackedWords;
 
 /**
  * Remembers the moves of markings, since words come to a marking many times. A marking's <i>list</i> and each of its moves are named by
- * the index of their first cell, until the next {@link #find}. Moves with one action lie together. One thread uses it at a time.
+ * the index of their first cell, until the next {@link #find}. Moves with one action lie together, and so do those that wait for one clock. One thread uses it at a time.
  */
 public final class MoveLists {
     public static final int NO_NOTE = -1;
@@ -57,6 +57,9 @@ public final class MoveLists {
     private final int[] firstMoves = new int[StateSets.CAPACITY];
     private int[] nextMoves = {};
     private long[] order = {};
+
+    /** That of each of those moves. */
+    private int[] actions = {};
 
     private int used;
 
@@ -173,6 +176,7 @@ public final class MoveLists {
         moves.writeTargets(unknown);
         if (order.length < moves.size) {
             order = memory.resize(order, moves.sources.length);
+            actions = memory.resize(actions, order.length);
             nextMoves = memory.resize(nextMoves, order.length);
         }
         long needed = used + (long) unknown.size * FIRST_MOVE + (long) moves.size * (TARGET + words);
@@ -201,13 +205,15 @@ public final class MoveLists {
         cells[list + SWITCHES_INSIDE] = unknown.switchesInside(source) ? 1 : 0;
         int count = 0;
         for (int move = firstMoves[source]; move >= 0; move = nextMoves[move]) {
-            order[count++] = (long) rules.actionOf(shapeOf(list), moves.effects[move]) << Integer.SIZE | move;
+            actions[move] = rules.actionOf(shapeOf(list), moves.effects[move]);
+            int rank = Integer.rotateRight(rules.action(actions[move]).firstWindow().shift(), Byte.SIZE) + actions[move];
+            order[count++] = (long) rank << Integer.SIZE | move;
         }
         LongArrays.quickSort(order, 0, count);
         used = firstMove(list);
         for (int index = 0; index < count; index++, used = after(used)) {
             int move = (int) order[index];
-            cells[used + ACTION] = (int) (order[index] >>> Integer.SIZE);
+            cells[used + ACTION] = actions[move];
             cells[used + STEP] = moves.step(move);
             cells[used + NOTE] = NO_NOTE;
             PackedWords.copy(moves.targets, move * words, cells, targetOf(used), words);

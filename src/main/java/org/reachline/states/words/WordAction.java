@@ -12,7 +12,7 @@ import org.reachline.states.symbolic.Effect;
 import org.reachline.states.symbolic.TargetClocks;
 import org.reachline.states.symbolic.TimingShape;
 
-/** What a step or a switch asks of keys, and does to them. It names no places, so many moves share one. Immutable. */
+/** What a step or a switch asks of keys, and does to them. It names no places, so many moves share one. One thread uses it at a time. */
 final class WordAction {
     /**
      * A clock this short, such as that of a scan cycle, only moves the others on within their words. Going through all its ticks first
@@ -41,7 +41,10 @@ final class WordAction {
     final long sourceBits;
     final long targetBits;
 
-    private final ClockFields source;
+    /** Is counted down by {@link WordImages}. */
+    long wordsUntilJoining;
+
+    final ClockFields source;
 
     /** For each clock of the target, the one that it goes on from, or -1. */
     private final int[] origins;

@@ -117,6 +117,9 @@ public final class WordGraph {
         if (waits.anyAtRest) {
             visitor.rests(source, waits.anyStuck);
         }
+        if (timing.hasShortWaits && !moves.hasOpenSwitch(list)) {
+            waits.passShortWaits(timing.fields);
+        }
         long edges = 0;
         int imaged = -1;
         for (int move = moves.firstMove(list), end = moves.end(list); move < end; move = moves.after(move)) {

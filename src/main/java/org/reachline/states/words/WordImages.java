@@ -19,6 +19,9 @@ final class WordImages {
     private static final int PARTS_PER_WORD = 20;
     private static final int PARTS_PER_CLOCK = 8;
 
+    /** Joining gains little if the clock that ends has a twin that goes on. It then pauses for so many times the words. */
+    private static final int PAUSE_OF_JOINING = 8;
+
     final WordList image;
 
     private final WordWaits from;
@@ -26,7 +29,9 @@ final class WordImages {
     private final QuickImages quick;
     private final MemoryAccount memory;
 
-    private int[] chosen = {};
+    /** The words that were not taken quickly. */
+    private int[] others = {};
+
     private long edges;
     private long workParts;
 
@@ -46,7 +51,7 @@ final class WordImages {
         this.memory = memory;
         writer = new WordWriter(memory);
         image = writer.words;
-        quick = new QuickImages(from, writer);
+        quick = new QuickImages(from, image);
     }
 
     /** Returns the work since the last call. */
@@ -76,16 +81,18 @@ final class WordImages {
             key = new long[action.target.parts()];
         }
         edges = 0;
-        if (chosen.length < from.words.size) {
-            chosen = memory.resize(chosen, from.words.masks.length);
+        if (others.length < from.words.size) {
+            others = memory.resize(others, from.words.masks.length);
         }
         if (action.narrow && instant && action.guard.length == 0) {
-            quick.addAll(action, chosen);
+            quick.addAll(action, others);
             edges = quick.edges;
         } else {
-            int count = from.choose(action, chosen);
+            int count = from.choose(action.firstWindow());
+            int[] chosen = from.chosen;
             if (action.narrow && action.guard.length <= 1 && !action.switches) {
-                count = quick.add(action, chosen, count);
+                count = quick.add(action, count, others);
+                chosen = others;
                 edges = quick.edges;
             }
             workParts += (long) count * PARTS_PER_CLOCK * action.target.stops.length;
@@ -94,8 +101,10 @@ final class WordImages {
             }
         }
         workParts += from.words.size + (long) PARTS_PER_WORD * image.size;
-        if (action.forgets) {
+        if (action.forgets && (action.wordsUntilJoining -= image.size) < 0) {
+            int before = image.size;
             image.join(0, action.target.parts());
+            action.wordsUntilJoining = before - image.size <= before / PAUSE_OF_JOINING ? (long) PAUSE_OF_JOINING * before : 0;
         }
         return edges;
     }

@@ -61,21 +61,26 @@ public final class WordList {
             recent = memory.resize(recent, 1L << bits);
         }
         long[] first = keys[0];
-        int kept = from;
-        for (int word = from; word < size; word++) {
+        int[] masks = this.masks;
+        int[] recent = this.recent;
+        int end = size;
+        for (int word = from; word < end; word++) {
             long key = first[word];
-            int mask = masks[word];
             int slot = (int) (mix(key) >>> (Long.SIZE - bits));
-            first[kept] = key;
-            masks[kept] = 0;
-            // The processor could not guess a branch here. A stale slot leads to another key, or to the new word
-            // itself.
-            int other = Math.min(kept, from + recent[slot]);
+            // The processor could not guess a branch here. A stale slot leads to another key, or to this word.
+            int other = Math.min(word, from + recent[slot]);
+            recent[slot] = word - from;
             long difference = first[other] ^ key;
-            int at = other + (kept - other & (int) ((difference | -difference) >> 63));
-            recent[slot] = at - from;
-            masks[at] |= mask;
-            kept += (kept - 1 - at) >>> 31;
+            int taken = masks[other] & ~(int) ((difference | -difference) >> 63);
+            masks[other] ^= taken;
+            masks[word] |= taken;
+        }
+        int kept = from;
+        for (int word = from; word < end; word++) {
+            int mask = masks[word];
+            first[kept] = first[word];
+            masks[kept] = mask;
+            kept += (mask | -mask) >>> 31;
         }
         size = kept;
     }

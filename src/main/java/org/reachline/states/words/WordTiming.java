@@ -22,6 +22,9 @@ final class WordTiming {
      */
     final ClockBounds[] deadlines;
 
+    /** Whether keys have one part, and a clock ends the wait one unit after it starts, as one of a sampled input does. */
+    final boolean hasShortWaits;
+
     WordTiming(TimingShape shape, IndexedNet net, ClockFields fields) {
         instant = shape.instant;
         this.fields = fields;
@@ -42,6 +45,7 @@ final class WordTiming {
                 .filter(clock -> due[clock] != NEVER)
                 .mapToObj(clock -> new ClockBounds(fields, clock, due[clock], open[clock]))
                 .toArray(ClockBounds[]::new);
+        hasShortWaits = fields.parts() == 1 && Arrays.stream(deadlines).anyMatch(deadline -> deadline.low() == 1);
     }
 
     /** Returns what is equal for all that can stand for each other. */

@@ -1,5 +1,6 @@
 package org.reachline.states.words;
 
+import org.jspecify.annotations.Nullable;
 import static org.reachline.states.words.WordTiming.NEVER;
 
 import java.util.Arrays;
@@ -20,6 +21,7 @@ final class WordWaits {
     final WordList words;
     long[] slacks = {};
     long[] waits = {};
+    int[] chosen = {};
 
     /** Whether time passes in one of the states, and no wait leads to a step. */
     boolean anyStuck;
@@ -31,10 +33,17 @@ final class WordWaits {
     long singleClocks;
 
     private final Nets nets;
+    private final QuickWriter later;
     private final MemoryAccount memory;
 
     /** For each word, the last bit that has missed no window. */
     private long[] lastInTime = {};
+
+    /** For each word, the last moment of any of its states. They are known once any words were chosen. */
+    private long[] reaches = {};
+
+    private @Nullable ClockBounds chosenFor;
+    private int chosenCount;
 
     private long[] clocksByPlace = {};
 
@@ -42,6 +51,7 @@ final class WordWaits {
         this.nets = nets;
         this.memory = memory;
         words = new WordList(memory);
+        later = new QuickWriter(words);
     }
 
     /** Turns to a stretch of a list. */
@@ -55,6 +65,7 @@ final class WordWaits {
             System.arraycopy(from.keys[part], start, words.keys[part], 0, count);
         }
         System.arraycopy(from.masks, start, words.masks, 0, count);
+        chosenFor = null;
         anyStuck = false;
         anyAtRest = false;
         Arrays.fill(slacks, 0, count, NEVER);
@@ -73,25 +84,60 @@ final class WordWaits {
         }
     }
 
-    /** Writes the words in which the first clock of an action's guard can come far enough, and returns their number. */
-    int choose(WordAction action, int[] chosen) {
-        ClockBounds window = action.firstWindow();
+    /**
+     * Lets the words that can wait for at most one unit do so now, once for all moves: they and what they become then wait no more. Keys have
+     * one part. No switch is open, since a switch does not have an edge after every wait.
+     */
+    void passShortWaits(ClockFields fields) {
+        int count = words.size;
+        for (int word = 0; word < count; word++) {
+            long key = words.keys[0][word];
+            int mask = words.masks[word];
+            if (slacks[word] <= Integer.numberOfTrailingZeros(mask)) {
+                waits[word] = 0;
+            } else if (waits[word] == 1) {
+                long zeros = fields.all[0] & ~fields.nonZero(0, key);
+                if ((zeros & fields.mayRun()) == 0) {
+                    waits[word] = 0;
+                    long waiting = Integer.toUnsignedLong(mask & bitsBetween(0, slacks[word] - 1));
+                    later.addMoments(fields, key + zeros, fields.running(0, key), waiting << 1);
+                }
+            }
+        }
+        makeRoom(1, 0);
+        Arrays.fill(slacks, count, words.size, NEVER);
+        Arrays.fill(waits, count, words.size, 0);
+    }
+
+    /** Leaves the words in which a clock can come as far as a window in {@link #chosen}, and perhaps others. Returns their number. */
+    int choose(ClockBounds window) {
+        if (chosenFor != null && chosenFor.opensWith(window)) {
+            return chosenCount;
+        }
+        if (chosenFor == null) {
+            findReaches();
+        }
         long[] keys = words.keys[window.part()];
-        int[] masks = words.masks;
-        long[] slacks = this.slacks;
-        long[] waits = this.waits;
+        long[] reaches = this.reaches;
+        int[] chosen = this.chosen;
         int shift = window.shift();
         long field = window.mask();
-        long low = window.low();
+        long tooLow = window.low() - 1;
         int count = 0;
         for (int word = 0, size = words.size; word < size; word++) {
-            long value = keys[word] >>> shift & field;
-            long lastBit = Integer.SIZE - 1 - Integer.numberOfLeadingZeros(masks[word]) & -value >> 63;
-            long reach = Math.max(lastBit, Math.min(slacks[word], lastBit + waits[word]));
             chosen[count] = word;
-            count += (int) ((low - 1 - value - reach) >>> 63);
+            count += (int) ((tooLow - (keys[word] >>> shift & field) - reaches[word]) >>> 63);
         }
+        chosenFor = window;
+        chosenCount = count;
         return count;
+    }
+
+    private void findReaches() {
+        for (int word = 0; word < words.size; word++) {
+            long lastBit = Integer.SIZE - 1 - Integer.numberOfLeadingZeros(words.masks[word]);
+            reaches[word] = Math.max(lastBit, Math.min(slacks[word], lastBit + waits[word]));
+        }
     }
 
     /** Returns the mask with the bits from the first to the last, which may lie outside it. */
@@ -144,6 +190,8 @@ final class WordWaits {
         if (slacks.length < words.masks.length) {
             slacks = memory.resize(slacks, words.masks.length);
             waits = memory.resize(waits, words.masks.length);
+            reaches = memory.resize(reaches, words.masks.length);
+            chosen = memory.resize(chosen, words.masks.length);
             lastInTime = memory.resize(lastInTime, words.masks.length);
         }
     }

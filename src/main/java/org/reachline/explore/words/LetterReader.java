@@ -1,5 +1,8 @@
 package org.reachline.explore.words;
 
+import org.reachline.states.words.WordList;
+import static org.reachline.explore.words.LetterWriter.LONGEST_RUN;
+import static org.reachline.explore.words.LetterWriter.RUN_SHIFT;
 import static org.reachline.explore.words.LetterWriter.COUNT_SHIFT;
 import static org.reachline.explore.words.LetterWriter.DEPTH_SHIFT;
 import static org.reachline.explore.words.LetterWriter.INT;
@@ -25,6 +28,8 @@ final class LetterReader {
     /** Where the words of each begin. */
     private final int[] starts;
 
+    private final int[] lengths;
+
     private byte[] bytes = {};
     private int position;
     private int end;
@@ -33,11 +38,33 @@ final class LetterReader {
         this.markingWords = markingWords;
         markings = new int[markingWords * atOnce];
         headings = new long[atOnce];
+        lengths = new int[atOnce];
         starts = new int[atOnce];
     }
 
     static boolean hasLetters(byte[] batch) {
         return (batch[0] & 1) != 0;
+    }
+
+    /** Lists the words of some letters, which have been {@link #copyWords copied} to an address. */
+    static void readWords(long address, int length, int keyBytes, WordList list) {
+        int parts = Math.ceilDiv(keyBytes, Long.BYTES);
+        list.makeRoom(parts, length / keyBytes);
+        long bits = WordTables.firstPartBits(keyBytes);
+        long[] keys = list.keys[0];
+        int size = list.size;
+        for (long at = address; at < address + length; size++) {
+            keys[size] = RawMemory.get(at) & bits;
+            for (int part = 1; part < parts; part++) {
+                list.keys[part][size] = RawMemory.get(at + (long) part * Long.BYTES);
+            }
+            long code = RawMemory.get(at + keyBytes);
+            int run = (int) code >>> RUN_SHIFT & LONGEST_RUN;
+            int isLong = (run - 1) >> 31;
+            list.masks[size] = ((1 << run) - 1) << (int) code | ((int) (code >>> Byte.SIZE) & isLong);
+            at += keyBytes + 1 + (Integer.BYTES & isLong);
+        }
+        list.size = size;
     }
 
     void open(byte[] batch, int length) {
@@ -50,7 +77,8 @@ final class LetterReader {
     boolean readSome() {
         for (size = 0; size < headings.length && position < end; size++) {
             headings[size] = (long) LONG.get(bytes, position);
-            position += Long.BYTES;
+            lengths[size] = (int) INT.get(bytes, position + Long.BYTES);
+            position += Long.BYTES + Integer.BYTES;
             for (int word = 0; word < markingWords; word++, position += Integer.BYTES) {
                 markings[size * markingWords + word] = (int) INT.get(bytes, position);
             }
@@ -82,7 +110,7 @@ final class LetterReader {
 
     /** Returns the length of all its words. */
     int wordBytes(int letter) {
-        return count(letter) * (keyBytes(letter) + Integer.BYTES);
+        return lengths[letter];
     }
 
     void copyWords(int letter, long address) {
@@ -91,8 +119,8 @@ final class LetterReader {
 
     /** Adds a letter to another batch. */
     void copy(int letter, LetterWriter writer) {
-        int markingBytes = markingWords * Integer.BYTES;
-        writer.add(headings[letter], bytes, starts[letter] - markingBytes, markingBytes + wordBytes(letter));
+        int before = (1 + markingWords) * Integer.BYTES;
+        writer.add(headings[letter], bytes, starts[letter] - before, before + wordBytes(letter));
     }
 
     /** The letter was written with the shard 0. */

@@ -8,9 +8,11 @@ import org.reachline.platform.memory.MemoryAccount;
 import org.reachline.states.words.WordList;
 
 /**
- * Gathers letters into a batch, which stands alone. A letter is a long, the words of its marking, and then each word's key and mask. The
- * long has, from its lowest bit: a 1, by which the batch is known, the kind, the shard, the depth, the number of words and the length of a
- * key. One thread uses it at a time.
+ * Gathers letters into a batch, which stands alone. One thread uses it at a time.
+ *
+ * <p>A letter is a long, an int with the length of its words, its marking, and then each word's key and mask. The long has, from its lowest bit: a 1, by which
+ * the batch is known, the kind, the shard, the depth, the number of words and the length of a key. Most masks are a run of at most seven bits,
+ * and take one byte: the run's length above its first bit. Any other mask follows a byte of 0.
  */
 final class LetterWriter {
     static final VarHandle LONG = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
@@ -21,6 +23,9 @@ final class LetterWriter {
     static final int DEPTH_SHIFT = 19;
     static final int COUNT_SHIFT = 35;
     static final int KEY_BYTES_SHIFT = 47;
+
+    static final int RUN_SHIFT = 5;
+    static final int LONGEST_RUN = 7;
 
     private static final int MOST_DEPTH = (1 << (COUNT_SHIFT - DEPTH_SHIFT)) - 1;
     private static final int MOST_WORDS = (1 << (KEY_BYTES_SHIFT - COUNT_SHIFT)) - 1;
@@ -79,22 +84,29 @@ final class LetterWriter {
     int addSome(long heading, int[] markings, int at, WordList words, int from, int to) {
         int keyBytes = (int) (heading >>> KEY_BYTES_SHIFT);
         int count = Math.min(to - from, keyBytes <= Long.BYTES ? MOST_WORDS : 1 + MOST_WORDS * Long.BYTES / keyBytes);
-        makeRoom(Long.BYTES + (long) markingWords * Integer.BYTES + (long) count * (keyBytes + Integer.BYTES));
+        makeRoom(2L * Long.BYTES + (markingWords + 1L) * Integer.BYTES + count * (keyBytes + 1L + Integer.BYTES));
         byte[] out = bytes;
-        int position = size;
-        LONG.set(out, position, heading | (long) count << COUNT_SHIFT);
-        position += Long.BYTES;
+        LONG.set(out, size, heading | (long) count << COUNT_SHIFT);
+        int position = size + Long.BYTES + Integer.BYTES;
         for (int word = 0; word < markingWords; word++, position += Integer.BYTES) {
             INT.set(out, position, markings[at + word]);
         }
+        int start = position;
         long[] keys = words.keys[0];
-        for (int word = from; word < from + count; word++, position += keyBytes + Integer.BYTES) {
+        for (int word = from; word < from + count; word++) {
             LONG.set(out, position, keys[word]);
             for (int offset = Long.BYTES; offset < keyBytes; offset += Long.BYTES) {
                 LONG.set(out, position + offset, words.keys[offset / Long.BYTES][word]);
             }
-            INT.set(out, position + keyBytes, words.masks[word]);
+            int mask = words.masks[word];
+            int first = Integer.numberOfTrailingZeros(mask);
+            int length = Integer.bitCount(mask) & LONGEST_RUN;
+            int rest = mask ^ ((1 << length) - 1) << first;
+            int isLong = (rest | -rest) >> 31;
+            LONG.set(out, position + keyBytes, (long) mask << Byte.SIZE | ((length << RUN_SHIFT | first) & ~isLong));
+            position += keyBytes + 1 + (Integer.BYTES & isLong);
         }
+        INT.set(out, size + Long.BYTES, position - start);
         size = position;
         return from + count;
     }

@@ -85,8 +85,7 @@ final class Mailboxes {
     }
 
     private static void readLatest(long link, int keyBytes, WordList list) {
-        int count = (RawMemory.getInt(link + FILLED) - LINK_BYTES) / (keyBytes + Integer.BYTES);
-        WordTables.read(latest(link) + LINK_BYTES, count, keyBytes, list);
+        LetterReader.readWords(latest(link) + LINK_BYTES, RawMemory.getInt(link + FILLED) - LINK_BYTES, keyBytes, list);
     }
 
     private static void copyLink(long from, long to) {

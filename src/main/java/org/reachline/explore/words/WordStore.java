@@ -121,7 +121,7 @@ public final class WordStore implements AutoCloseable {
     void read(LetterReader letters, int letter, WordList list) {
         long copy = blocks.allocate(letters.wordBytes(letter));
         letters.copyWords(letter, copy);
-        WordTables.read(copy, letters.count(letter), letters.keyBytes(letter), list);
+        LetterReader.readWords(copy, letters.wordBytes(letter), letters.keyBytes(letter), list);
         blocks.free(copy, letters.wordBytes(letter));
     }
 

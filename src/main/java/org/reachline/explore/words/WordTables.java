@@ -33,7 +33,7 @@ final class WordTables {
         this.seed = seed | 1;
     }
 
-    /** Lists those of some slots that are not free. The words of a letter lie like slots. */
+    /** Lists those of some slots that are not free. */
     static void read(long first, int slots, int keyBytes, WordList list) {
         int parts = Math.ceilDiv(keyBytes, Long.BYTES);
         list.makeRoom(parts, slots);
@@ -163,7 +163,7 @@ final class WordTables {
         return (((hash * seed) >>> Integer.SIZE) * slots) >>> Integer.SIZE;
     }
 
-    private static long firstPartBits(int keyBytes) {
+    static long firstPartBits(int keyBytes) {
         return RawMemory.lowBits(Byte.SIZE * Math.min(Long.BYTES, keyBytes));
     }
 

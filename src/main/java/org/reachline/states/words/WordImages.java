@@ -66,12 +66,29 @@ final class WordImages {
     /** Whether some state passes a moment in an action's guard. */
     boolean anyPasses(WordAction action) {
         for (int word = 0; word < from.words.size; word++) {
-            findWaits(action, word);
-            if ((atOnce | waiting) != 0) {
+            if (passes(action, word)) {
                 return true;
             }
         }
         return false;
+    }
+
+    private boolean passes(WordAction action, int word) {
+        int mask = from.words.masks[word];
+        if (Integer.bitCount(mask) > 1) {
+            findWaits(action, word);
+            return (atOnce | waiting) != 0;
+        }
+        int bit = Integer.numberOfTrailingZeros(mask);
+        long first = 0;
+        long last = Math.max(0, Math.min(from.waits[word], from.slacks[word] - bit));
+        for (ClockBounds window : action.guard) {
+            long value = from.words.keys[window.part()][word] >>> window.shift() & window.mask();
+            value += bit & -value >> 63;
+            first = Math.max(first, window.low() - value);
+            last = Math.min(last, window.high() - value);
+        }
+        return first <= last;
     }
 
     /** Replaces the {@link #image}, and returns the number of edges. */

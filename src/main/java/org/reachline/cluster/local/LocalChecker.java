@@ -82,7 +82,7 @@ public final class LocalChecker implements AutoCloseable {
         MemoryPool memory = MemoryPool.ofProcess(memoryBytes);
         planner = new Planner(store, memory);
         explorer = new LocalExplorer(
-                data.resolve("checkpoints"), memory, new TaskSpaces(), new WholeGraphs(new PartStore(store)));
+                data.resolve("checkpoints"), memory, new TaskSpaces(), new WholeGraphs(new PartStore(store)), threads);
         engine = new LocalEngine(planner::start, explorer::start, explorer::discard, memory);
         long startNanos = System.nanoTime();
         cluster = new OneNodeCluster(

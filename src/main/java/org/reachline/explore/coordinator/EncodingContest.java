@@ -48,13 +48,18 @@ final class EncodingContest {
             stop();
         } else if (running != null && phase == Progress.Phase.SEARCHING && !handle.paused()) {
             if (!OptionalWork.run(
-                    "the trial of another encoding", () -> busy = running.advance(searchWork, ledger.heldStates()))) {
+                    "the trial of another encoding", () -> busy = running.advance(searchWork, ledger.heldStates(), mostThreads()))) {
                 stop();
             } else if (!busy) {
                 ledger.expectCoresForTrial(running.wantedCores());
             }
         }
         return busy;
+    }
+
+    private int mostThreads() {
+        boolean alone = session.plan().spares().isEmpty() && handle.members().size() == 1;
+        return alone ? session.environment().mostThreads() : Integer.MAX_VALUE;
     }
 
     /** Returns what to start again from, if the other encoding wins on the cores that the search has. */

@@ -17,12 +17,18 @@ import org.reachline.states.graph.OutgrownException;
  */
 final class WordTrial implements EncodingTrial {
     /** The trial does at most this part of the search's work. */
-    private static final int SEARCH_PER_TRIAL = 16;
+    private static final int SEARCH_PER_TRIAL = 8;
 
     // In portions: the most work of the trial, and what the sets must have done to lose on one core or on many.
     private static final int MOST_WORK = 40;
     private static final int LEAST_WORK_IF_THIN = 64;
-    private static final int LEAST_WORK_TO_SPREAD = 512;
+    private static final int LEAST_WORK_TO_SPREAD = 128;
+
+    /** Until the sets have done so many portions they may still get much cheaper, and words must win by twice the margin. */
+    private static final int WORK_OF_YOUTH = 384;
+
+    /** A turn drops all that the sets have found. Dearer words must make up for that with so many portions on each node, or in about a second. */
+    private static final int MOST_WORK_TO_CATCH_UP = 256;
 
     /** No measured line was cheaper as words. */
     private static final double LEAST_WORK_PER_STATE = 0.7;
@@ -46,7 +52,9 @@ final class WordTrial implements EncodingTrial {
     private static final long MOST_BYTES = 64 << 20;
 
     private static final int FEWEST_THREADS = 8;
-    private static final int FEWEST_NODES = 16;
+
+    /** On fewer, sets still gain from each node, and leave more processor time to other tasks. */
+    private static final int FEWEST_NODES = 40;
 
     /** A search that is worth spreading still has most of its states to find, and its frontier still grows. */
     private static final int GROWTH_OF_STATES = 8;
@@ -84,10 +92,10 @@ final class WordTrial implements EncodingTrial {
     }
 
     @Override
-    public boolean advance(long searchWork, long searchStates) {
+    public boolean advance(long searchWork, long searchStates, int mostThreads) {
         setWork = searchWork;
         setStates = searchStates;
-        boolean mayWin = isThin(LEAST_WORK_PER_STATE) || winsAt(RATIO_ON_NODES, LEAST_WORK_PER_STATE);
+        boolean mayWin = isThin(LEAST_WORK_PER_STATE) || (mostThreads >= FEWEST_THREADS && winsAt(RATIO_ON_NODES, LEAST_WORK_PER_STATE));
         if (memory.roomBytes() < memory.heldBytes()) {
             close();
         }
@@ -133,7 +141,8 @@ final class WordTrial implements EncodingTrial {
         }
         double workPerState = (double) work / states;
         int useful = Math.min(threads, WordSpace.ownersFor(pendingWork()));
-        double ratio = Math.min(useful, nodes) >= FEWEST_NODES ? RATIO_ON_NODES : RATIO_ON_THREADS;
+        boolean catchesUp = workPerState * setStates < (double) nodes * MOST_WORK_TO_CATCH_UP * portion;
+        double ratio = catchesUp && Math.min(useful, nodes) >= FEWEST_NODES ? RATIO_ON_NODES : RATIO_ON_THREADS;
         boolean fits = BYTES_PER_WORK * workPerState * setStates * GROWTH_OF_STATES < (double) nodes * bytesPerNode;
         boolean spreads = useful >= FEWEST_THREADS && fits && states >= FEWEST_STATES_PER_MARKING * markings;
         return isThin(fits ? workPerState : MARGIN_WITHOUT_ROOM * workPerState)
@@ -171,6 +180,7 @@ final class WordTrial implements EncodingTrial {
     }
 
     private boolean winsAt(double ratio, double workPerState) {
-        return !secondTurn && setWork >= LEAST_WORK_TO_SPREAD * portion && workPerState * setStates < ratio * setWork;
+        int margin = setWork < WORK_OF_YOUTH * portion ? 2 : 1;
+        return !secondTurn && setWork >= LEAST_WORK_TO_SPREAD * portion && margin * workPerState * setStates < ratio * setWork;
     }
 }

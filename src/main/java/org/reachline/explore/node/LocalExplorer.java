@@ -41,16 +41,18 @@ public final class LocalExplorer implements AutoCloseable {
     private final MemoryPool memory;
     private final StateSpaces spaces;
     private final GraphShelf shelf;
+    private final int mostThreads;
     private @Nullable Workplace workplace;
     private boolean closed;
     private long lastAttempt;
 
     public LocalExplorer(Path folder, MemoryPool memory, StateSpaces spaces) {
-        this(folder, memory, spaces, GraphShelf.NONE);
+        this(folder, memory, spaces, GraphShelf.NONE, Integer.MAX_VALUE);
     }
 
-    /** Its owners keep and find graphs on a shelf. */
-    public LocalExplorer(Path folder, MemoryPool memory, StateSpaces spaces, GraphShelf shelf) {
+    /** Its owners keep and find graphs on a shelf. No search gets more than so many threads. */
+    public LocalExplorer(Path folder, MemoryPool memory, StateSpaces spaces, GraphShelf shelf, int mostThreads) {
+        this.mostThreads = mostThreads;
         this.folder = folder;
         this.memory = memory;
         this.spaces = spaces;
@@ -115,7 +117,7 @@ public final class LocalExplorer implements AutoCloseable {
             LocalRunLocks locks = LocalRunLocks.open(folder, Path.of(System.getProperty("java.io.tmpdir")));
             RunFolders folders = new RunFolders(locks.folder());
             workplace = new Workplace(
-                    locks, folders, new NodeExplorer(new NoLinks(), folders, memory, spaces, shelf, Integer.MAX_VALUE));
+                    locks, folders, new NodeExplorer(new NoLinks(), folders, memory, spaces, shelf, mostThreads));
             workplace.discardAbandoned();
         }
         return workplace;

@@ -7,8 +7,9 @@ public interface EncodingTrial extends AutoCloseable {
      *
      * @param work that of the search since it last started, as {@link Shards#takeWork} counts it
      * @param states all that it holds
+     * @param mostThreads the most that it could get
      */
-    boolean advance(long work, long states);
+    boolean advance(long work, long states, int mostThreads);
 
     /** Returns how many cores to ask for, since the other encoding would win on them, or 0. */
     int wantedCores();

@@ -55,7 +55,7 @@ class KeptStartTest {
 
     @BeforeEach
     void start() {
-        explorer = new LocalExplorer(folder, new MemoryPool(1 << 30), new TaskSpaces(), graphs);
+        explorer = new LocalExplorer(folder, new MemoryPool(1 << 30), new TaskSpaces(), graphs, Integer.MAX_VALUE);
     }
 
     @AfterEach

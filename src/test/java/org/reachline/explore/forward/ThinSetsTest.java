@@ -203,7 +203,7 @@ class ThinSetsTest {
                 }
                 while (trial.isPresent()
                         && trial.get()
-                                .advance(work, LongStream.of(shards.states()).sum())) {}
+                                .advance(work, LongStream.of(shards.states()).sum(), 1)) {}
             }
         } finally {
             trial.ifPresent(EncodingTrial::close);

@@ -35,9 +35,30 @@ class WordTrialTest {
     @Test
     void cheapSetsGetNoTrial() {
         try (EncodingTrial trial = trialOf(STATIONS)) {
-            assertThat(trial.advance(SET_WORK, 100 * SET_WORK)).isFalse();
+            assertThat(trial.advance(SET_WORK, 100 * SET_WORK, 64)).isFalse();
             assertThat(trial.wantedCores()).isZero();
             assertThat(pool.usedBytes()).isZero();
+        }
+    }
+
+    @Test
+    void aFewThreadsGetATrialOnlyIfTheirSetsAreThin() {
+        try (EncodingTrial trial = trialOf(STATIONS)) {
+            assertThat(trial.advance(SET_WORK, SET_WORK, 4)).isFalse();
+            assertThat(trial.advance(SET_WORK, SET_WORK / 100, 4)).isTrue();
+        }
+    }
+
+    @Test
+    void dearerWordsWinOnlyOnManyNodesAndOnlyIfTheySoonCatchUp() {
+        long states = mostStatesThatLose(64, 64);
+        try (EncodingTrial trial = trialOf(STATIONS)) {
+            while (trial.advance(SET_WORK, states, 64)) {}
+            assertThat(trial.wins(64, 64)).isTrue();
+            assertThat(trial.wins(32, 32)).isFalse();
+
+            trial.advance(100 * SET_WORK, 100 * states, 64);
+            assertThat(trial.wins(64, 64)).isFalse();
         }
     }
 
@@ -48,7 +69,7 @@ class WordTrialTest {
                 module M { place a = 1, b = 1, c
                   transition x : a[0, 2000000000] -> c  transition y : b[2000000000, inf] -> }
                 configuration C { instance m : M }""")) {
-            assertThat(trial.advance(SET_WORK, 1)).isFalse();
+            assertThat(trial.advance(SET_WORK, 1, 64)).isFalse();
             assertThat(trial.wins(64, 64)).isFalse();
         }
     }
@@ -56,11 +77,11 @@ class WordTrialTest {
     @Test
     void aTrialEndsWhenTheSearchNeedsItsMemory() {
         try (EncodingTrial trial = trialOf(STATIONS)) {
-            assertThat(trial.advance(SET_WORK, SET_WORK)).isTrue();
+            assertThat(trial.advance(SET_WORK, SET_WORK, 64)).isTrue();
             long room = pool.limitBytes() - pool.usedBytes();
             pool.reserve(room);
 
-            assertThat(trial.advance(SET_WORK, SET_WORK)).isFalse();
+            assertThat(trial.advance(SET_WORK, SET_WORK, 64)).isFalse();
             assertThat(pool.usedBytes()).isEqualTo(room);
             pool.release(room);
         }
@@ -71,7 +92,7 @@ class WordTrialTest {
             long states = 10 * SET_WORK;
             do {
                 states = states * 9 / 10;
-                while (trial.advance(SET_WORK, states)) {}
+                while (trial.advance(SET_WORK, states, 64)) {}
             } while (states > 0 && !trial.wins(threads, nodes));
             return states;
         }

@@ -15,9 +15,9 @@ final class EagerTrial implements EncodingTrial {
     }
 
     @Override
-    public boolean advance(long work, long states) {
+    public boolean advance(long work, long states, int mostThreads) {
         searchStates = states;
-        return real.advance(work, states);
+        return real.advance(work, states, mostThreads);
     }
 
     @Override

@@ -132,6 +132,11 @@ final class WordShards implements MemoryShards {
     }
 
     @Override
+    public Optional<State> latestState() {
+        return graph.sources.size == 0 ? Optional.empty() : Optional.of(graph.firstState(0));
+    }
+
+    @Override
     public void lendThrough(Lending lending) {
         expander.lendThrough(lending);
     }
@@ -182,6 +187,11 @@ final class WordShards implements MemoryShards {
     @Override
     public boolean outgoingIsLarge() {
         return post.outgoingIsLarge();
+    }
+
+    @Override
+    public boolean hasLooseBatches() {
+        return false;
     }
 
     @Override

@@ -70,6 +70,11 @@ public interface Shards extends AutoCloseable {
      */
     default void sow(State state) {}
 
+    /** Returns a state that it has just expanded, if it has one at hand, for a scout to set out from. */
+    default Optional<State> latestState() {
+        return Optional.empty();
+    }
+
     /**
      * Lets it lend work to other owners, until the next {@link #assign}. Work that is lent to it counts as pending, and {@link #settle}
      * does it. So no cut holds any.
@@ -131,6 +136,11 @@ public interface Shards extends AutoCloseable {
 
     /** Whether so much is outgoing that it should leave now. */
     boolean outgoingIsLarge();
+
+    /** Whether its batches may shrink so much that compressing them costs less than sending what that saves. */
+    default boolean hasLooseBatches() {
+        return true;
+    }
 
     /** Gives outgoing states away, at most a few megabytes of them. */
     void drain(Outlet outlet);

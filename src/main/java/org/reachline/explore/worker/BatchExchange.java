@@ -161,7 +161,7 @@ final class BatchExchange implements Shards.Outlet {
 
     @Override
     public void send(int owner, byte[] states) {
-        Batch batch = (session.sharesMachine(owners.get(owner))
+        Batch batch = (session.sharesMachine(owners.get(owner)) || !shards.hasLooseBatches()
                         ? Compression.plain(states)
                         : compression.ifWorthwhile(states))
                 .addressed(owner, self, nextSequence[owner]++, shards.backlog());

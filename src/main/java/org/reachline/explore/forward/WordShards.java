@@ -132,11 +132,6 @@ final class WordShards implements MemoryShards {
     }
 
     @Override
-    public Optional<State> latestState() {
-        return graph.sources.size == 0 ? Optional.empty() : Optional.of(graph.firstState(0));
-    }
-
-    @Override
     public void lendThrough(Lending lending) {
         expander.lendThrough(lending);
     }

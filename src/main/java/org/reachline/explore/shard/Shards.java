@@ -70,11 +70,6 @@ public interface Shards extends AutoCloseable {
      */
     default void sow(State state) {}
 
-    /** Returns a state that it has just expanded, if it has one at hand, for a scout to set out from. */
-    default Optional<State> latestState() {
-        return Optional.empty();
-    }
-
     /**
      * Lets it lend work to other owners, until the next {@link #assign}. Work that is lent to it counts as pending, and {@link #settle}
      * does it. So no cut holds any.

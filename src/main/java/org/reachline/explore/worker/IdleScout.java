@@ -1,6 +1,5 @@
 package org.reachline.explore.worker;
 
-import static java.util.Objects.requireNonNull;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 import org.reachline.explore.group.SearchSession;
@@ -20,7 +19,6 @@ import org.reachline.semantics.step.Nets;
 final class IdleScout implements AutoCloseable {
     private static final int STEPS_PER_TURN = 256;
     private static final int STEPS_PER_SEED = 16;
-    private static final int STEPS_PER_TRIP = 20_000;
     private static final int TURNS_PER_FIND = 16;
 
     /** It takes about a million steps to reach the far end of a scanned controller. See {@code journal/free-owners.md}. */
@@ -34,7 +32,6 @@ final class IdleScout implements AutoCloseable {
     private final MemoryAccount memory;
     private @Nullable BlindSearch search;
     private long steps;
-    private long tripEnd;
     private long knownStates;
     private int turnsLeft = TURNS_PER_FIND;
     private boolean ended;
@@ -59,9 +56,6 @@ final class IdleScout implements AutoCloseable {
             memory.take(BlindSearch.BYTES);
             search = new BlindSearch(new Nets(session.space().task()), seed);
         }
-        if (steps >= tripEnd) {
-            shards.latestState().ifPresent(this::setOutFrom);
-        }
         for (long end = effort(search) + STEPS_PER_TURN; effort(search) < end; ) {
             State state;
             try {
@@ -78,11 +72,6 @@ final class IdleScout implements AutoCloseable {
             close();
         }
         return true;
-    }
-
-    private void setOutFrom(State state) {
-        requireNonNull(search).setOutFrom(state);
-        tripEnd = steps + STEPS_PER_TRIP;
     }
 
     void yieldMemoryIfShort() {

@@ -74,20 +74,9 @@ public final class BlindSearch {
         return successors.wastedTries();
     }
 
-    /** Drops its way so far, and goes on from a reachable state. */
-    public void setOutFrom(State state) {
-        open.clear();
-        open.push(state);
-        chooseBlindness();
-    }
-
-    private void chooseBlindness() {
+    private State startAgain() {
         Arrays.setAll(tokenWeights, _ -> random.nextLong());
         Arrays.setAll(clockWeights, _ -> random.nextBoolean() ? random.nextLong() : 0);
-    }
-
-    private State startAgain() {
-        chooseBlindness();
         List<Integer> entries = nets.task().entries();
         return nets.declared(entries.get(random.nextInt(entries.size())));
     }

@@ -48,7 +48,8 @@ final class EncodingContest {
             stop();
         } else if (running != null && phase == Progress.Phase.SEARCHING && !handle.paused()) {
             if (!OptionalWork.run(
-                    "the trial of another encoding", () -> busy = running.advance(searchWork, ledger.heldStates(), mostThreads()))) {
+                    "the trial of another encoding",
+                    () -> busy = running.advance(searchWork, ledger.heldStates(), mostThreads()))) {
                 stop();
             } else if (!busy) {
                 ledger.expectCoresForTrial(running.wantedCores());

@@ -1,6 +1,5 @@
 package org.reachline.explore.forward;
 
-import org.reachline.states.words.MoveLists;
 import static org.reachline.states.clocks.Sets.EMPTY;
 
 import java.util.Arrays;
@@ -15,6 +14,7 @@ import org.reachline.states.symbolic.Moves;
 import org.reachline.states.symbolic.SetGraph;
 import org.reachline.states.symbolic.StateSets;
 import org.reachline.states.symbolic.marking.MarkingCodec;
+import org.reachline.states.words.MoveLists;
 import org.reachline.states.words.WordGraph;
 
 /** Takes a {@link BitCensus} of a store's markings and their steps. */
@@ -52,7 +52,9 @@ final class MarkingBitSampler {
                 graph.addSource(store.markingOf(number), 0);
                 graph.findTargets();
                 MoveLists moves = graph.moves;
-                for (int move = moves.firstMove(graph.listOf(0)); move < moves.end(graph.listOf(0)); move = moves.after(move)) {
+                for (int move = moves.firstMove(graph.listOf(0));
+                        move < moves.end(graph.listOf(0));
+                        move = moves.after(move)) {
                     addChange(graph.sources, moves.cells, moves.targetOf(move), census);
                 }
             }

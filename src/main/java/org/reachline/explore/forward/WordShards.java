@@ -73,8 +73,7 @@ final class WordShards implements MemoryShards {
         store = new WordStore(codec, seed, pool, memory);
         census = new WordCensus(moves);
         homes = new HomeShards(moves, graph.sources.capacity());
-        post = new WordPost(
-                store, census, homes, graph, portions.batchBytes(), memory);
+        post = new WordPost(store, census, homes, graph, portions.batchBytes(), memory);
         goals = new GoalWatch(moves, graph.sources);
         survey = new WordSurvey(moves, graph, store, memory);
         expander = new WordExpander(graph, codec, store, post, census, new WordExpander.Watch() {

@@ -95,7 +95,8 @@ final class WordTrial implements EncodingTrial {
     public boolean advance(long searchWork, long searchStates, int mostThreads) {
         setWork = searchWork;
         setStates = searchStates;
-        boolean mayWin = isThin(LEAST_WORK_PER_STATE) || (mostThreads >= FEWEST_THREADS && winsAt(RATIO_ON_NODES, LEAST_WORK_PER_STATE));
+        boolean mayWin = isThin(LEAST_WORK_PER_STATE)
+                || (mostThreads >= FEWEST_THREADS && winsAt(RATIO_ON_NODES, LEAST_WORK_PER_STATE));
         if (memory.roomBytes() < memory.heldBytes()) {
             close();
         }
@@ -181,6 +182,8 @@ final class WordTrial implements EncodingTrial {
 
     private boolean winsAt(double ratio, double workPerState) {
         int margin = setWork < WORK_OF_YOUTH * portion ? 2 : 1;
-        return !secondTurn && setWork >= LEAST_WORK_TO_SPREAD * portion && margin * workPerState * setStates < ratio * setWork;
+        return !secondTurn
+                && setWork >= LEAST_WORK_TO_SPREAD * portion
+                && margin * workPerState * setStates < ratio * setWork;
     }
 }

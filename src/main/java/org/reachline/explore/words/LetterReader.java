@@ -1,17 +1,17 @@
 package org.reachline.explore.words;
 
-import org.reachline.states.words.WordList;
-import static org.reachline.explore.words.LetterWriter.LONGEST_RUN;
-import static org.reachline.explore.words.LetterWriter.RUN_SHIFT;
 import static org.reachline.explore.words.LetterWriter.COUNT_SHIFT;
 import static org.reachline.explore.words.LetterWriter.DEPTH_SHIFT;
 import static org.reachline.explore.words.LetterWriter.INT;
 import static org.reachline.explore.words.LetterWriter.KEY_BYTES_SHIFT;
 import static org.reachline.explore.words.LetterWriter.KIND_SHIFT;
 import static org.reachline.explore.words.LetterWriter.LONG;
+import static org.reachline.explore.words.LetterWriter.LONGEST_RUN;
+import static org.reachline.explore.words.LetterWriter.RUN_SHIFT;
 import static org.reachline.explore.words.LetterWriter.SHARD_SHIFT;
 
 import org.reachline.platform.memory.RawMemory;
+import org.reachline.states.words.WordList;
 
 /** Reads what a {@link LetterWriter} has written, a few letters at a time. Those are named by their indexes. One thread uses it at a time. */
 final class LetterReader {

@@ -1,12 +1,11 @@
 package org.reachline.explore.words;
 
-import org.reachline.states.symbolic.TimingShape;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import org.jspecify.annotations.Nullable;
 import org.reachline.explore.shard.Lending;
 import org.reachline.model.State;
-import org.reachline.states.symbolic.Moves;
 import org.reachline.states.symbolic.StateSets;
+import org.reachline.states.symbolic.TimingShape;
 import org.reachline.states.symbolic.marking.MarkingCodec;
 import org.reachline.states.words.ClockFields;
 import org.reachline.states.words.WordGraph;

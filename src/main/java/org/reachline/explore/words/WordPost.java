@@ -1,7 +1,5 @@
 package org.reachline.explore.words;
 
-import org.reachline.states.words.WordGraph;
-import org.reachline.states.words.MoveLists;
 import com.google.common.collect.AbstractIterator;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayDeque;
@@ -14,6 +12,8 @@ import org.reachline.explore.shard.ShardMap;
 import org.reachline.explore.shard.Shards;
 import org.reachline.explore.shard.SliceTree;
 import org.reachline.platform.memory.MemoryAccount;
+import org.reachline.states.words.MoveLists;
+import org.reachline.states.words.WordGraph;
 import org.reachline.states.words.WordList;
 
 /**

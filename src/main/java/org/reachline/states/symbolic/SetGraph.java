@@ -1,8 +1,8 @@
 package org.reachline.states.symbolic;
 
-import it.unimi.dsi.fastutil.ints.IntArrayList;
 import static org.reachline.states.clocks.Sets.EMPTY;
 
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Objects;

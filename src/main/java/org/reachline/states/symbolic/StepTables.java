@@ -1,12 +1,12 @@
 package org.reachline.states.symbolic;
 
-import org.reachline.semantics.step.ClockGuard;
-import java.util.function.Predicate;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Predicate;
+import org.reachline.semantics.step.ClockGuard;
 import org.reachline.semantics.step.IndexedNet;
 
 /**

@@ -1,8 +1,8 @@
 package org.reachline.states.words;
 
-import java.util.stream.LongStream;
 import java.util.Arrays;
 import java.util.function.IntToLongFunction;
+import java.util.stream.LongStream;
 
 /**
  * Where the clocks of a marking lie in a key, which is one or more longs, its <i>parts</i>. A set of one part's clocks is written as

@@ -48,7 +48,8 @@ public final class MoveLists {
     private final Prefetch prefetch = new Prefetch();
     private final Moves moves;
 
-    // The sources that have no list yet, their indexes among all, and whether their words have had a say in their moves.
+    // The sources that have no list yet, their indexes among all, and whether their words have had a say in their
+    // moves.
     private final StateSets unknown;
     private final int[] origins = new int[StateSets.CAPACITY];
     private final boolean[] dependsOnWords = new boolean[StateSets.CAPACITY];
@@ -147,7 +148,8 @@ public final class MoveLists {
         }
         used = remembered;
         for (int source = 0, at = 0; source < sources.size; source++, at += words) {
-            searches.set(source, listOfMarking, sources.markings[at], graph.codec().hash(sources.markings, at));
+            searches.set(
+                    source, listOfMarking, sources.markings[at], graph.codec().hash(sources.markings, at));
         }
         searches.fetch(sources.size);
         unknown.size = 0;
@@ -206,7 +208,9 @@ public final class MoveLists {
         int count = 0;
         for (int move = firstMoves[source]; move >= 0; move = nextMoves[move]) {
             actions[move] = rules.actionOf(shapeOf(list), moves.effects[move]);
-            int rank = Integer.rotateRight(rules.action(actions[move]).firstWindow().shift(), Byte.SIZE) + actions[move];
+            int rank = Integer.rotateRight(
+                            rules.action(actions[move]).firstWindow().shift(), Byte.SIZE)
+                    + actions[move];
             order[count++] = (long) rank << Integer.SIZE | move;
         }
         LongArrays.quickSort(order, 0, count);

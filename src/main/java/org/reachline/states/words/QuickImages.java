@@ -1,7 +1,7 @@
 package org.reachline.states.words;
 
-import static org.reachline.states.words.QuickWriter.lastBitOf;
 import static org.reachline.states.words.QuickWriter.LAST_BIT;
+import static org.reachline.states.words.QuickWriter.lastBitOf;
 import static org.reachline.states.words.WordTiming.NEVER;
 import static org.reachline.states.words.WordWaits.bitsBetween;
 
@@ -56,7 +56,8 @@ final class QuickImages {
         image.size = size;
         for (int index = 0; index < count - size; index++) {
             long key = action.carry(keys[others[index]]);
-            writer.addMoments(action.target, key, action.target.running(0, key), Integer.toUnsignedLong(masks[others[index]]));
+            writer.addMoments(
+                    action.target, key, action.target.running(0, key), Integer.toUnsignedLong(masks[others[index]]));
         }
         edges = from.words.states(0, count);
     }
@@ -88,7 +89,10 @@ final class QuickImages {
         long states = Integer.toUnsignedLong(from.words.masks[word]);
         long value = source >>> window.shift() & window.mask();
         long last = Math.min(window.high() - value, from.slacks[word]);
-        if (from.waits[word] < last || action.source.hasZero(source) || last > 2 * LAST_BIT || last < lastBitOf(states)) {
+        if (from.waits[word] < last
+                || action.source.hasZero(source)
+                || last > 2 * LAST_BIT
+                || last < lastBitOf(states)) {
             return false;
         }
         long first = Math.max(window.low() - value, Long.numberOfTrailingZeros(states));
@@ -165,5 +169,4 @@ final class QuickImages {
                 + 8 * Integer.bitCount(bits & 0xFF00FF00)
                 + 16 * Integer.bitCount(bits & 0xFFFF0000);
     }
-
 }

@@ -14,8 +14,7 @@ final class QuickWriter {
     }
 
     /** Adds what some states reach if a clock starts to run. That is then the youngest, so each state leads to words of its own. Returns the edges. */
-    long addStarting(
-            ClockFields target, long start, long running, long zeros, int states, long waits, long moments) {
+    long addStarting(ClockFields target, long start, long running, long zeros, int states, long waits, long moments) {
         long edges = 0;
         long starting = zeros & target.mayRun();
         int longest = lastBitOf(moments >>> Integer.numberOfTrailingZeros(states) & waits);
@@ -62,9 +61,7 @@ final class QuickWriter {
     /** Adds the state in which some clocks are t units further on, for each bit t. */
     void addMoments(ClockFields target, long key, long running, long moments) {
         int last = lastBitOf(moments);
-        if (last <= LAST_BIT
-                && target.youngClocks(key) != 0
-                && target.stayBelowStops(key, running, last)) {
+        if (last <= LAST_BIT && target.youngClocks(key) != 0 && target.stayBelowStops(key, running, last)) {
             add(key, (int) moments);
         } else {
             addBetweenStops(target, key, running, moments);

@@ -1,12 +1,11 @@
 package org.reachline.states.words;
 
-import it.unimi.dsi.fastutil.longs.LongArrayList;
 import static com.google.common.base.Preconditions.checkState;
 import static org.reachline.states.words.WordTiming.NEVER;
 
 import com.google.common.primitives.Ints;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
-import java.util.List;
 import org.reachline.states.clocks.Sets;
 import org.reachline.states.symbolic.Effect;
 import org.reachline.states.symbolic.TargetClocks;

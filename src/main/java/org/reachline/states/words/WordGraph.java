@@ -1,13 +1,11 @@
 package org.reachline.states.words;
 
-import org.reachline.states.symbolic.TimingShape;
-import java.util.Arrays;
 import org.reachline.model.State;
 import org.reachline.platform.memory.MemoryAccount;
 import org.reachline.states.clocks.Sets;
-import org.reachline.states.symbolic.Moves;
 import org.reachline.states.symbolic.SetGraph;
 import org.reachline.states.symbolic.StateSets;
+import org.reachline.states.symbolic.TimingShape;
 
 /** A task's edges, from and to words. The moves of each marking are those of a {@link SetGraph}. One thread uses it at a time. */
 public final class WordGraph {

@@ -121,7 +121,8 @@ final class WordImages {
         if (action.forgets && (action.wordsUntilJoining -= image.size) < 0) {
             int before = image.size;
             image.join(0, action.target.parts());
-            action.wordsUntilJoining = before - image.size <= before / PAUSE_OF_JOINING ? (long) PAUSE_OF_JOINING * before : 0;
+            action.wordsUntilJoining =
+                    before - image.size <= before / PAUSE_OF_JOINING ? (long) PAUSE_OF_JOINING * before : 0;
         }
         return edges;
     }

@@ -1,9 +1,9 @@
 package org.reachline.states.words;
 
-import org.jspecify.annotations.Nullable;
 import static org.reachline.states.words.WordTiming.NEVER;
 
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 import org.reachline.platform.concurrent.Interruption;
 import org.reachline.platform.memory.MemoryAccount;
 import org.reachline.semantics.step.IndexedNet;

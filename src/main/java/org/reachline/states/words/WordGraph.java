@@ -18,7 +18,6 @@ public final class WordGraph {
     public final MoveLists moves;
 
     private final SetGraph graph;
-    private final MemoryAccount memory;
     private final WordRules rules;
     private final WordWaits waits;
     private final WordImages images;
@@ -44,7 +43,6 @@ public final class WordGraph {
 
     public WordGraph(SetGraph graph, MemoryAccount memory) {
         this.graph = graph;
-        this.memory = memory;
         sources = graph.newSources(StateSets.CAPACITY);
         words = new WordList(memory);
         rules = new WordRules(graph, memory);

@@ -135,7 +135,7 @@ final class WordWaits {
 
     private void findReaches() {
         for (int word = 0; word < words.size; word++) {
-            long lastBit = Integer.SIZE - 1 - Integer.numberOfLeadingZeros(words.masks[word]);
+            long lastBit = Integer.SIZE - 1L - Integer.numberOfLeadingZeros(words.masks[word]);
             reaches[word] = Math.max(lastBit, Math.min(slacks[word], lastBit + waits[word]));
         }
     }

@@ -20,7 +20,9 @@ class ConvertedRosterTest {
     }
 
     @Test
-    @KnownIssue(because = "a file of equal size may as well be an older one", failsWith = "to match given predicate")
+    @KnownIssue(
+            because = "a file of equal size may as well be an older one",
+            failsWith = "the members that must not lead")
     void disksOfAnEarlierReleaseWaitForTheSuccessor() throws IOException {
         assertTheyWait(true);
     }

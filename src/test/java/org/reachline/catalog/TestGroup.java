@@ -299,7 +299,9 @@ final class TestGroup implements AutoCloseable {
     void assertNoLeadOn(Collection<String> members) {
         members.forEach(name -> await(() -> standing(name)));
         for (int i = 0; i < 100; i++) {
-            assertThat(members).noneMatch(name -> member(name).lead().isPresent());
+            assertThat(members)
+                    .as("the members that must not lead")
+                    .noneMatch(name -> member(name).lead().isPresent());
             LockSupport.parkNanos(QUICK.electionTimeout().toNanos() / 16);
         }
     }

@@ -3,6 +3,7 @@ package org.reachline.states.encoding;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -55,18 +56,16 @@ class UnboundedTest {
     }
 
     @Test
-    @KnownIssue(
-            because = "each lap is longer than the last, so no path repeats",
-            failsWith = "Expecting code to raise a throwable")
+    @KnownIssue(because = "each lap is longer than the last, so no path repeats", failsWith = "the proof of growth")
     void growthThroughTestsForZeroIsFound() {
         Task task = Samples.task(Samples.net("""
                 place a = 1, b, fill = 1, drain
                 transition move : a[1, inf] -> b when fill  transition flip : fill[1, inf] -> drain + b when not a
                 transition back : b[1, inf] -> a when drain  transition flop : drain[1, inf] -> fill when not b"""));
 
-        assertThatThrownBy(() -> seekGrowth(task))
-                .isInstanceOf(NoVerdictException.class)
-                .hasMessageContaining("unbounded");
+        Throwable proof = catchThrowable(() -> seekGrowth(task));
+        assertThat(proof).as("the proof of growth").isNotNull();
+        assertThat(proof).isInstanceOf(NoVerdictException.class).hasMessageContaining("unbounded");
     }
 
     @Test

@@ -40,10 +40,6 @@ public record Switch(
         return new Switch(name, newSource, OUTSIDE, guard, kept, keepsAll, urgent, toDeadEnd, location);
     }
 
-    public Switch withGuard(Formula other) {
-        return new Switch(name, source, target, other, kept, keepsAll, urgent, deadEnd, location);
-    }
-
     /** Whether it leads outside, to where the line can move by itself again. */
     public boolean leadsToMovement() {
         return target == OUTSIDE && !deadEnd;

@@ -13,6 +13,7 @@ import org.reachline.model.ordering.Orders;
 import org.reachline.model.ordering.Sloan;
 import org.reachline.model.ordering.SparseRow;
 import org.reachline.model.ordering.Tovchigrechko;
+import org.reachline.states.encoding.structure.PlaceEffect;
 
 /** A plain net whose places are shared out among levels, as the ordering heuristics see it. Immutable. */
 final class LevelGraph {

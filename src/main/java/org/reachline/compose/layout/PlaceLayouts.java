@@ -8,9 +8,11 @@ import java.util.stream.IntStream;
 import org.reachline.compose.diagram.Meter;
 import org.reachline.model.Configuration;
 import org.reachline.model.Model;
+import org.reachline.model.Place;
 import org.reachline.model.Rules;
 import org.reachline.model.Switch;
 import org.reachline.semantics.space.SpaceLimitException;
+import org.reachline.states.encoding.structure.PlaceConcurrency;
 
 /**
  * The layouts of a plain Petri net: a level for each of its {@link PlaceUnits} or for each place, in the orders of
@@ -52,9 +54,13 @@ final class PlaceLayouts {
         } else {
             long bytes = (long) singlePlaces.size() * singlePlaces.size() / 2;
             meter.allocate(bytes);
-            PlaceConcurrency concurrency = new PlaceConcurrency(net.places(), PlaceTransition.of(net), meter);
-            transitions = concurrency.fireable();
-            ofUnits = new LevelGraph(PlaceUnits.of(singlePlaces.size(), concurrency), transitions);
+            List<PlaceTransition> all = PlaceTransition.of(net);
+            PlaceConcurrency concurrency = new PlaceConcurrency(
+                    net.places().stream().mapToInt(Place::tokens).toArray(),
+                    all.stream().map(PlaceTransition::effects).toList(),
+                    meter::spend);
+            transitions = concurrency.fireable(all);
+            ofUnits = new LevelGraph(PlaceUnits.of(singlePlaces.size(), transitions, concurrency), transitions);
             meter.free(bytes);
         }
         if (ofUnits.size() > LevelLayout.MAX_LEVELS) {

@@ -10,6 +10,7 @@ import org.reachline.compose.diagram.Meter;
 import org.reachline.model.Configuration;
 import org.reachline.model.State;
 import org.reachline.semantics.space.SpaceLimitException;
+import org.reachline.states.encoding.structure.PlaceEffect;
 
 /** A level for one place without a clock, or for several of which no two are ever marked together. Not thread-safe. */
 public final class PlaceLevel implements Level {

@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.reachline.model.Configuration;
 import org.reachline.model.Transition;
+import org.reachline.states.encoding.structure.PlaceEffect;
 
 /** A transition of a plain net, with its index in the configuration. */
 public record PlaceTransition(int index, List<PlaceEffect> effects) {

@@ -6,6 +6,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import org.reachline.model.ordering.DisjointSets;
+import org.reachline.states.encoding.structure.PlaceConcurrency;
+import org.reachline.states.encoding.structure.PlaceEffect;
 
 /**
  * Recovers the sequential processes of a net, which nested-unit Petri nets call units: sets of places that hold at most one
@@ -36,9 +38,9 @@ final class PlaceUnits {
     }
 
     /** Returns a partition of the places. Those that are never marked form one unit. */
-    static List<List<Integer>> of(int places, PlaceConcurrency concurrency) {
+    static List<List<Integer>> of(int places, List<PlaceTransition> fireable, PlaceConcurrency concurrency) {
         PlaceUnits found = new PlaceUnits(places, concurrency);
-        found.ways().forEach(way -> found.join(way.one(), way.other()));
+        found.ways(fireable).forEach(way -> found.join(way.one(), way.other()));
         int[] unmarked = IntStream.range(0, places)
                 .filter(place -> !concurrency.isMarkable(place))
                 .toArray();
@@ -52,10 +54,10 @@ final class PlaceUnits {
     }
 
     /** A way is sure if most transitions at both of its places move a token along it, and move few other tokens. */
-    private List<Way> ways() {
+    private List<Way> ways(List<PlaceTransition> fireable) {
         Map<Way, Double> evidence = new LinkedHashMap<>();
         int[] degrees = new int[members.length];
-        for (PlaceTransition transition : concurrency.fireable()) {
+        for (PlaceTransition transition : fireable) {
             int[] from = safePlaces(transition, -1);
             int[] to = safePlaces(transition, 1);
             IntStream.concat(IntStream.of(from), IntStream.of(to)).forEach(place -> degrees[place]++);

@@ -18,9 +18,9 @@ import org.jspecify.annotations.Nullable;
 import org.reachline.compose.diagram.Arc;
 import org.reachline.compose.diagram.Relation;
 import org.reachline.compose.diagram.Relations;
-import org.reachline.compose.layout.PlaceEffect;
 import org.reachline.compose.layout.PlaceLevel;
 import org.reachline.compose.layout.PlaceTransition;
+import org.reachline.states.encoding.structure.PlaceEffect;
 
 /**
  * The transitions of a plain Petri net as relations over its levels. Equal tails are shared, and so are their results.

@@ -12,7 +12,6 @@ import java.util.function.Function;
 import org.reachline.explore.Assignment;
 import org.reachline.explore.CheckpointLog;
 import org.reachline.explore.Exploration;
-import org.reachline.explore.Explorer;
 import org.reachline.explore.GraphShelf;
 import org.reachline.explore.group.Actor;
 import org.reachline.explore.group.RunFiles;
@@ -27,8 +26,13 @@ import org.reachline.platform.transport.Peer;
 import org.reachline.platform.transport.Topic;
 import org.reachline.platform.transport.Transport;
 
-/** The explorer of a real node: a thread for each actor, files on its disk, and messages over its transport. */
-public final class NodeExplorer implements Explorer {
+/**
+ * One node's part in exploration: a thread for each actor, files on its disk, and messages over its transport. Thread-safe.
+ *
+ * <p>Only a group's first node is told to start. The others join when its messages reach them, and leave when it ends,
+ * falls silent or is followed by a later attempt.
+ */
+public final class NodeExplorer implements AutoCloseable {
     private static final int DISK_THREADS = 8;
     private static final int SYNC_THREADS = 16;
 
@@ -81,22 +85,22 @@ public final class NodeExplorer implements Explorer {
         keepers.useStandIns(nodes);
     }
 
-    @Override
+    /** Starts an attempt whose first member is this node, from the newest checkpoint in the log that is still whole. */
     public Exploration start(Assignment assignment, CheckpointLog checkpoints) {
         return host.start(assignment, checkpoints);
     }
 
-    @Override
+    /** Ends this node's part in a run's attempts up to this one, now, and frees their memory. */
     public void abort(String run, long attempt) {
         host.abort(run, attempt);
     }
 
-    @Override
+    /** Returns the runs that have files on this node, or throws {@link java.io.UncheckedIOException}. */
     public Set<String> storedRuns() {
         return folders.runs();
     }
 
-    @Override
+    /** Deletes this node's files of a run that will not be resumed. */
     public void discard(String run) {
         disk.execute(() -> folders.discard(run));
     }

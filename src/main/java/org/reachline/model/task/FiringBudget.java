@@ -22,9 +22,4 @@ public final class FiringBudget {
         left -= fits ? firings : 0;
         return fits;
     }
-
-    /** Leaves out a trace that has no room. */
-    public Witness admit(Witness witness) {
-        return admit(witness.moves()) ? witness : witness.withoutMoves();
-    }
 }

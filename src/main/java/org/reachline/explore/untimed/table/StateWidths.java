@@ -1,6 +1,5 @@
 package org.reachline.explore.untimed.table;
 
-import java.util.Arrays;
 import org.reachline.states.graph.StateGraph;
 
 /** The widths of a packed state, as {@link StateGraph} lays it out. */
@@ -16,12 +15,5 @@ public record StateWidths(int stateBits, int hintBits) {
     /** Returns the bytes that hold a state and its hint. */
     public int bytes() {
         return Math.ceilDiv(stateBits + hintBits, Byte.SIZE);
-    }
-
-    /** Whether two packed states, given by their first word's offset, differ in their hints at most. */
-    public boolean same(long[] left, int leftOffset, long[] right, int rightOffset) {
-        return (left[leftOffset] ^ right[rightOffset]) >>> hintBits == 0
-                && Arrays.equals(
-                        left, leftOffset + 1, leftOffset + words(), right, rightOffset + 1, rightOffset + words());
     }
 }

@@ -11,6 +11,7 @@ import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.stream.IntStream;
 import org.reachline.model.Transition;
 
 /** Covers the safe places with groups in which no two are marked at once, grown along the ways that a token moves. */
@@ -21,14 +22,14 @@ final class ExclusiveGroups {
     /** The members of a larger group are not each tried as a seed. */
     private static final int MAX_RESEEDED_SIZE = 64;
 
-    private final Concurrency concurrency;
+    private final PlaceConcurrency concurrency;
     private final Flow flow;
     private final int[][] links;
     private final ListMultimap<Integer, Flow.Arcs> takers = ArrayListMultimap.create();
 
-    private ExclusiveGroups(Concurrency concurrency) {
+    private ExclusiveGroups(Flow flow, PlaceConcurrency concurrency) {
         this.concurrency = concurrency;
-        flow = concurrency.live();
+        this.flow = flow;
         List<Set<Integer>> neighbours = new ArrayList<>();
         for (int place = 0; place < flow.placeCount(); place++) {
             neighbours.add(new TreeSet<>());
@@ -45,13 +46,16 @@ final class ExclusiveGroups {
         links = neighbours.stream().map(Ints::toArray).toArray(int[][]::new);
     }
 
-    static List<Structure.Group> find(Concurrency concurrency) {
-        return new ExclusiveGroups(concurrency).cover();
+    static List<Structure.Group> find(Flow flow, PlaceConcurrency concurrency) {
+        return new ExclusiveGroups(flow, concurrency).cover();
     }
 
     /** Takes the largest group first. A seed's group rarely grows as others are taken, so old sizes serve as bounds. */
     private List<Structure.Group> cover() {
-        BitSet uncovered = concurrency.safePlaces();
+        BitSet uncovered = new BitSet();
+        IntStream.range(0, flow.placeCount())
+                .filter(place -> concurrency.isMarkable(place) && concurrency.isSafe(place))
+                .forEach(uncovered::set);
         Queue<Candidate> candidates = new PriorityQueue<>(
                 Comparator.comparingInt(Candidate::size).reversed().thenComparingInt(Candidate::seed));
         BitSet unsized = (BitSet) uncovered.clone();
@@ -89,7 +93,7 @@ final class ExclusiveGroups {
         for (int next = seed; next >= 0 && places.size() < MAX_SIZE; ) {
             places.add(next);
             fitting.clear(next);
-            fitting.andNot(concurrency.partners(next));
+            fitting.andNot(concurrency.with(next));
             for (int neighbour : links[next]) {
                 linked.set(neighbour);
             }

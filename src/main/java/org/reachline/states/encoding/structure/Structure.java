@@ -8,6 +8,9 @@ public final class Structure {
     /** The bound of a place that may be unbounded. */
     public static final long UNKNOWN = Long.MAX_VALUE;
 
+    /** A {@link PlaceConcurrency} takes room and time in the square of the places. */
+    private static final int MOST_PAIRED_PLACES = 4096;
+
     private final Flow flow;
     private final List<Group> groups;
     private final long[] bounds;
@@ -21,10 +24,15 @@ public final class Structure {
 
     public Structure(Nets nets, int configuration) {
         Flow whole = Flow.of(nets, configuration);
-        if (whole.placeCount() <= Concurrency.MAX_PLACES) {
-            Concurrency concurrency = new Concurrency(whole);
-            flow = concurrency.live();
-            groups = ExclusiveGroups.find(concurrency);
+        if (whole.placeCount() <= MOST_PAIRED_PLACES) {
+            PlaceConcurrency concurrency = new PlaceConcurrency(
+                    whole.declared(),
+                    whole.transitions().stream()
+                            .map(arcs -> PlaceEffect.of(arcs.takes(), arcs.puts(), List.of()))
+                            .toList(),
+                    _ -> {});
+            flow = new Flow(whole.declared(), concurrency.fireable(whole.transitions()));
+            groups = ExclusiveGroups.find(flow, concurrency);
         } else {
             flow = whole;
             groups = TokenRanges.find(flow);

@@ -1,18 +1,22 @@
-package org.reachline.compose.layout;
+package org.reachline.states.encoding.structure;
 
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import org.reachline.model.Transition;
 
-/** What a transition of a plain net does to one place: it needs from {@code least} to below {@code below} tokens. */
+/** What a transition does to one place, apart from time: it needs from {@code least} to below {@code below} tokens. */
 public record PlaceEffect(int place, long least, long below, long change) {
     /** Returns one effect for each place that a transition touches. A test without a place is left out. */
-    static List<PlaceEffect> of(Transition transition) {
+    public static List<PlaceEffect> of(Transition transition) {
+        return of(transition.takes(), transition.puts(), transition.requiredTests());
+    }
+
+    static List<PlaceEffect> of(List<Transition.Take> takes, List<Transition.Put> puts, List<Transition.Test> tests) {
         Map<Integer, PlaceEffect> effects = new TreeMap<>();
-        transition.takes().forEach(take -> add(effects, take.place(), take.weight(), Long.MAX_VALUE, -take.weight()));
-        transition.puts().forEach(put -> add(effects, put.place(), 0, Long.MAX_VALUE, put.weight()));
-        for (Transition.Test test : transition.requiredTests()) {
+        takes.forEach(take -> add(effects, take.place(), take.weight(), Long.MAX_VALUE, -take.weight()));
+        puts.forEach(put -> add(effects, put.place(), 0, Long.MAX_VALUE, put.weight()));
+        for (Transition.Test test : tests) {
             if (test.place() != Transition.Test.NO_PLACE) {
                 add(
                         effects,
@@ -30,7 +34,7 @@ public record PlaceEffect(int place, long least, long below, long change) {
     }
 
     /** Returns the tokens that the place has at least after the transition. */
-    long leastAfter() {
+    public long leastAfter() {
         return least + change;
     }
 

@@ -1,21 +1,20 @@
-package org.reachline.compose.layout;
+package org.reachline.states.encoding.structure;
 
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.reachline.compose.diagram.Meter;
-import org.reachline.model.Place;
 
 /**
- * Which places of a plain net may be marked together, after Kovalyov and Esparza. A place is concurrent with itself if
+ * Which places of a net may be marked together, after Kovalyov and Esparza. A place is concurrent with itself if
  * it may hold two tokens. The relation errs on one side only: places that it calls exclusive are never marked together
  * in a marking that is reachable from the declared one, and a transition that it calls dead never fires.
  */
-final class PlaceConcurrency {
-    private final List<PlaceTransition> transitions;
-    private final Meter meter;
+public final class PlaceConcurrency {
+    private final List<List<PlaceEffect>> transitions;
+    private final IntConsumer onWork;
     private final List<List<Integer>> needing;
     private final BitSet[] concurrent;
     private final BitSet markable = new BitSet();
@@ -24,34 +23,33 @@ final class PlaceConcurrency {
     private final BitSet changed = new BitSet();
     private final BitSet needingNothing = new BitSet();
 
-    PlaceConcurrency(List<Place> places, List<PlaceTransition> transitions, Meter meter) {
+    /** Takes the effects of each transition. {@code onWork} is told the size of each piece of work, and may throw. */
+    public PlaceConcurrency(int[] declared, List<List<PlaceEffect>> transitions, IntConsumer onWork) {
         this.transitions = transitions;
-        this.meter = meter;
+        this.onWork = onWork;
         needing = Stream.<List<Integer>>generate(ArrayList::new)
-                .limit(places.size())
+                .limit(declared.length)
                 .toList();
-        concurrent = Stream.generate(BitSet::new).limit(places.size()).toArray(BitSet[]::new);
+        concurrent = Stream.generate(BitSet::new).limit(declared.length).toArray(BitSet[]::new);
         for (int index = 0; index < transitions.size(); index++) {
             needingNothing.set(index);
-            for (PlaceEffect effect : transitions.get(index).effects()) {
+            for (PlaceEffect effect : transitions.get(index)) {
                 if (effect.least() > 0) {
                     needing.get(effect.place()).add(index);
                     needingNothing.clear(index);
                 }
             }
         }
-        IntStream.range(0, places.size())
-                .filter(place -> places.get(place).tokens() > 0)
-                .forEach(markable::set);
+        IntStream.range(0, declared.length).filter(place -> declared[place] > 0).forEach(markable::set);
         markable.stream().forEach(place -> {
             concurrent[place].or(markable);
-            concurrent[place].set(place, places.get(place).tokens() > 1);
+            concurrent[place].set(place, declared[place] > 1);
         });
         pending.set(0, transitions.size());
         while (!pending.isEmpty()) {
             for (int index = pending.nextSetBit(0); index >= 0; index = pending.nextSetBit(index + 1)) {
                 pending.clear(index);
-                meter.spend(transitions.get(index).effects().size() * (1 + places.size() / 1024));
+                onWork.accept(transitions.get(index).size() * (1 + declared.length / 1024));
                 fire(index);
             }
             changed.stream().forEach(place -> needing.get(place).forEach(pending::set));
@@ -60,26 +58,27 @@ final class PlaceConcurrency {
     }
 
     /** Returns the places that may be marked together with one. Callers do not change the set. */
-    BitSet with(int place) {
+    public BitSet with(int place) {
         return concurrent[place];
     }
 
-    boolean isMarkable(int place) {
+    public boolean isMarkable(int place) {
         return markable.get(place);
     }
 
     /** Whether a place never holds two tokens. */
-    boolean isSafe(int place) {
+    public boolean isSafe(int place) {
         return !concurrent[place].get(place);
     }
 
-    List<PlaceTransition> fireable() {
-        return fireable.stream().mapToObj(transitions::get).toList();
+    /** Returns those of the transitions, given in the same order, that are not known to be dead. */
+    public <T> List<T> fireable(List<T> all) {
+        return fireable.stream().mapToObj(all::get).toList();
     }
 
     /** Inhibitor arcs are left out, which can only add markings. */
     private void fire(int index) {
-        List<PlaceEffect> effects = transitions.get(index).effects();
+        List<PlaceEffect> effects = transitions.get(index);
         // The places that may hold a token beside those that the transition needs.
         BitSet beside = (BitSet) markable.clone();
         for (PlaceEffect effect : effects) {
@@ -115,7 +114,7 @@ final class PlaceConcurrency {
         }
         concurrent[place].or(others);
         changed.set(place);
-        meter.spend(others.cardinality() / 16);
+        onWork.accept(others.cardinality() / 16);
         for (int other = others.nextSetBit(0); other >= 0; other = others.nextSetBit(other + 1)) {
             concurrent[other].set(place);
             changed.set(other);

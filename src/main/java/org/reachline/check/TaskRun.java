@@ -7,6 +7,7 @@ import org.reachline.explore.Assignment;
 import org.reachline.explore.shard.Sighting;
 import org.reachline.model.task.FailureWithWitnesses;
 import org.reachline.model.task.Progress;
+import org.reachline.model.task.Verdict;
 import org.reachline.model.task.Witness;
 import org.reachline.platform.failure.NoVerdictException;
 
@@ -49,12 +50,12 @@ public interface TaskRun {
         return CompletableFuture.completedFuture(null);
     }
 
-    /**
-     * Completes with the failure of a search that has run out of memory or disk, as soon as no composition promises to
-     * answer instead. The run may go on composing; whoever has more room to give cancels it and starts again.
-     */
-    default CompletableFuture<Throwable> outOfRoom() {
-        return new CompletableFuture<>();
+    /** Hears the verdicts so far of another run of the same task, so that it need not judge those claims. */
+    default void takeVerdicts(List<Verdict> verdicts) {}
+
+    /** Tells, once it has answered, whether the other method may find paths for which this run had no room. */
+    default boolean leavesPathsToRival() {
+        return false;
     }
 
     /** Says that a job cannot end without this answer, so that the run goes before speculative ones. */

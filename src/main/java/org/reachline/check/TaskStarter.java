@@ -18,6 +18,7 @@ public interface TaskStarter {
     TaskRun start(
             byte[] task,
             CheckOptions options,
+            RunRole role,
             List<Assignment.Member> members,
             Function<List<Assignment.Member>, Exploration> explorer);
 }

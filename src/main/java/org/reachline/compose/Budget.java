@@ -3,13 +3,14 @@ package org.reachline.compose;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.reachline.model.task.ClaimAtHand;
+import org.reachline.model.task.ClaimSharing;
 import org.reachline.model.task.Outcome;
 
 /** The caller's hold on a composition. It is called about every millisecond, on the composing thread. */
 @FunctionalInterface
 public interface Budget {
     /**
-     * Returns to let the work go on, blocks to pause it, or throws to end it.
+     * Returns to let the work go on, or throws to end it.
      *
      * @param statesKnown how many states are known to be reachable so far, counting those passed while waiting; it
      *     rises in jumps
@@ -25,6 +26,10 @@ public interface Budget {
     /** Hears, before each poll, which claim is being judged, if any. */
     default void judging(@Nullable ClaimAtHand claim) {}
 
+    default ClaimSharing sharing() {
+        return ClaimSharing.ALONE;
+    }
+
     /** Hears that the search for some path has lacked memory, so that the answer may come without it. */
     default void lacksMemoryForPaths() {}
 
@@ -32,7 +37,4 @@ public interface Budget {
     default boolean seeksOrderFirst() {
         return false;
     }
-
-    /** Hears of each component space as soon as it is found or built, also if the composition then ends early. */
-    default void used(ComponentUse use) {}
 }

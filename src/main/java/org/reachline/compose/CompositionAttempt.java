@@ -18,6 +18,7 @@ import org.reachline.compose.diagram.Meter;
 import org.reachline.compose.layout.Level;
 import org.reachline.compose.layout.LevelLayout;
 import org.reachline.model.task.ClaimAtHand;
+import org.reachline.model.task.ClaimSharing;
 import org.reachline.model.task.Outcome;
 import org.reachline.model.task.Share;
 import org.reachline.model.task.Task;
@@ -115,10 +116,11 @@ final class CompositionAttempt {
 
     /** Returns a composition without components, whose work holds only the explored states. */
     Composition run(Task task, Function<Meter, List<LevelLayout>> layOut) {
-        return run(task, layOut, new Restoration(Map.of()));
+        return run(task, layOut, new Restoration(Map.of()), ClaimSharing.ALONE);
     }
 
-    Composition run(Task task, Function<Meter, List<LevelLayout>> layOut, Restoration restoration) {
+    Composition run(
+            Task task, Function<Meter, List<LevelLayout>> layOut, Restoration restoration, ClaimSharing sharing) {
         CompositionTuning tuning = workshop.tuning();
         try (meter) {
             List<LevelLayout> layouts = restoration.arrange(task.model(), layOut.apply(meter), meter);
@@ -145,6 +147,11 @@ final class CompositionAttempt {
             Supplier<ComposedSets> sets =
                     Suppliers.memoize(() -> new ComposedSets(symbolic, reachability, shares, tuning));
             ClaimJudge.Observer observer = new ClaimJudge.Observer() {
+                @Override
+                public ClaimSharing sharing() {
+                    return sharing;
+                }
+
                 @Override
                 public void judging(ClaimAtHand claim, List<Verdict> soFar) {
                     judging = claim;

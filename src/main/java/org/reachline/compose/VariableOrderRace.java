@@ -109,7 +109,8 @@ final class VariableOrderRace {
     private @Nullable Composition attemptFavourite(LevelLayout.Observer observer) {
         CompositionAttempt attempt = new CompositionAttempt(workshop, this::pollFavourite);
         try {
-            return attempt.run(task, meter -> layouts.build(favourite, meter, observer), new Restoration(known));
+            return attempt.run(
+                    task, meter -> layouts.build(favourite, meter, observer), new Restoration(known), budget.sharing());
         } catch (NoVerdictException failure) {
             if (polling || failure.reason() != NoVerdictException.Reason.OUT_OF_MEMORY) {
                 throw failure;
@@ -130,7 +131,6 @@ final class VariableOrderRace {
 
     private void used(Instance instance, boolean built) {
         components.add(new ComponentUse(instance.path(), built));
-        budget.used(components.getLast());
     }
 
     private void pollFavourite(CompositionAttempt attempt) {

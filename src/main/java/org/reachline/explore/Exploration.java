@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.reachline.explore.shard.Sighting;
+import org.reachline.model.task.ClaimSharing;
 import org.reachline.model.task.Outcome;
 import org.reachline.model.task.Progress;
 import org.reachline.platform.transport.Peer;
@@ -65,18 +66,8 @@ public interface Exploration {
     /** Says that a node which a {@link #resize} took away is gone. That interrupts the attempt only if it still needs the node. */
     default void lose(Peer leaver) {}
 
-    /** Makes the workers rest, or search on. A paused attempt keeps its states, and can still be resized or suspended. */
-    void pause(boolean paused);
-
-    /**
-     * Asks, once, for the memory of a search that is on disk or goes there later. It frees it, and goes on from its
-     * checkpoint when {@code returned} completes.
-     *
-     * @return completes once the memory is free, which may be never
-     */
-    default CompletableFuture<Void> borrowMemory(CompletableFuture<Void> returned) {
-        return new CompletableFuture<>();
-    }
+    /** Has it leave to other runs the claims that they have settled. */
+    default void shareClaims(ClaimSharing sharing) {}
 
     /** Says whether the first member has an idle core besides its workers', on which paths may be sought during the search. */
     default void offerSpareCore(boolean offered) {}

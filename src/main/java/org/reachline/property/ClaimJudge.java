@@ -12,6 +12,7 @@ import org.reachline.model.Claim;
 import org.reachline.model.Formula;
 import org.reachline.model.State;
 import org.reachline.model.task.ClaimAtHand;
+import org.reachline.model.task.ClaimSharing;
 import org.reachline.model.task.ShortestTraces;
 import org.reachline.model.task.Task;
 import org.reachline.model.task.Verdict;
@@ -33,6 +34,10 @@ public final class ClaimJudge {
     /** Hears how far the judge has come, on the judge's thread. Each list is a view, which changes as it goes on. */
     public interface Observer {
         Observer NONE = new Observer() {};
+
+        default ClaimSharing sharing() {
+            return ClaimSharing.ALONE;
+        }
 
         /** Comes before all work on a claim, with a verdict for each claim: undecided for those that are still to be judged. */
         default void judging(ClaimAtHand claim, List<Verdict> soFar) {}
@@ -101,7 +106,7 @@ public final class ClaimJudge {
                             claim.scope().isLocal() ? SharedCheck.sharedPart(claim) : index, _ -> new ArrayList<>())
                     .add(index);
         }
-        return new ArrayList<>(groups.values());
+        return new ArrayList<>(observer.sharing().inOrder(List.copyOf(groups.values())));
     }
 
     /** The observer hears of the last verdict before its trace is sought, or else when it turns out to need none. */
@@ -128,7 +133,7 @@ public final class ClaimJudge {
 
     /** Takes the claims of one property. */
     private void judge(List<Integer> claims, Predicate<Verdict> mayTrace) {
-        if (claims.isEmpty()) {
+        if (claims.stream().allMatch(observer.sharing()::isSettled)) {
             return;
         }
         try (SetAlgebra algebra = new SetAlgebra(sets, () -> ++lastSet, homes);

@@ -23,9 +23,6 @@ public record FakeExploration(int threads, CompletableFuture<Outcome> outcome, C
     public void resize(List<Assignment.Member> members) {}
 
     @Override
-    public void pause(boolean paused) {}
-
-    @Override
     public void suspend() {
         suspended.complete(true);
     }

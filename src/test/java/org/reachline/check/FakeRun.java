@@ -9,7 +9,7 @@ import org.reachline.explore.Assignment;
 import org.reachline.explore.Exploration;
 import org.reachline.model.task.Progress;
 
-/** A planner's run that explores at once, and that answers or fails only when a test says so or it is cancelled. */
+/** A planner's run that explores at once, and that answers or fails when a test says so, its exploration fails or it is cancelled. */
 public record FakeRun(
         FakeExploration exploration,
         CompletableFuture<Answer> answer,
@@ -22,12 +22,10 @@ public record FakeRun(
                 new CompletableFuture<>(),
                 new LinkedBlockingQueue<>(),
                 new AtomicReference<>(Progress.NONE));
-    }
-
-    /** Its composition never promises an answer. */
-    @Override
-    public CompletableFuture<Throwable> outOfRoom() {
-        return exploration.outcome().handle((_, failure) -> failure);
+        var _ = exploration.outcome().exceptionally(failure -> {
+            answer.completeExceptionally(failure);
+            return null;
+        });
     }
 
     @Override

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.lang.ref.WeakReference;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.Random;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Collectors;
@@ -122,17 +123,18 @@ class ComposerCostTest {
                 "module M { place p = 1 transition t : p[2999, 3000] -> p } configuration C { instance m : M }");
         AtomicLong polls = new AtomicLong();
         List<Long> pollsBeforeSpace = new ArrayList<>();
-        new Composer(Store.NONE, new MemoryPool(PLENTY_BYTES)).compose(Task.of(model), new Budget() {
+        Store spaces = new Store() {
             @Override
-            public void poll(long statesKnown) {
-                polls.incrementAndGet();
+            public Optional<byte[]> get(byte[] key) {
+                return Optional.empty();
             }
 
             @Override
-            public void used(ComponentUse use) {
+            public void put(byte[] key, byte[] space) {
                 pollsBeforeSpace.add(polls.get());
             }
-        });
+        };
+        new Composer(spaces, new MemoryPool(PLENTY_BYTES)).compose(Task.of(model), _ -> polls.incrementAndGet());
         assertThat(pollsBeforeSpace.getFirst()).isGreaterThan(10);
     }
 

@@ -4,7 +4,6 @@ import com.google.common.collect.Lists;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.concurrent.TimeUnit;
 import org.reachline.check.Answer;
 import org.reachline.check.Source;
 import org.reachline.explore.shard.Sighting;
@@ -129,7 +128,6 @@ final class GraphReuse {
         private final long keptMillis;
         private final long mostMillis;
         private final WorkClock clock = new WorkClock();
-        private long nanos;
 
         Tracing(KeptGraph kept, PlannedRun run) {
             this.run = run;
@@ -141,21 +139,16 @@ final class GraphReuse {
 
         List<Witness> trace(Task task, List<Sighting> sightings) {
             try (Tracer tracer = new Tracer(task, sightings, memory, Witness.MAX_MOVES)) {
-                while (millis() < mostMillis && tracer.advance()) {
+                while (clock.millis() < mostMillis && tracer.advance()) {
                     run.throwIfCancelled();
-                    run.showTracing(millis());
+                    run.showTracing(clock.millis());
                 }
                 return tracer.witnesses();
             }
         }
 
         long savedMillis() {
-            return Math.max(0, keptMillis - millis());
-        }
-
-        private long millis() {
-            nanos += clock.lap();
-            return TimeUnit.NANOSECONDS.toMillis(nanos);
+            return Math.max(0, keptMillis - clock.millis());
         }
     }
 }

@@ -41,6 +41,13 @@ final class PathCheck {
         }
     }
 
+    /** Does the same for the verdict on one claim, which has a whole trace or none. */
+    static void verify(Task task, int claim, Verdict verdict) {
+        if (verdict.trace() != null) {
+            verify(new Interpreter(task.model()), task.claims().get(claim), verdict.trace());
+        }
+    }
+
     private static void verify(Interpreter interpreter, Claim claim, Verdict.Trace trace) {
         if (claim instanceof Claim.Free) {
             requireEdges(interpreter, State.declared(interpreter.model(), trace.entry()), trace.moves());

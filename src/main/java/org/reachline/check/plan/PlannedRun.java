@@ -4,13 +4,10 @@ import static java.util.Objects.requireNonNull;
 
 import java.lang.management.ManagementFactory;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
@@ -18,30 +15,40 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.reachline.check.Answer;
 import org.reachline.check.Failures;
+import org.reachline.check.RunRole;
 import org.reachline.check.Source;
 import org.reachline.check.TaskRun;
-import org.reachline.compose.ComponentUse;
+import org.reachline.compose.Budget;
 import org.reachline.compose.ComposedGraph;
 import org.reachline.explore.Assignment.Member;
 import org.reachline.explore.Exploration;
 import org.reachline.explore.shard.Sighting;
-import org.reachline.model.task.ClaimAtHand;
-import org.reachline.model.task.Outcome;
+import org.reachline.model.task.CheckOptions;
 import org.reachline.model.task.Progress;
-import org.reachline.model.task.Work;
+import org.reachline.model.task.Task;
+import org.reachline.model.task.Verdict;
 import org.reachline.platform.concurrent.Interruption;
 import org.reachline.states.markings.MarkingDiagram;
 import org.reachline.states.part.GraphManifest;
 
 /**
- * The planner's work on one task, as others see it. It starts at most one search, and keeps that on the run's group.
- * Thread-safe, but only the planning thread starts and steers the search.
+ * The planner's work on one task by one method, as others see it. It keeps a search on the run's group. Thread-safe, but only the
+ * planning thread starts the search or composes.
  */
 final class PlannedRun implements TaskRun {
+    /** A group of so many cores keeps one of its first node out of the search, to seek paths meanwhile. */
+    private static final int LEAST_CORES_TO_SPARE_ONE = 12;
+
+    /** A larger task keeps its composed verdicts without their paths, since exploring it might take hours. */
+    private static final long MOST_STATES_EXPLORED_FOR_PATHS = 1_000_000_000;
+
+    final RunRole role;
+    final SharedVerdicts shared;
+    volatile boolean lackedRoomForPaths;
 
     private final AtomicReference<@Nullable Answer> interim = new AtomicReference<>();
     private final CompletableFuture<Answer> answer = new CompletableFuture<>();
-    private final CompletableFuture<Throwable> outOfRoom = new CompletableFuture<>();
+    private final CheckOptions options;
     private final Function<List<Member>, Exploration> explorer;
     private final AtomicLong planningReports = new AtomicLong();
     private final UnreportedWork unreportedPlanning = new UnreportedWork(this::planningNanos);
@@ -49,36 +56,24 @@ final class PlannedRun implements TaskRun {
     private volatile @Nullable Thread planningThread;
     private volatile List<Member> members;
     private volatile @Nullable Exploration exploration;
+    private volatile @Nullable ComposingBudget composition;
     private volatile boolean cancelled;
-    private final AtomicLong composedNanos = new AtomicLong();
-    private final Map<String, ComponentUse> components = new LinkedHashMap<>();
-    private volatile boolean composingAlone;
-    private volatile @Nullable ClaimAtHand composedClaim;
-    private volatile boolean paused;
     private volatile @Nullable Progress tracing;
     private volatile List<Sighting> queried = List.of();
-    private volatile int expectedCores = 1;
     private @Nullable ComposedGraph composedGraph;
     private boolean graphWanted;
-    private SpareCore spareCore = SpareCore.NONE;
 
-    /** What a core of the first member is kept for, and from which size of the group on. */
-    enum SpareCore {
-        NONE(Integer.MAX_VALUE),
-        FOR_COMPOSITION(2),
-        /** To take a core and give it back costs two moves, so a large group keeps it between compositions too. */
-        FOR_PATHS(12);
-
-        private final int leastCores;
-
-        SpareCore(int leastCores) {
-            this.leastCores = leastCores;
-        }
-    }
-
-    PlannedRun(List<Member> members, Function<List<Member>, Exploration> explorer) {
+    PlannedRun(
+            Supplier<Task> task,
+            CheckOptions options,
+            RunRole role,
+            List<Member> members,
+            Function<List<Member>, Exploration> explorer) {
+        this.options = options;
+        this.role = role;
         this.members = members;
         this.explorer = explorer;
+        shared = new SharedVerdicts(role, task);
         // Others may hold the run for long after its end.
         var _ = answer.whenComplete((_, _) -> composedGraph = null);
     }
@@ -89,14 +84,27 @@ final class PlannedRun implements TaskRun {
     }
 
     @Override
-    public CompletableFuture<Throwable> outOfRoom() {
-        return outOfRoom;
+    public void takeVerdicts(List<Verdict> verdicts) {
+        shared.offer(verdicts);
+    }
+
+    @Override
+    public boolean leavesPathsToRival() {
+        Answer given = answer.resultNow();
+        return lackedRoomForPaths
+                && !given.outcome().definitive()
+                && !(role.composes() && given.states() > MOST_STATES_EXPLORED_FOR_PATHS);
     }
 
     /** One piece of work can take longer than a run may go without progress. A restore has none that may. */
     @Override
     public Progress progress() {
-        Progress search = searchProgress();
+        ComposingBudget composing = composition;
+        if (composing != null) {
+            return composing.progress();
+        }
+        Exploration started = exploration;
+        Progress search = started == null ? Progress.NONE : started.progress();
         long searchMillis = unreportedSearch.millisSince(search);
         return reportedProgress(search)
                 .plusCpuMillis(unreportedPlanning.millisSince(planningReports.get())
@@ -125,17 +133,7 @@ final class PlannedRun implements TaskRun {
         if (shown != null) {
             return shown;
         }
-        boolean composing = composingAlone || paused || (exploration == null && composedMillis() > 0);
-        int usefulCores = search.phase() == Progress.Phase.TRACING ? 1 : Math.max(expectedCores, search.usefulCores());
-        return new Progress(
-                search.states(),
-                search.frontier(),
-                composing ? Progress.Phase.COMPOSING : search.phase(),
-                search.cpuMillis() + composedMillis(),
-                composingAlone ? 1 : Math.max(composing ? 2 : 1, usefulCores),
-                search.memoryBytes(),
-                search.time(),
-                composing ? composedClaim : search.judging());
+        return search.withUsefulCores(search.phase() == Progress.Phase.TRACING ? 1 : Math.max(1, search.usefulCores()));
     }
 
     @Override
@@ -153,8 +151,9 @@ final class PlannedRun implements TaskRun {
         return Optional.ofNullable(interim.get());
     }
 
-    /** Takes one method's answer so far. */
-    void showInterim(Answer shown) {
+    /** Takes its method's answer so far, or that of a kept graph. */
+    void showInterim(Answer own) {
+        Answer shown = own.withOutcome(shared.addedTo(own.outcome()));
         interim.updateAndGet(held -> held == null ? shown : held.orFuller(shown));
     }
 
@@ -166,38 +165,6 @@ final class PlannedRun implements TaskRun {
     /** Takes the goals that a kept graph meets. */
     void showSightings(List<Sighting> found) {
         queried = found;
-    }
-
-    Progress searchProgress() {
-        Exploration started = exploration;
-        return started == null ? Progress.NONE : started.progress();
-    }
-
-    /** Says whether the run has no use for more cores than the one that composes. */
-    void showComposingAlone(boolean alone) {
-        planningReports.incrementAndGet();
-        composingAlone = alone;
-    }
-
-    void addComposedNanos(long nanos) {
-        composedNanos.addAndGet(nanos);
-    }
-
-    long composedMillis() {
-        return TimeUnit.NANOSECONDS.toMillis(composedNanos.get());
-    }
-
-    synchronized void noteComponent(ComponentUse use) {
-        components.putIfAbsent(use.instance(), use);
-    }
-
-    void showComposedClaim(@Nullable ClaimAtHand claim) {
-        composedClaim = claim;
-    }
-
-    /** Says that the search will soon have use for this many cores, however narrow it is now. */
-    void expectCores(int cores) {
-        expectedCores = cores;
     }
 
     /** Says that the run only looks for paths, and has taken this long over it. */
@@ -216,19 +183,8 @@ final class PlannedRun implements TaskRun {
         Exploration started = exploration;
         if (started != null) {
             started.resize(searchGroup());
-            started.offerSpareCore(spareCore == SpareCore.FOR_PATHS && cores() >= spareCore.leastCores);
+            started.offerSpareCore(sparesCore());
         }
-    }
-
-    synchronized void spare(SpareCore use) {
-        if (spareCore != use) {
-            spareCore = use;
-            resize(members);
-        }
-    }
-
-    int cores() {
-        return members.stream().mapToInt(Member::threads).sum();
     }
 
     @Override
@@ -253,45 +209,27 @@ final class PlannedRun implements TaskRun {
         }
     }
 
-    boolean exploring() {
-        return exploration != null;
-    }
-
-    /** Returns the search, which starts now if it has not. */
-    Exploration explore() {
+    /** Starts the search, and waits for its answer. */
+    Answer explore() {
         throwIfCancelled();
-        Exploration started = exploration;
-        if (started == null) {
-            started = explorer.apply(searchGroup());
-            if (graphWanted) {
-                started.wantMarkings();
-            }
-            synchronized (this) {
-                exploration = started;
-                resize(members);
-            }
-            throwIfCancelled();
+        Exploration started = explorer.apply(searchGroup());
+        started.shareClaims(shared);
+        if (graphWanted) {
+            started.wantMarkings();
         }
-        return started;
-    }
-
-    void pauseSearch(boolean pause) {
-        if (paused != pause) {
-            paused = pause;
-            explore().pause(pause);
-        }
-    }
-
-    /** The spaces that a losing composition got to were still built or reused, and tell which modules changed. */
-    Answer awaitExploration() {
-        Outcome outcome = explore().outcome().join();
-        List<ComponentUse> used;
         synchronized (this) {
-            used = List.copyOf(components.values());
+            exploration = started;
+            resize(members);
         }
-        long built = used.stream().filter(ComponentUse::built).count();
-        Work work = outcome.work().plus(new Work(0, built, used.size() - built, 0, 0, 0));
-        return new Answer(outcome.withWork(work), Source.EXPLORED, used);
+        throwIfCancelled();
+        return new Answer(shared.addedTo(started.outcome().join()), Source.EXPLORED, List.of());
+    }
+
+    /** Says that the calling thread composes from now on. */
+    Budget beginComposing() {
+        ComposingBudget budget = new ComposingBudget(this, options);
+        composition = budget;
+        return budget;
     }
 
     /** Says, before the search starts, that the graph is to be kept whatever that costs. */
@@ -325,8 +263,15 @@ final class PlannedRun implements TaskRun {
         }
     }
 
+    /** A search that the user has spread or forced uses all its cores, and one on a single node lends one by itself. */
+    private synchronized boolean sparesCore() {
+        return Planner.mayShareResults(options)
+                && members.size() > 1
+                && members.stream().mapToInt(Member::threads).sum() >= LEAST_CORES_TO_SPARE_ONE;
+    }
+
     private synchronized List<Member> searchGroup() {
-        if (cores() < spareCore.leastCores) {
+        if (!sparesCore()) {
             return members;
         }
         List<Member> group = new ArrayList<>(members);

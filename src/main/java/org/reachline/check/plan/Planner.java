@@ -1,5 +1,6 @@
 package org.reachline.check.plan;
 
+import com.google.common.base.Suppliers;
 import com.google.common.collect.ContiguousSet;
 import java.time.Duration;
 import java.util.List;
@@ -15,6 +16,7 @@ import java.util.function.Supplier;
 import org.reachline.check.Answer;
 import org.reachline.check.CoveringTask;
 import org.reachline.check.Failures;
+import org.reachline.check.RunRole;
 import org.reachline.check.Source;
 import org.reachline.check.TaskRun;
 import org.reachline.compose.Budget;
@@ -44,8 +46,8 @@ import org.reachline.states.markings.MarkingDiagram;
 import org.reachline.states.part.PartStore;
 
 /**
- * Answers tasks in this process: from a stored result, else from a kept graph, else by whichever of composition and
- * search is first. The same planner serves a local check and a node of a cluster. Thread-safe.
+ * Answers tasks in this process: from a stored result, else from a kept graph, else by the method
+ * of the run. The same planner serves a local check and a node of a cluster. Thread-safe.
  *
  * <p>Each run has a thread of its own, so the caller limits how many are under way.
  */
@@ -117,14 +119,26 @@ public final class Planner implements AutoCloseable {
                 () -> OptionalWork.run(KEPT_GRAPH, () -> wholeGraphs.join(model, cover)), planners);
     }
 
-    /** Returns what the most similar tasks took, unless they were quick or there were none. May block. */
-    public Optional<Forecast> forecast(byte[] task) {
-        return history.forecast(TaskProfile.of(CanonicalTask.decode(task)));
+    /** Returns what a scheduler needs to know to give each method its turns, unless the options allow only one. May block. */
+    public Optional<RaceTerms> raceTerms(byte[] task, CheckOptions options) {
+        if (!mayShareResults(options)) {
+            return Optional.empty();
+        }
+        TaskProfile profile = TaskProfile.of(CanonicalTask.decode(task));
+        return Optional.of(new RaceTerms(
+                profile.clockRange() > 0,
+                profile.claims(),
+                history.forecast(profile).orElse(null)));
+    }
+
+    /** Keeps what a task took, for the forecasts of similar ones. */
+    public void remember(byte[] task, Forecast took) {
+        history.record(() -> TaskProfile.of(CanonicalTask.decode(task)), took);
     }
 
     /**
-     * Starts on a task that was not {@link #stored}. The run fails with whatever its exploration fails with, unless
-     * composition or a kept graph has given the counts and verdicts. Its answer completes only once its composition has ended, also when it is cancelled.
+     * Starts on a task that was not {@link #stored}. The run fails with whatever its method fails with, unless
+     * a composition or a kept graph has given the counts and verdicts.
      *
      * @param members the group until the run is resized, this node first
      * @param explorer starts the exploration on the group of that moment; it is called at most once
@@ -132,13 +146,15 @@ public final class Planner implements AutoCloseable {
     public TaskRun start(
             byte[] task,
             CheckOptions options,
+            RunRole role,
             List<Assignment.Member> members,
             Function<List<Assignment.Member>, Exploration> explorer) {
-        PlannedRun run = new PlannedRun(members, explorer);
+        Supplier<Task> decoded = Suppliers.memoize(() -> CanonicalTask.decode(task));
+        PlannedRun run = new PlannedRun(decoded, options, role, members, explorer);
         planners.execute(() -> {
             run.planOnThisThread();
             try {
-                run.answer().complete(run.unlessCancelled(() -> answerUnlessStored(task, options, run)));
+                run.answer().complete(run.unlessCancelled(() -> answerUnlessStored(task, decoded.get(), options, run)));
             } catch (RuntimeException | Error failure) {
                 run.stopExploring();
                 run.answer().completeExceptionally(Failures.cause(failure));
@@ -164,10 +180,9 @@ public final class Planner implements AutoCloseable {
      * An identical task may have ended while this one waited. That is rare and the store may be far away, so the work
      * does not wait for the look-up.
      */
-    private Answer answerUnlessStored(byte[] task, CheckOptions options, PlannedRun run) {
-        Task decoded = CanonicalTask.decode(task);
+    private Answer answerUnlessStored(byte[] task, Task decoded, CheckOptions options, PlannedRun run) {
         if (!options.reuse()) {
-            return withParts(decoded, judged(decoded, run.awaitExploration()), run);
+            return withParts(decoded, judged(decoded, run.explore()), run);
         }
         // A query is seldom the last.
         boolean keepGraph = options.keepGraph() || decoded.claims().stream().anyMatch(Claim.Count.class::isInstance);
@@ -187,6 +202,7 @@ public final class Planner implements AutoCloseable {
             run.stopExploring();
             // A search that fails after its count does so to be tried again with more room, and so does any run with
             // claims left.
+            run.lackedRoomForPaths = true;
             return stored.join()
                     .or(() -> run.answerDespite(failure)
                             .filter(known -> known.source() != Source.EXPLORED
@@ -203,10 +219,9 @@ public final class Planner implements AutoCloseable {
                         .orElse(Map.of()),
                 planners);
         Answer answer = switch (options.method()) {
-            case COMPOSE ->
-                raceOf(task, Optional.empty(), Map::of, options, run).composeAlone();
-            case EXPLORE, WORDS -> run.awaitExploration();
-            case AUTO -> options.spread() > 0 ? run.awaitExploration() : choose(task, options, run);
+            case COMPOSE -> composeFrom(Map.of(), task, run);
+            case EXPLORE, WORDS -> run.explore();
+            case AUTO -> options.spread() > 0 ? run.explore() : answerUnlessKept(task, options, run);
         };
         Map<String, Long> newModules = lookUp.join();
         judged(task, answer);
@@ -272,27 +287,26 @@ public final class Planner implements AutoCloseable {
         }
     }
 
-    private Answer choose(Task task, CheckOptions options, PlannedRun run) {
-        TaskProfile profile = TaskProfile.of(task);
-        CompletableFuture<Optional<Forecast>> forecast =
-                CompletableFuture.supplyAsync(() -> history.forecast(profile), planners);
-        Supplier<Map<Integer, KeptStates.Known>> knownStates = stages.lookUp(task, planners);
-        Supplier<Answer> race = () -> race(task, profile, forecast.join(), knownStates, options, run);
+    private Answer answerUnlessKept(Task task, CheckOptions options, PlannedRun run) {
+        Supplier<Map<Integer, KeptStates.Known>> knownStates =
+                run.role.composes() ? stages.lookUp(task, planners) : Map::of;
+        Supplier<Answer> method =
+                () -> run.role.composes() ? composeFrom(knownStates.get(), task, run) : search(task, run);
         if (options.keepGraph() && !isKeptWhole(task)) {
-            return race.get();
+            return method.get();
         }
         Answer known = OptionalWork.attempt(KEPT_GRAPH, () -> verified(task, graphs.answer(task, run)))
                 .orElse(null);
         if (known == null) {
             run.forgetInterim();
-            return race.get();
+            return method.get();
         }
         if (known.outcome().definitive()) {
             return known;
         }
         run.showInterim(known);
         try {
-            return race.get();
+            return method.get();
         } catch (RuntimeException | VirtualMachineError gaveUp) {
             // The counts and the verdicts stand without the paths.
             run.throwIfCancelled();
@@ -300,48 +314,20 @@ public final class Planner implements AutoCloseable {
             if (Failures.cause(gaveUp) instanceof InterruptedAttemptException) {
                 throw gaveUp;
             }
+            run.lackedRoomForPaths = true;
             return known;
         }
     }
 
-    private Answer race(
-            Task task,
-            TaskProfile profile,
-            Optional<Forecast> forecast,
-            Supplier<Map<Integer, KeptStates.Known>> known,
-            CheckOptions options,
-            PlannedRun run) {
-        MethodRace race = raceOf(task, forecast, known, options, run);
-        Answer answer = race.decide();
-        run.stopExploring();
-        if (answer.source() == Source.EXPLORED && answer.outcome().work().configurationsReused() > 0) {
-            // Its owners have loaded a kept graph.
-            Set<Integer> all =
-                    ContiguousSet.closedOpen(0, task.model().configurations().size());
-            return new Answer(answer.outcome(), Source.EXPLORED, List.of(), List.of(), Set.copyOf(all));
+    private static Answer search(Task task, PlannedRun run) {
+        Answer answer = run.explore();
+        if (answer.outcome().work().configurationsReused() == 0) {
+            return answer;
         }
-        if (answer.outcome().complete() && answer.restored().isEmpty()) {
-            history.record(profile, race.forecast());
-        }
-        return answer;
-    }
-
-    private MethodRace raceOf(
-            Task task,
-            Optional<Forecast> forecast,
-            Supplier<Map<Integer, KeptStates.Known>> known,
-            CheckOptions options,
-            PlannedRun run) {
-        return new MethodRace(
-                run,
-                new MethodPolicy(
-                        TaskProfile.clockRangeOf(task) > 0, !task.claims().isEmpty(), forecast),
-                seeksOrder -> {
-                    Map<Integer, KeptStates.Known> states = known.get();
-                    return new ComposingThread(run, options.maxStates(), seeksOrder)
-                            .start(budget -> composeFrom(states, task, run, budget), planners);
-                },
-                () -> memory.usedBytes() > memory.surelyGrantedBytes() / 2);
+        // Its owners have loaded a kept graph.
+        Set<Integer> all =
+                ContiguousSet.closedOpen(0, task.model().configurations().size());
+        return new Answer(answer.outcome(), Source.EXPLORED, List.of(), List.of(), Set.copyOf(all));
     }
 
     private static Optional<Answer> verified(Task task, Optional<Answer> reading) {
@@ -350,7 +336,8 @@ public final class Planner implements AutoCloseable {
     }
 
     /** Stored states take room while they are unpacked, and bring their order with them, so a task may fit only without them. */
-    private Answer composeFrom(Map<Integer, KeptStates.Known> known, Task task, PlannedRun run, Budget budget) {
+    private Answer composeFrom(Map<Integer, KeptStates.Known> known, Task task, PlannedRun run) {
+        Budget budget = run.beginComposing();
         try {
             return compose(task, known, run, budget);
         } catch (RuntimeException | VirtualMachineError failure) {
@@ -362,15 +349,12 @@ public final class Planner implements AutoCloseable {
     }
 
     private Answer compose(Task task, Map<Integer, KeptStates.Known> known, PlannedRun run, Budget budget) {
-        Composition composition = run.unlessCancelled(() -> {
-            Composition composed = composer.compose(task, budget, known);
-            PathCheck.verify(task, composed.outcome());
-            return composed;
-        });
+        Composition composition = composer.compose(task, budget, known);
+        Outcome outcome = run.shared.addedTo(composition.outcome());
+        PathCheck.verify(task, outcome);
         run.composed(composition.graph());
         Set<Integer> restored = composition.graph().restored();
-        Work work = composition.outcome().work().plus(new Work(0, 0, 0, restored.size(), 0, 0));
-        return new Answer(
-                composition.outcome().withWork(work), Source.COMPOSED, composition.components(), List.of(), restored);
+        Work work = outcome.work().plus(new Work(0, 0, 0, restored.size(), 0, 0));
+        return new Answer(outcome.withWork(work), Source.COMPOSED, composition.components(), List.of(), restored);
     }
 }

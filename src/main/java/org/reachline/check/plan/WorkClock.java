@@ -13,10 +13,16 @@ final class WorkClock {
     private final long threadId = Thread.currentThread().threadId();
     private final long startNanos = System.nanoTime();
     private long lastNanos = startNanos;
+    private long workedNanos;
     private boolean processorTime;
 
-    /** Returns the time worked since the last call. Another thread may be the one that calls. */
-    long lap() {
+    /** Returns the time worked so far. Any thread may call it. */
+    synchronized long millis() {
+        workedNanos += lap();
+        return TimeUnit.NANOSECONDS.toMillis(workedNanos);
+    }
+
+    private long lap() {
         long now = processorTime ? processorNanos() : System.nanoTime();
         long lap = Math.max(0, now - lastNanos);
         lastNanos = now;

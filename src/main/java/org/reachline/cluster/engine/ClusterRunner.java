@@ -18,7 +18,6 @@ import org.reachline.check.Failures;
 import org.reachline.check.TaskRun;
 import org.reachline.check.TaskRunner;
 import org.reachline.check.plan.AssembledRun;
-import org.reachline.check.plan.Estimates;
 import org.reachline.check.plan.Planner;
 import org.reachline.check.plan.RunRequest;
 import org.reachline.cluster.protocol.LeaderOrder;
@@ -29,6 +28,7 @@ import org.reachline.cluster.worker.Engine;
 import org.reachline.explore.shard.Sighting;
 import org.reachline.model.Model;
 import org.reachline.model.task.CheckOptions;
+import org.reachline.model.task.Estimate;
 import org.reachline.model.task.Progress;
 import org.reachline.model.task.Witness;
 import org.reachline.platform.concurrent.Completions;
@@ -143,10 +143,17 @@ public final class ClusterRunner implements TaskRunner {
         void ask(RunRequest request, String scope) {
             byte[] task = request.task();
             CheckOptions options = request.options();
-            TaskSpec spec = TaskSpec.of(task, options, scope, Estimates.of(planner, task, options), requests.isLocal());
+            TaskSpec plain = TaskSpec.of(task, options, scope, Estimate.UNKNOWN, requests.isLocal());
+            TaskSpec spec = planner.raceTerms(task, options).map(plain::raced).orElse(plain);
             ask(spec.asked(request.claimNames(), request.questions(), request.patient()), reply -> {
                 crashed = reply.ending() instanceof TaskEnding.Crashed;
                 Answer given = answerOf(reply);
+                if (spec.race() != null
+                        && !reply.shared()
+                        && reply.ending() instanceof TaskEnding.Answered answered
+                        && answered.took() != null) {
+                    planner.remember(task, answered.took());
+                }
                 if (options.keepGraph() && !wasAskedForGraph(reply) && scope.isEmpty() && !planner.hasKeptGraph(task)) {
                     ask(request, KEEPING_GRAPH);
                 } else {

@@ -6,8 +6,10 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.reachline.check.Answer;
 import org.reachline.check.Failures;
+import org.reachline.check.Source;
 import org.reachline.check.TaskRun;
 import org.reachline.check.TaskStarter;
+import org.reachline.check.plan.Forecast;
 import org.reachline.cluster.protocol.AttemptSpec;
 import org.reachline.cluster.protocol.LongTraces;
 import org.reachline.cluster.protocol.Packed;
@@ -19,7 +21,7 @@ import org.reachline.explore.Assignment;
 import org.reachline.explore.Exploration;
 import org.reachline.explore.InterruptedAttemptException;
 import org.reachline.explore.shard.Sighting;
-import org.reachline.model.task.Outcome;
+import org.reachline.model.task.Estimate;
 import org.reachline.model.task.Progress;
 import org.reachline.model.task.Work;
 import org.reachline.platform.failure.NoVerdictException;
@@ -28,28 +30,25 @@ import org.reachline.platform.transport.Peer;
 /**
  * One attempt on its coordinator: the planner's run, whose exploration, if it needs one, is on the attempt's group.
  * Thread-safe.
- *
- * <p>Composition may go on after the exploration has failed. The attempt does not wait for that if it is to be
- * suspended, or if the leader can give the exploration more memory and the composition promises nothing.
  */
 public final class PlannedAttempt implements Engine.Coordinator {
+    /** A search starts narrow, so the forecast's cores count until a group has used this part of the forecast's time. */
+    private static final double WIDENING_PART = 0.4;
+
     private final AttemptSpec attempt;
     private final CompletableFuture<Exploration> exploration = new CompletableFuture<>();
-    private final CompletableFuture<Outcome> explored = exploration.thenCompose(Exploration::outcome);
     private final CompletableFuture<TaskEnding> ending = new CompletableFuture<>();
     private final TaskRun run;
     private final boolean local;
-    private volatile int nodes;
     private volatile boolean maySpill;
 
     public PlannedAttempt(AttemptSpec attempt, TaskStarter planner, Function<Assignment, Exploration> explorer) {
         this.attempt = attempt;
-        nodes = attempt.members().size();
         TaskSpec spec = attempt.task();
         local = spec.task().held() != null;
         maySpill = attempt.maySpill();
         byte[] task = spec.task().unpack();
-        run = planner.start(task, spec.options(), attempt.members(), members -> {
+        run = planner.start(task, spec.options(), attempt.role(), attempt.members(), members -> {
             exploration.complete(explorer.apply(new Assignment(
                     spec.run(), attempt.number(), task, spec.options(), members, attempt.spares(), () -> maySpill)));
             return exploration.join();
@@ -58,11 +57,6 @@ public final class PlannedAttempt implements Engine.Coordinator {
                 .thenApply(this::answered)
                 .exceptionally(this::failed)
                 .thenAccept(ending::complete);
-        var _ = run.outOfRoom().thenAccept(failure -> {
-            if (Failures.isOutOfMemory(failure) && (local ? !maySpill : nodes < attempt.mostNodes())) {
-                endWith(failure);
-            }
-        });
     }
 
     @Override
@@ -72,7 +66,16 @@ public final class PlannedAttempt implements Engine.Coordinator {
 
     @Override
     public Progress progress() {
-        return run.progress();
+        Progress progress = run.progress();
+        Estimate estimate = attempt.task().estimate(attempt.role().composes());
+        return progress.phase() != Progress.Phase.TRACING && progress.cpuMillis() < WIDENING_PART * estimate.cpuMillis()
+                ? progress.withUsefulCores(Math.max(estimate.usefulCores(), progress.usefulCores()))
+                : progress;
+    }
+
+    @Override
+    public void takeVerdicts(Packed interim) {
+        run.takeVerdicts(interim.unpack(Answer.class).outcome().verdicts());
     }
 
     @Override
@@ -87,9 +90,6 @@ public final class PlannedAttempt implements Engine.Coordinator {
 
     @Override
     public void resize(List<Assignment.Member> members) {
-        // A search that has failed on all nodes may lose some while it traces, and would gain nothing by getting them
-        // back.
-        nodes = run.progress().phase() == Progress.Phase.TRACING ? Math.max(nodes, members.size()) : members.size();
         run.resize(members);
     }
 
@@ -109,22 +109,11 @@ public final class PlannedAttempt implements Engine.Coordinator {
     @Override
     public void suspend() {
         var _ = exploration.thenAccept(Exploration::suspend);
-        var _ = explored.whenComplete((_, failure) -> {
-            if (failure != null && !Failures.isCancellation(failure)) {
-                endWith(failure);
-            }
-        });
     }
 
     @Override
     public void cancel() {
         run.cancel();
-    }
-
-    private void endWith(Throwable failure) {
-        if (ending.complete(failed(failure))) {
-            run.cancel();
-        }
     }
 
     private TaskEnding answered(Answer answer) {
@@ -137,10 +126,15 @@ public final class PlannedAttempt implements Engine.Coordinator {
                             NoVerdictException.Reason.OVER_BUDGET,
                             "its answer is too large for the cluster to pass on"));
         }
+        boolean whole = answer.source() != Source.STORED
+                && answer.outcome().complete()
+                && answer.restored().isEmpty();
         return new TaskEnding.Answered(
                 answer.outcome().work().exploredStates(),
                 packed,
-                attempt.task().options().keepGraph());
+                attempt.task().options().keepGraph(),
+                run.leavesPathsToRival(),
+                whole ? new Forecast(attempt.role().composes(), run.progress().cpuMillis(), 1) : null);
     }
 
     /** States that were only suspended do not count as resumed. */

@@ -74,6 +74,12 @@ public final class RunHistory {
         lostCores = heldCores;
     }
 
+    /** Notes that it has waited only from now on. One that takes the place of another run of its task has a claim to a core. */
+    public void beginWaiting(boolean inheritsCore, long nowMillis) {
+        stateSinceMillis = nowMillis;
+        lostCores = inheritsCore ? 1 : 0;
+    }
+
     /** Notes that its attempt is told to suspend. If that saves no checkpoint, its next turn is longer. */
     public void suspend() {
         turns.suspend();

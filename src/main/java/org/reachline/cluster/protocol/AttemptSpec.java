@@ -1,6 +1,7 @@
 package org.reachline.cluster.protocol;
 
 import java.util.List;
+import org.reachline.check.RunRole;
 import org.reachline.explore.Assignment;
 import org.reachline.platform.transport.Peer;
 
@@ -11,7 +12,6 @@ import org.reachline.platform.transport.Peer;
  * @param number is unique, and greater than that of every earlier attempt
  * @param members the nodes that explore, the coordinator first
  * @param spares other nodes, for copies of checkpoints
- * @param mostNodes the size of the largest group that it could be given
  * @param afterFailure whether an earlier attempt failed, as opposed to being suspended
  * @param maySpill whether its states may go to disk, since no group has enough memory
  */
@@ -21,10 +21,19 @@ public record AttemptSpec(
         long number,
         List<Assignment.Member> members,
         List<Peer> spares,
-        int mostNodes,
+        RunRole role,
         boolean afterFailure,
         boolean maySpill) {
+    /** Returns the name under which a task's run in some lane is dropped. A search goes by that of its task, as its files do. */
+    public static String runName(TaskSpec task, int lane) {
+        return lane == 0 ? task.run() : task.run() + "-" + lane;
+    }
+
+    public String runName() {
+        return runName(task, role.lane());
+    }
+
     public AttemptSpec withMembers(List<Assignment.Member> group) {
-        return new AttemptSpec(job, task, number, group, spares, mostNodes, afterFailure, maySpill);
+        return new AttemptSpec(job, task, number, group, spares, role, afterFailure, maySpill);
     }
 }

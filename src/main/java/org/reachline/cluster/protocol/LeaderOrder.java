@@ -66,6 +66,14 @@ public sealed interface LeaderOrder extends SessionMessage {
     /** Changes {@link AttemptSpec#maySpill} for an attempt that is under way. */
     record AllowSpilling(long attempt, boolean allowed) implements OnWork {}
 
+    /** Another attempt at the same task has this answer so far, so this one need not judge the claims that are settled in it. */
+    record Settled(long attempt, Packed interim) implements OnWork {
+        @Override
+        public int cargoBytes() {
+            return interim.size();
+        }
+    }
+
     /** End an attempt at a checkpoint. */
     record Suspend(long attempt) implements OnWork {}
 

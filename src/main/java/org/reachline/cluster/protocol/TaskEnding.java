@@ -3,7 +3,9 @@ package org.reachline.cluster.protocol;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import java.util.List;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 import org.reachline.check.Answer;
+import org.reachline.check.plan.Forecast;
 import org.reachline.model.task.FailureWithWitnesses;
 import org.reachline.model.task.Witness;
 import org.reachline.platform.failure.NoVerdictException;
@@ -19,10 +21,21 @@ public sealed interface TaskEnding {
      * Exploring this many states gave this {@link Answer}.
      *
      * @param askedForGraph whether the attempt had to keep its graph, which it did if it could
+     * @param leavesPaths whether the other method may find paths that the answer lacks
+     * @param took what similar tasks may be expected to take, or null if the attempt did only a part of the work
      */
-    record Answered(long states, Packed answer, boolean askedForGraph) implements TaskEnding {
+    record Answered(
+            long states,
+            Packed answer,
+            boolean askedForGraph,
+            boolean leavesPaths,
+            @Nullable Forecast took) implements TaskEnding {
         public Answered(long states, Packed answer) {
-            this(states, answer, false);
+            this(states, answer, false, false, null);
+        }
+
+        public Answered withTook(Forecast other) {
+            return new Answered(states, answer, askedForGraph, leavesPaths, other);
         }
 
         @Override

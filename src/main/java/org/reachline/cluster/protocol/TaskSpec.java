@@ -4,6 +4,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.hash.Hashing;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.reachline.check.plan.RaceTerms;
 import org.reachline.model.canonical.TaskQuestions;
 import org.reachline.model.task.CheckOptions;
 import org.reachline.model.task.Estimate;
@@ -12,6 +14,7 @@ import org.reachline.model.task.Estimate;
  * A task to be answered.
  *
  * @param run names the work over all its attempts; requests for the same run share one answer
+ * @param race null unless the scheduler chooses the method. Its forecast then takes the place of the estimate.
  * @param claimNames what the job that asks calls the task's claims, for its progress
  * @param patient whether the job would rather hear of a run that answers some of its questions than have a new one made
  */
@@ -20,6 +23,7 @@ public record TaskSpec(
         Packed task,
         CheckOptions options,
         Estimate estimate,
+        @Nullable RaceTerms race,
         List<String> claimNames,
         TaskQuestions questions,
         boolean patient) {
@@ -43,13 +47,24 @@ public record TaskSpec(
                 local ? Packed.holding(task) : Packed.of(task),
                 options,
                 estimate,
+                null,
                 List.of(),
                 TaskQuestions.NONE,
                 false);
     }
 
+    /** Returns what to expect of a composition, or else of a search. */
+    public Estimate estimate(boolean composed) {
+        return race == null ? estimate : race.estimate(composed);
+    }
+
+    /** Leaves the choice of method to the scheduler. */
+    public TaskSpec raced(RaceTerms terms) {
+        return new TaskSpec(run, task, options, estimate, terms, claimNames, questions, patient);
+    }
+
     /** Adds what a job says about its request. */
     public TaskSpec asked(List<String> names, TaskQuestions asked, boolean patiently) {
-        return new TaskSpec(run, task, options, estimate, names, asked, patiently);
+        return new TaskSpec(run, task, options, estimate, race, names, asked, patiently);
     }
 }

@@ -21,7 +21,11 @@ final class ActivityLog {
     private long loadAtMillis = Long.MIN_VALUE;
 
     static String nameOf(Attempt attempt) {
-        return "Task %s of job %s".formatted(attempt.run.name().substring(0, NAME_CHARACTERS), attempt.payer.id());
+        String name = attempt.run.task.name();
+        return "Task %s of job %s"
+                .formatted(
+                        name.substring(0, NAME_CHARACTERS) + attempt.runName().substring(name.length()),
+                        attempt.payer.id());
     }
 
     /** A core is busy if its task could use it when it last reported. */
@@ -52,7 +56,7 @@ final class ActivityLog {
         if (announced.add(attempt)) {
             String expected = "expected_cpu_ms=%d waited_ms=%d speed_percent=%d"
                     .formatted(
-                            attempt.run.spec.estimate().cpuMillis(),
+                            attempt.run.estimate().cpuMillis(),
                             attempt.waitedMillis,
                             attempt.coordinator().speedPercent());
             log(attempt, "started on " + attempt.coordinator().peer().name(), expected, nowMillis);

@@ -5,7 +5,10 @@ import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
+import org.reachline.check.plan.RaceTerms;
+import org.reachline.cluster.protocol.AttemptSpec;
 import org.reachline.cluster.protocol.LeaderOrder;
+import org.reachline.cluster.protocol.Sightings;
 import org.reachline.model.task.Progress;
 
 /** A run under way on a group of nodes. Its first node is fixed, and all else of the group may change. */
@@ -45,6 +48,12 @@ final class Attempt {
 
     /** Whether it is in the {@link ExpressLane}, and so holds no core. */
     boolean guest;
+
+    /** Whether an earlier leader started it, and this one has not yet heard how far it is. */
+    boolean unheard;
+
+    /** Whether it may have taken over verdicts from another attempt. */
+    boolean toldVerdicts;
 
     private final WorkerHost coordinator;
 
@@ -156,6 +165,18 @@ final class Attempt {
         holdCores(-1);
         run.history.suspend();
         coordinator().send(new LeaderOrder.Suspend(number));
+    }
+
+    void tellVerdicts(Sightings others) {
+        RaceTerms race = run.task.spec.race();
+        if (others.interim() != null && race != null && race.claims() > 0) {
+            toldVerdicts = true;
+            coordinator.send(new LeaderOrder.Settled(number, others.interim()));
+        }
+    }
+
+    String runName() {
+        return AttemptSpec.runName(run.task.spec, run.lane);
     }
 
     /** Makes a guest an ordinary attempt. */

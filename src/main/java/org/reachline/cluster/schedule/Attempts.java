@@ -11,8 +11,10 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
+import org.reachline.check.RunRole;
 import org.reachline.cluster.jobs.CheckpointLedger;
 import org.reachline.cluster.jobs.LeadNumbering;
+import org.reachline.cluster.policy.Entitlement;
 import org.reachline.cluster.policy.FailureBudget;
 import org.reachline.cluster.protocol.AttemptSpec;
 import org.reachline.cluster.protocol.ClusterEnvironment;
@@ -36,6 +38,8 @@ final class Attempts {
 
     /** An attempt that takes longer than this to suspend is ended without its checkpoint. */
     private static final long SUSPENSION_MILLIS = 60_000;
+
+    private static final long LEAST_REST_MILLIS = 3_000;
 
     private final ClusterEnvironment environment;
     private final Fleet fleet;
@@ -65,9 +69,9 @@ final class Attempts {
         return Optional.ofNullable(byNumber.get(number));
     }
 
-    /** Returns a run's attempt if it has this number. This is the fence that stale attempts do not pass. */
+    /** Returns a task's attempt of this number, if that is under way. This is the fence that stale attempts do not pass. */
     Optional<Attempt> current(String run, long number) {
-        return runs.find(run).map(found -> found.attempt).filter(attempt -> attempt.number == number);
+        return find(number).filter(attempt -> attempt.run.task.name().equals(run));
     }
 
     void start(Run run, List<AttemptSeat> seats, List<WorkerHost> usable) {
@@ -80,9 +84,9 @@ final class Attempts {
 
     private void start(Run run, List<AttemptSeat> seats, List<WorkerHost> usable, boolean guest) {
         lastNumber = Math.max(lastNumber, numbering.first()) + 1;
-        Attempt attempt = seat(run, lastNumber, run.payer(), seats, guest);
+        Attempt attempt = seat(run, lastNumber, run.task.payer(), seats, guest);
         // A run keeps its spares, so that its next attempt need not copy its checkpoint again.
-        List<Peer> spares = fleet.spares(seats, usable, run.name().hashCode() + run.retries.turn());
+        List<Peer> spares = fleet.spares(seats, usable, run.task.name().hashCode() + run.retries.turn());
         attempt.narrowed = run.suspicion.narrowed(environment.nowMillis())
                 && seats.size() < run.spread()
                 && seats.size() < run.roomyAmong(fleet.offCatalog(usable)).size()
@@ -94,16 +98,18 @@ final class Attempts {
         // A local check's first attempt may find what a killed process has left.
         boolean afterFailure = fleet.local ? run.formerHosts.isEmpty() : run.retries.any();
         AttemptSpec spec = new AttemptSpec(
-                run.payer().id(),
-                run.spec,
+                run.task.payer().id(),
+                run.task.spec,
                 attempt.number,
                 AttemptSeat.members(seats),
                 spares,
-                mostNodes,
+                run.role(),
                 afterFailure,
                 attempt.maySpill);
         reviewSpilling();
-        attempt.coordinator().send(new LeaderOrder.Start(spec, checkpoints.entries(run.name())));
+        attempt.coordinator()
+                .send(new LeaderOrder.Start(spec, run.composes() ? List.of() : checkpoints.entries(run.task.name())));
+        run.task.tellVerdicts(attempt);
         meters.counter("reachline.attempts.started").increment();
         log.announceIfNotable(attempt, environment.nowMillis());
     }
@@ -169,11 +175,19 @@ final class Attempts {
                 .flatMap(member ->
                         fleet.find(member.peer().name()).map(host -> new AttemptSeat(host, member.threads())).stream())
                 .toList();
-        boolean taken = runs.find(name).filter(run -> run.attempt != null).isPresent();
-        if (taken || seats.size() < spec.members().size() || checkpoints.superseded(name, spec.number())) {
+        long nowMillis = environment.nowMillis();
+        int lane = spec.role().lane();
+        boolean taken = runs.find(name)
+                .filter(task -> task.hasRun(lane) && task.run(lane, nowMillis).attempt != null)
+                .isPresent();
+        if (taken
+                || seats.size() < spec.members().size()
+                || (!spec.role().composes() && checkpoints.superseded(name, spec.number()))) {
             return false;
         }
-        seat(runs.await(payer, spec.task(), environment.nowMillis()), spec.number(), payer, seats, false);
+        Run run = runs.await(payer, spec.task(), nowMillis).run(lane, nowMillis);
+        run.entitlement = Entitlement.DUE;
+        seat(run, spec.number(), payer, seats, false).unheard = true;
         return true;
     }
 
@@ -196,7 +210,7 @@ final class Attempts {
             case TaskEnding.Interrupted _ when attempt.suspended() -> stop(attempt, "suspended");
             case TaskEnding.Interrupted(String cause) -> broke(attempt, cause, ending);
             case TaskEnding.Overlapped _ -> throw new IllegalArgumentException("no attempt ends so");
-            case TaskEnding.Crashed(String cause) -> fail(attempt, FailureBudget.Failure.CRASHED, cause, ending);
+            case TaskEnding.Crashed(String cause) -> crashed(attempt, cause, ending);
             case TaskEnding.NoVerdict(NoVerdictException.Reason reason, String cause, var _) -> {
                 switch (reason) {
                     case OUT_OF_MEMORY -> ranOutOfMemory(attempt, ending);
@@ -219,7 +233,7 @@ final class Attempts {
         return runs.all().stream()
                 .filter(run -> (run.attempt != null && host.attempts.containsKey(run.attempt))
                         || run.brokeOn(host, environment.nowMillis()))
-                .map(Run::payer)
+                .map(run -> run.task.payer())
                 .collect(Collectors.toSet());
     }
 
@@ -227,7 +241,11 @@ final class Attempts {
     void lose(WorkerHost host, NodeLoss loss) {
         long nowMillis = environment.nowMillis();
         String cause = "node " + host.peer().name() + " was lost";
-        for (Run run : List.copyOf(runs.all())) {
+        for (Run run : runs.all()) {
+            if (runs.find(run.task.name()).isEmpty()) {
+                // Its task has just been given up for the sake of another of its runs.
+                continue;
+            }
             Attempt attempt = run.attempt;
             Run.Broken broken = run.brokeOn(host, nowMillis) ? run.broken : null;
             if (broken != null) {
@@ -262,22 +280,64 @@ final class Attempts {
         release(attempt, attempt.seats(), how);
     }
 
+    /** Ends an attempt, at a checkpoint if it can take one. It gets no idle cores for half as long as it has run. */
+    void yieldCores(Attempt attempt) {
+        if (attempt.suspended()) {
+            return;
+        }
+        long nowMillis = environment.nowMillis();
+        attempt.run.restsUntilMillis = nowMillis + Math.max(LEAST_REST_MILLIS, (nowMillis - attempt.startedMillis) / 2);
+        if (attempt.progress.phase() == Progress.Phase.SEARCHING && !attempt.guest) {
+            suspend(attempt);
+        } else {
+            stop(attempt, "gave way");
+        }
+    }
+
+    /** Ends all attempts at a task, and tells its jobs. */
+    void finish(AwaitedTask task, ScheduledJob payer, TaskEnding ending) {
+        stopAll(task, ending instanceof TaskEnding.Answered ? "was outrun" : "ended without a verdict");
+        runs.finish(task, payer, ending);
+    }
+
+    void stopAll(AwaitedTask task, String how) {
+        task.runs().forEach(run -> Optional.ofNullable(run.attempt).ifPresent(attempt -> stop(attempt, how)));
+    }
+
+    /** No verdict of an attempt with a defect may outlive it. A composition with one leaves the task to the search. */
+    private void crashed(Attempt attempt, String cause, TaskEnding ending) {
+        AwaitedTask task = attempt.run.task;
+        if (task.race != null) {
+            task.distrust();
+            for (Run other : task.runs()) {
+                if (other.attempt != null && other.attempt.toldVerdicts && !other.equals(attempt.run)) {
+                    stop(other.attempt, "stopped");
+                }
+            }
+        }
+        if (task.race != null && attempt.run.composes()) {
+            LOG.warn("{} failed, so the task is explored: {}", ActivityLog.nameOf(attempt), cause);
+            finish(attempt, ending);
+        } else {
+            fail(attempt, FailureBudget.Failure.CRASHED, cause, ending);
+        }
+    }
+
     private void answered(Attempt attempt, TaskEnding.Answered answered) {
         meters.timer("reachline.tasks.answered")
                 .record(Duration.ofMillis(environment.nowMillis() - attempt.startedMillis));
         meters.counter("reachline.states.answered").increment((double) answered.states());
         release(attempt, attempt.seats().subList(0, 1), "answered");
-        runs.finish(attempt.run, attempt.payer, answered);
+        endRun(attempt, answered);
     }
 
     private void judge(Run run, String lastCause) {
         if (run.suspicion.exhausted()) {
-            Optional.ofNullable(run.attempt).ifPresent(attempt -> stop(attempt, "ended without a verdict"));
-            runs.finish(run, run.payer(), new TaskEnding.Interrupted(lastCause));
+            finish(run.task, run.task.payer(), new TaskEnding.Interrupted(lastCause));
         } else if (run.suspicion.confined()) {
             LOG.warn(
                     "A task of job {} may be what ends its nodes, and is kept from the catalog's members",
-                    run.payer().id());
+                    run.task.payer().id());
         }
     }
 
@@ -314,6 +374,14 @@ final class Attempts {
     /** A run fails only once it has had all the present nodes that it may have, and no others are expected back. */
     private void ranOutOfMemory(Attempt attempt, TaskEnding ending) {
         Run run = attempt.run;
+        if (run.composes()
+                && run.task.race != null
+                && (run.lane > RunRole.COMPOSITION.lane()
+                        || (!fleet.local && !attempt.occupancy().shared()))) {
+            // It would get no more, and the search goes on.
+            finish(attempt, ending);
+            return;
+        }
         run.diskFailedIt |= run.retries.maySpill();
         int nodes = attempt.occupancy().hosts().size();
         boolean nodesMissing = fleet.awaitsNodes(environment.nowMillis());
@@ -325,7 +393,7 @@ final class Attempts {
         log.announce(attempt, environment.nowMillis());
         stop(attempt, "ran out of memory");
         if (!again) {
-            runs.finish(run, attempt.payer, ending);
+            endRun(attempt, ending);
         }
     }
 
@@ -363,7 +431,12 @@ final class Attempts {
 
     private void finish(Attempt attempt, TaskEnding ending) {
         stop(attempt, "ended without a verdict");
-        runs.finish(attempt.run, attempt.payer, ending);
+        endRun(attempt, ending);
+    }
+
+    private void endRun(Attempt last, TaskEnding ending) {
+        AwaitedTask task = last.run.task;
+        task.after(last.run, ending).ifPresent(lastWord -> finish(task, last.payer, lastWord));
     }
 
     private Attempt seat(Run run, long number, ScheduledJob payer, List<AttemptSeat> seats, boolean guest) {
@@ -371,13 +444,14 @@ final class Attempts {
         attempt.guest = guest;
         attempt.moveTo(seats, environment.nowMillis());
         run.attempt = attempt;
+        run.inheritsTurn = false;
         byNumber.put(number, attempt);
         return attempt;
     }
 
     private void release(Attempt attempt, List<AttemptSeat> told, String how) {
         log.ended(attempt, how, environment.nowMillis());
-        told.forEach(seat -> seat.host().send(new LeaderOrder.DropAttempt(attempt.run.name(), attempt.number)));
+        told.forEach(seat -> seat.host().send(new LeaderOrder.DropAttempt(attempt.runName(), attempt.number)));
         attempt.run.formerHosts = attempt.hosts();
         attempt.run.attempt = null;
         attempt.moveTo(List.of(), environment.nowMillis());

@@ -3,15 +3,19 @@ package org.reachline.cluster.schedule;
 import com.google.common.base.Suppliers;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Optional;
+import java.util.SequencedMap;
 import java.util.function.Supplier;
-import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.reachline.cluster.policy.Allocator;
 import org.reachline.cluster.policy.Capacity;
 import org.reachline.cluster.policy.Demand;
+import org.reachline.cluster.policy.Entitlement;
+import org.reachline.cluster.policy.IdleCores;
 
-/** Asks the {@link Allocator} how many cores each run is to have, and starts, resizes and suspends attempts to match. */
+/** Asks the {@link Allocator} how many cores each run is to have, and starts, resizes and suspends attempts to match. The runs that are not due share what is left. */
 final class CoreSharing {
     /** A change of group stops a search for 0.2 to 0.5 s. */
     private static final long MOVE_MILLIS = 400;
@@ -31,6 +35,7 @@ final class CoreSharing {
     private final Runs runs;
     private final Attempts attempts;
     private final SolitaryRuns solitary;
+    private int idleCores;
 
     CoreSharing(Fleet fleet, Runs runs, Attempts attempts) {
         this.fleet = fleet;
@@ -41,20 +46,68 @@ final class CoreSharing {
 
     /** A run that pauses after a failure is given its cores, which stay free until it starts. */
     void share(List<WorkerHost> usable, long nowMillis) {
-        if (usable.isEmpty() || runs.all().isEmpty()) {
+        if (usable.isEmpty() || runs.tasks().isEmpty()) {
             return;
         }
         SpreadPlacement spreads = new SpreadPlacement(fleet, usable, nowMillis);
         attempts.all().stream().filter(attempt -> spreads.mayWiden(attempt)).forEach(attempts::suspend);
-        List<Run> sized = new ArrayList<>();
-        List<Demand> demands = new ArrayList<>();
-        for (Run run : fleet.local ? solitary.contenders(usable.getFirst(), nowMillis) : runs.all()) {
-            demandOf(run, spreads, usable, nowMillis).ifPresent(demand -> {
-                sized.add(run);
-                demands.add(demand);
-            });
-        }
-        allocate(sized, demands, usable, nowMillis);
+        SequencedMap<Run, Demand> due = demandsOf(
+                fleet.local ? solitary.contenders(usable.getFirst(), nowMillis) : runs.due(),
+                spreads,
+                usable,
+                nowMillis);
+        SequencedMap<Run, Demand> spare = demandsOf(takersOfIdleCores(usable, nowMillis), spreads, usable, nowMillis);
+        Capacity capacity = capacity(
+                usable,
+                Stream.concat(due.values().stream(), spare.values().stream()).toList());
+        List<Change> changes = changes(due, Allocator.allocate(List.copyOf(due.values()), capacity));
+        // Cores, or a local check's memory, may be kept free for a run that waits.
+        boolean anyWaits = changes.stream()
+                        .anyMatch(
+                                change -> change.cores() == 0 && change.demand().needed())
+                || (fleet.local && runs.due().stream().anyMatch(Run::hasLackedMemory));
+        idleCores = anyWaits
+                ? 0
+                : Math.max(
+                        0,
+                        capacity.cores()
+                                - changes.stream().mapToInt(Change::cores).sum());
+        changes.addAll(changes(spare, IdleCores.share(List.copyOf(spare.values()), idleCores, capacity)));
+        Supplier<Vacancies> vacancies = Suppliers.memoize(() -> new Vacancies(usable));
+        changes.stream()
+                .filter(change -> change.cores() != change.demand().heldCores()
+                        && !change.run().retries.pausing(nowMillis))
+                .sorted(Change.ORDER)
+                .forEach(change -> apply(change, usable, vacancies, capacity, nowMillis));
+    }
+
+    /** Returns how many cores the runs that are due have left, whether or not others use them. */
+    int idleCores() {
+        return idleCores;
+    }
+
+    /** Returns those with the best chances first. None starts while every node is short of memory. */
+    private List<Run> takersOfIdleCores(List<WorkerHost> usable, long nowMillis) {
+        boolean room = usable.stream().anyMatch(host -> !host.mostlyFull());
+        return runs.all().stream()
+                .filter(run -> run.takesIdleCores(nowMillis) && (run.attempt == null ? room : run.holdsCores()))
+                .sorted(Comparator.<Run, Boolean>comparing(run -> run.entitlement != Entitlement.IDLE_CORES)
+                        .thenComparingInt(run -> run.lane))
+                .toList();
+    }
+
+    private SequencedMap<Run, Demand> demandsOf(
+            List<Run> wanting, SpreadPlacement spreads, List<WorkerHost> usable, long nowMillis) {
+        SequencedMap<Run, Demand> demands = new LinkedHashMap<>();
+        wanting.forEach(run -> demandOf(run, spreads, usable, nowMillis).ifPresent(demand -> demands.put(run, demand)));
+        return demands;
+    }
+
+    private static List<Change> changes(SequencedMap<Run, Demand> demands, int[] cores) {
+        List<Change> changes = new ArrayList<>();
+        demands.forEach((run, demand) ->
+                changes.add(new Change(run, demand, Math.max(cores[changes.size()], run.inheritsTurn ? 1 : 0))));
+        return changes;
     }
 
     private Optional<Demand> demandOf(Run run, SpreadPlacement spreads, List<WorkerHost> usable, long nowMillis) {
@@ -68,9 +121,12 @@ final class CoreSharing {
             return Optional.empty();
         } else if (fleet.local
                 && attempt == null
-                && run.confirmed
-                && runs.all().size() == 1
-                && run.payer().owner.jobs == 1) {
+                && run.task.confirmed
+                && !run.composes()
+                && run.isDue()
+                && runs.tasks().size() == 1
+                && attempts.all().isEmpty()
+                && run.task.payer().owner.jobs == 1) {
             // Nobody else wants the cores, and starting on all of them saves a move.
             return Optional.of(run.demandForExactly(WorkerHost.coresOf(usable), nowMillis));
         } else if (run.spread() == 0) {
@@ -78,18 +134,6 @@ final class CoreSharing {
         }
         int cores = spreads.coresToAskFor(run);
         return cores == 0 ? Optional.empty() : Optional.of(run.demandForExactly(cores, nowMillis));
-    }
-
-    private void allocate(List<Run> sized, List<Demand> demands, List<WorkerHost> usable, long nowMillis) {
-        Capacity capacity = capacity(usable, demands);
-        int[] cores = Allocator.allocate(demands, capacity);
-        Supplier<Vacancies> vacancies = Suppliers.memoize(() -> new Vacancies(usable));
-        IntStream.range(0, cores.length)
-                .filter(index -> cores[index] != demands.get(index).heldCores())
-                .mapToObj(index -> new Change(sized.get(index), demands.get(index), cores[index]))
-                .filter(change -> !change.run().retries.pausing(nowMillis))
-                .sorted(Change.ORDER)
-                .forEach(change -> apply(change, usable, vacancies, capacity, nowMillis));
     }
 
     private int mostCores(Run run, List<WorkerHost> usable, long nowMillis) {
@@ -140,6 +184,8 @@ final class CoreSharing {
         } else if (attempt.guest) {
             attempt.takeCore(nowMillis);
             attempts.resize(attempt, Placement.grown(run, attempt.seats(), change.cores(), allowed));
+        } else if (change.cores() == 0 && !run.isDue()) {
+            attempts.yieldCores(attempt);
         } else if (change.cores() == 0) {
             attempts.suspend(attempt);
         } else if (change.cores() < attempt.cores()) {

@@ -287,7 +287,7 @@ final class Drivers {
             unassign(job, host);
             job.suspicion.blame(loss, loss.atMillis() - job.drivenAtMillis, true);
             // Tasks that are under way may yet bring it further.
-            if (job.suspicion.exhausted() && job.awaited.stream().noneMatch(run -> run.confirmed)) {
+            if (job.suspicion.exhausted() && job.awaited.stream().noneMatch(task -> task.confirmed)) {
                 ledger.abandon(
                         job.entry,
                         Status.FAILED,

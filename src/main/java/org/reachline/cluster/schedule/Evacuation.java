@@ -80,7 +80,7 @@ final class Evacuation {
         double bytes = Progress.MEMORY_FILL
                 * (double) well.stream().mapToLong(WorkerHost::memoryBytes).sum();
         return !well.isEmpty()
-                && runs.all().stream()
+                && runs.due().stream()
                         .allMatch(run -> run.spread() <= well.size()
                                 && run.retries.coresForMemory() <= cores
                                 && run.history.progress().memoryBytes() <= bytes);
@@ -117,7 +117,12 @@ final class Evacuation {
             // Other phases lose their work. Nodes that are slow in turn must not keep a run from ending, so it does so
             // once.
             run.leftASlowNode |= !host.leaving();
-            restart(attempt, !attempt.guest && attempt.progress.states() > 0 && phase != Progress.Phase.TRACING);
+            restart(
+                    attempt,
+                    !attempt.guest
+                            && !run.composes()
+                            && attempt.progress.states() > 0
+                            && phase != Progress.Phase.TRACING);
         }
     }
 

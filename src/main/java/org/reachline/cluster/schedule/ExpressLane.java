@@ -49,9 +49,9 @@ final class ExpressLane {
 
         int ahead = 0;
         for (ScheduledJob job : jobs) {
-            if (job.awaited.stream().anyMatch(run -> run.confirmed && isLong(run))) {
+            if (runsOf(job).stream().anyMatch(run -> run.task.confirmed && isLong(run))) {
                 job.owner.closeExpressLane();
-            } else if (job.awaited.stream().anyMatch(run -> run.attempt != null && run.attempt.guest)) {
+            } else if (runsOf(job).stream().anyMatch(run -> run.attempt != null && run.attempt.guest)) {
                 ahead++;
             } else if (ahead < Math.ceilDiv(cores, CORES_PER_GUEST) && startOne(job, mayStart, usable, nowMillis)) {
                 ahead++;
@@ -70,8 +70,12 @@ final class ExpressLane {
     }
 
     private boolean startOne(ScheduledJob job, Predicate<Run> mayStart, List<WorkerHost> usable, long nowMillis) {
-        for (Run run : job.awaited) {
-            if (run.confirmed && run.attempt == null && fitsOneCore(run, nowMillis) && mayStart.test(run)) {
+        for (Run run : runsOf(job)) {
+            if (run.task.confirmed
+                    && run.isDue()
+                    && run.attempt == null
+                    && fitsOneCore(run, nowMillis)
+                    && mayStart.test(run)) {
                 List<WorkerHost> allowed = run.allowedAmong(usable, fleet, nowMillis);
                 if (!allowed.isEmpty() && makeRoomFor(job, WorkerHost.coresOf(usable), nowMillis)) {
                     attempts.startAsGuest(run, quietest(allowed), usable);
@@ -101,6 +105,10 @@ final class ExpressLane {
         attempts.stop(guest, "stopped after its trial");
     }
 
+    private static List<Run> runsOf(ScheduledJob job) {
+        return job.awaited.stream().flatMap(task -> task.runs().stream()).toList();
+    }
+
     private static WorkerHost quietest(List<WorkerHost> hosts) {
         return Collections.min(
                 hosts,
@@ -121,9 +129,6 @@ final class ExpressLane {
 
     private static boolean isLong(Run run) {
         return run.failedTrial
-                || Math.max(
-                                run.spec.estimate().cpuMillis(),
-                                run.history.progress().cpuMillis())
-                        > TRIAL_WORK_MILLIS;
+                || Math.max(run.estimate().cpuMillis(), run.history.progress().cpuMillis()) > TRIAL_WORK_MILLIS;
     }
 }

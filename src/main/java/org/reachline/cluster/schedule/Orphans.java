@@ -4,7 +4,6 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.function.Predicate;
 import org.reachline.cluster.protocol.AttemptSpec;
 import org.reachline.cluster.protocol.LeaderOrder;
@@ -20,7 +19,7 @@ final class Orphans {
     /** An attempt, and what it has reported since it was found. */
     record Orphan(WorkerHost host, AttemptSpec spec, long foundMillis, List<Report.OfAttempt> reports) {
         void drop() {
-            host.send(new LeaderOrder.DropAttempt(spec.task().run(), spec.number()));
+            host.send(new LeaderOrder.DropAttempt(spec.runName(), spec.number()));
         }
     }
 
@@ -29,24 +28,32 @@ final class Orphans {
     /** Of two attempts at one run, the first is kept. */
     void add(WorkerHost host, AttemptSpec spec, long nowMillis) {
         Orphan orphan = new Orphan(host, spec, nowMillis, new ArrayList<>());
-        if (byRun.putIfAbsent(spec.task().run(), orphan) != null) {
+        if (byRun.putIfAbsent(spec.runName(), orphan) != null) {
             orphan.drop();
         }
     }
 
-    boolean has(String run) {
-        return byRun.containsKey(run);
+    boolean has(String task) {
+        return !of(task).isEmpty();
     }
 
     /** Keeps a report if it is an orphan's. */
-    void hold(String run, long attempt, Report.OfAttempt report) {
-        Optional.ofNullable(byRun.get(run))
+    void hold(String task, long attempt, Report.OfAttempt report) {
+        of(task).stream()
                 .filter(orphan -> orphan.spec().number() == attempt)
-                .ifPresent(orphan -> orphan.reports().add(report));
+                .forEach(orphan -> orphan.reports().add(report));
     }
 
-    Optional<Orphan> take(String run) {
-        return Optional.ofNullable(byRun.remove(run));
+    List<Orphan> take(String task) {
+        List<Orphan> taken = of(task);
+        byRun.values().removeAll(taken);
+        return taken;
+    }
+
+    private List<Orphan> of(String task) {
+        return byRun.values().stream()
+                .filter(orphan -> orphan.spec().task().run().equals(task))
+                .toList();
     }
 
     /** Drops those that a node which is gone had a part in. */

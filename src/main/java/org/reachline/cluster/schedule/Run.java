@@ -1,24 +1,22 @@
 package org.reachline.cluster.schedule;
 
-import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashSet;
-import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.SequencedSet;
 import java.util.Set;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
+import org.reachline.check.RunRole;
 import org.reachline.cluster.jobs.CheckpointLedger;
 import org.reachline.cluster.policy.Demand;
+import org.reachline.cluster.policy.Entitlement;
 import org.reachline.cluster.policy.RunHistory;
-import org.reachline.cluster.protocol.LeaderOrder;
 import org.reachline.cluster.protocol.Sightings;
-import org.reachline.cluster.protocol.TaskSpec;
-import org.reachline.model.task.CheckOptions;
+import org.reachline.cluster.protocol.TaskEnding;
+import org.reachline.model.task.Estimate;
 import org.reachline.model.task.Progress;
 
-/** A task that jobs wait for, over all its attempts. */
+/** The work of one method on a task, over all its attempts. */
 final class Run {
     /** A node with this part of another's memory is as large, since like machines differ by some pages. */
     private static final double LIKE_SIZE = 0.99;
@@ -26,15 +24,24 @@ final class Run {
     /** A node that is given up this soon after an attempt broke on it is taken to be the cause. */
     private static final long EXPLAINING_MILLIS = 15_000;
 
-    final TaskSpec spec;
-    final SequencedSet<ScheduledJob> waiters = new LinkedHashSet<>();
+    final AwaitedTask task;
+    final int lane;
     final RetryPolicy retries = new RetryPolicy();
     final CrashAttribution suspicion = new CrashAttribution();
     final GroupMemory memory = new GroupMemory();
     final RunHistory history;
 
-    /** Whether some job cannot end without it. */
-    boolean confirmed;
+    Entitlement entitlement = Entitlement.DUE;
+
+    /** Whether it has become due while its task had a core. It then starts at once, if need be on a core that it shares. */
+    boolean inheritsTurn;
+
+    /** Before this time it gets no idle cores, since it has had to give some back. */
+    long restsUntilMillis = Long.MIN_VALUE;
+
+    /** Its last word, after which it has no more attempts. */
+    @Nullable
+    TaskEnding ending;
 
     @Nullable
     Attempt attempt;
@@ -64,37 +71,23 @@ final class Run {
     /** How far it had come when it last gave up a node that barely ran. It does so again only beyond that, so that it ends. */
     long statesLeftBehind;
 
-    private @Nullable Sightings sightings;
+    @Nullable
+    Sightings sightings;
 
     record Broken(List<WorkerHost> hosts, long ageMillis, long atMillis) {}
 
-    Run(TaskSpec spec, long nowMillis) {
-        this.spec = spec;
-        history = new RunHistory(spec.estimate(), nowMillis);
-    }
-
-    static Progress total(Collection<Run> runs) {
-        return runs.stream().map(run -> run.history.progress()).reduce(Progress.NONE, Progress::plus);
+    Run(AwaitedTask task, int lane, long nowMillis) {
+        this.task = task;
+        this.lane = lane;
+        history = new RunHistory(estimate(), nowMillis);
     }
 
     /** Takes up a run that has checkpoints from the time of an earlier leader. Its group has worked for at least one. */
     void inherit(CheckpointLedger.Mark mark, long nowMillis) {
-        long cpuMillis = mark.cores() * spec.options().checkpointMillis();
+        long cpuMillis = mark.cores() * task.spec.options().checkpointMillis();
         history.observe(
                 new Progress(mark.states(), 0, Progress.Phase.PREPARING, cpuMillis, mark.cores(), 0), nowMillis);
         retries.inherit(mark.states());
-    }
-
-    /** Passes on what an attempt has met. */
-    void sighted(Sightings latest) {
-        sightings = sightings == null ? latest : sightings.orMore(latest);
-        waiters.forEach(this::tellSightings);
-    }
-
-    void tellSightings(ScheduledJob waiter) {
-        if (sightings != null && waiter.driver != null) {
-            waiter.driver.send(new LeaderOrder.Sighted(waiter.id(), name(), sightings));
-        }
     }
 
     /** Whether its latest attempt has just broken on a node, whose loss would explain that. */
@@ -102,13 +95,33 @@ final class Run {
         return broken != null && broken.hosts().contains(host) && nowMillis - broken.atMillis() < EXPLAINING_MILLIS;
     }
 
-    String name() {
-        return spec.run();
+    boolean composes() {
+        return lane != RunRole.SEARCH.lane();
     }
 
-    /** Returns the job that its work is charged to. */
-    ScheduledJob payer() {
-        return waiters.getFirst();
+    /** Returns that of an attempt which starts now. */
+    RunRole role() {
+        return new RunRole(lane, composes() && task.race != null && task.race.seeksOrder());
+    }
+
+    Estimate estimate() {
+        return task.spec.estimate(composes());
+    }
+
+    boolean isDue() {
+        return ending == null && entitlement == Entitlement.DUE;
+    }
+
+    /** Whether it may have, or keep, cores that the runs which are due leave idle. */
+    boolean takesIdleCores(long nowMillis) {
+        return ending == null
+                && !isDue()
+                && entitlement != Entitlement.NONE
+                && (attempt != null || nowMillis >= restsUntilMillis);
+    }
+
+    boolean holdsCores() {
+        return attempt != null && !attempt.guest && !attempt.suspended();
     }
 
     /** Leaves out the nodes whose disks were too small for it, unless no other is left. */
@@ -129,19 +142,23 @@ final class Run {
     }
 
     Demand demand(int mostCores, long nowMillis) {
-        String owner = payer().owner.name;
+        String owner = task.payer().owner.name;
         int leastCores = history.progress().phase() == Progress.Phase.TRACING ? 1 : retries.coresForMemory();
         return history.demand(
-                owner, confirmed, leastCores, Math.min(mostCores, retries.mostCores(nowMillis)), nowMillis);
+                owner,
+                task.confirmed,
+                leastCores,
+                entitlement == Entitlement.ONE_IDLE_CORE ? 1 : Math.min(mostCores, retries.mostCores(nowMillis)),
+                nowMillis);
     }
 
     Demand demandForExactly(int cores, long nowMillis) {
-        return history.demand(payer().entry.job().owner(), confirmed, cores, cores, nowMillis);
+        return history.demand(task.payer().entry.job().owner(), task.confirmed, cores, cores, nowMillis);
     }
 
     /** Returns the exact number of nodes that the user asked for, or 0. */
     int spread() {
-        return composeOnly() ? 0 : spec.options().spread();
+        return composes() ? 0 : task.spec.options().spread();
     }
 
     /** Returns as many of its {@link #spread} as are present and can hold its checkpoints. */
@@ -198,10 +215,6 @@ final class Run {
 
     /** Whether more nodes would give it more memory. */
     boolean mayTakeMoreNodes() {
-        return spread() == 0 && !composeOnly();
-    }
-
-    private boolean composeOnly() {
-        return spec.options().method() == CheckOptions.Method.COMPOSE;
+        return spread() == 0 && !composes();
     }
 }

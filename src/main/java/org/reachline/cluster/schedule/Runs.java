@@ -3,10 +3,12 @@ package org.reachline.cluster.schedule;
 import com.google.common.math.LongMath;
 import java.util.Collection;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import org.reachline.check.RunRole;
 import org.reachline.check.plan.Planner;
 import org.reachline.cluster.jobs.CheckpointLedger;
 import org.reachline.cluster.jobs.JobNotes;
@@ -14,12 +16,12 @@ import org.reachline.cluster.protocol.LeaderOrder;
 import org.reachline.cluster.protocol.TaskEnding;
 import org.reachline.cluster.protocol.TaskSpec;
 
-/** The runs that jobs wait for. Jobs that ask for the same run share it, and it lives as long as one of them waits. */
+/** The tasks that jobs wait for, and their runs. Jobs that ask for the same task share it, and it lives as long as one of them waits. */
 final class Runs {
     private final CheckpointLedger checkpoints;
     private final JobNotes notes;
     private final KeptReplies replies;
-    private final Map<String, Run> byName = new LinkedHashMap<>();
+    private final Map<String, AwaitedTask> byName = new LinkedHashMap<>();
 
     Runs(CheckpointLedger checkpoints, JobNotes notes, KeptReplies replies) {
         this.notes = notes;
@@ -27,70 +29,83 @@ final class Runs {
         this.checkpoints = checkpoints;
     }
 
-    Optional<Run> find(String name) {
+    Optional<AwaitedTask> find(String name) {
         return Optional.ofNullable(byName.get(name));
     }
 
-    Collection<Run> all() {
+    Collection<AwaitedTask> tasks() {
         return byName.values();
     }
 
-    /** Makes a job wait for a run, which may be new. */
-    Run await(ScheduledJob job, TaskSpec spec, long nowMillis) {
-        Run run = byName.computeIfAbsent(spec.run(), _ -> {
-            Run created = new Run(spec, nowMillis);
-            checkpoints.newest(spec.run()).ifPresent(mark -> created.inherit(mark, nowMillis));
+    /** Returns the runs that have not ended. */
+    List<Run> all() {
+        return tasks().stream()
+                .flatMap(task -> task.runs().stream())
+                .filter(run -> run.ending == null)
+                .toList();
+    }
+
+    List<Run> due() {
+        return all().stream().filter(Run::isDue).toList();
+    }
+
+    /** Makes a job wait for a task, which may be new. */
+    AwaitedTask await(ScheduledJob job, TaskSpec spec, long nowMillis) {
+        AwaitedTask task = byName.computeIfAbsent(spec.run(), _ -> {
+            AwaitedTask created = new AwaitedTask(spec, nowMillis);
+            Run first = created.run(RunRole.forcedBy(spec.options()).lane(), nowMillis);
+            checkpoints.newest(spec.run()).ifPresent(mark -> first.inherit(mark, nowMillis));
             return created;
         });
-        run.waiters.add(job);
-        job.awaited.add(run);
-        job.noteClaimNames(run.name(), spec.claimNames());
-        if (checkpoints.runs().contains(run.name())) {
-            notes.claim(job.id(), run.name());
+        task.waiters.add(job);
+        job.awaited.add(task);
+        job.noteClaimNames(task.name(), spec.claimNames());
+        if (checkpoints.runs().contains(task.name())) {
+            notes.claim(job.id(), task.name());
         }
-        return run;
+        return task;
     }
 
     /** Makes a checkpoint durable, and before it which jobs want it. */
     CompletableFuture<Void> commit(Run run, CheckpointLedger.Mark mark, byte[] entry) {
-        run.waiters.forEach(job -> notes.claim(job.id(), run.name()));
+        run.task.waiters.forEach(job -> notes.claim(job.id(), run.task.name()));
         run.history.checkpointed();
-        return checkpoints.commit(run.name(), mark, entry);
+        return checkpoints.commit(run.task.name(), mark, entry);
     }
 
     /** Ends a job's wait, and tells whether no other job waits. */
-    boolean withdraw(ScheduledJob job, Run run) {
-        notes.withdraw(job.id(), run.name());
-        run.waiters.remove(job);
-        job.awaited.remove(run);
-        return run.waiters.isEmpty();
+    boolean withdraw(ScheduledJob job, AwaitedTask task) {
+        notes.withdraw(job.id(), task.name());
+        task.waiters.remove(job);
+        job.awaited.remove(task);
+        return task.waiters.isEmpty();
     }
 
     /** Gives the last word to every waiter. One of them, the payer if it still waits, is credited with the work. */
-    void finish(Run run, ScheduledJob payer, TaskEnding ending) {
-        ScheduledJob credited = run.waiters.contains(payer) ? payer : run.payer();
-        for (ScheduledJob job : run.waiters) {
-            job.awaited.remove(run);
+    void finish(AwaitedTask task, ScheduledJob payer, TaskEnding ending) {
+        ScheduledJob credited = task.waiters.contains(payer) ? payer : task.payer();
+        for (ScheduledJob job : task.waiters) {
+            job.awaited.remove(task);
             job.suspicion.progressed();
             job.answeredStates = LongMath.saturatedAdd(
                     job.answeredStates, ending instanceof TaskEnding.Answered answered ? answered.states() : 0);
-            LeaderOrder.Reply reply = new LeaderOrder.Reply(job.id(), run.name(), ending, !job.equals(credited));
+            LeaderOrder.Reply reply = new LeaderOrder.Reply(job.id(), task.name(), ending, !job.equals(credited));
             // The store has the other answers.
-            boolean unstored = ending instanceof TaskEnding.Answered && !Planner.mayShareResults(run.spec.options());
+            boolean unstored = ending instanceof TaskEnding.Answered && !Planner.mayShareResults(task.spec.options());
             if (replies.keep(job, reply) && unstored) {
                 notes.answer(reply);
             } else {
-                notes.withdraw(job.id(), run.name());
+                notes.withdraw(job.id(), task.name());
             }
             job.reply(reply);
         }
-        remove(run);
+        remove(task);
     }
 
-    /** Forgets a run that has no attempt, and its checkpoints. */
-    void remove(Run run) {
-        byName.remove(run.name());
-        checkpoints.forget(run.name());
+    /** Forgets a task that has no attempt, and its checkpoints. */
+    void remove(AwaitedTask task) {
+        byName.remove(task.name());
+        checkpoints.forget(task.name());
     }
 
     /** Tells whether a run's files may still be read. */

@@ -19,7 +19,7 @@ final class ScheduledJob {
 
     final LedgerEntry entry;
     final JobOwner owner;
-    final Set<Run> awaited = new LinkedHashSet<>();
+    final Set<AwaitedTask> awaited = new LinkedHashSet<>();
 
     final CrashAttribution suspicion = new CrashAttribution();
 
@@ -84,13 +84,13 @@ final class ScheduledJob {
         askedAtMillis = nowMillis;
     }
 
-    /** Returns the speculative runs that only an earlier driver has asked for. The present one cannot withdraw from them. */
-    List<Run> leftovers(long nowMillis) {
+    /** Returns the speculative tasks that only an earlier driver has asked for. The present one cannot withdraw from them. */
+    List<AwaitedTask> leftovers(long nowMillis) {
         if (driver == null || asked.isEmpty() || nowMillis - askedAtMillis < ASKING_MILLIS) {
             return List.of();
         }
         return awaited.stream()
-                .filter(run -> !run.confirmed && !asked.contains(run.name()))
+                .filter(task -> !task.confirmed && !asked.contains(task.name()))
                 .toList();
     }
 
@@ -109,7 +109,7 @@ final class ScheduledJob {
 
     Progress progress() {
         return awaited.stream()
-                .map(run -> run.history.progress().withClaimNames(claimNames.getOrDefault(run.name(), List.of())))
+                .map(task -> task.progress().withClaimNames(claimNames.getOrDefault(task.name(), List.of())))
                 .reduce(Progress.ofStates(answeredStates, 0), Progress::plus);
     }
 }

@@ -42,6 +42,7 @@ public final class Scheduler {
     private final Runs runs;
     private final Attempts attempts;
     private final CoreSharing sharing;
+    private final MethodTurns turns;
     private final ExpressLane express;
     private final Evacuation evacuation;
     private final Takeover takeover;
@@ -58,6 +59,7 @@ public final class Scheduler {
         runs = new Runs(lead.checkpoints(), lead.notes(), replies);
         attempts = new Attempts(lead, fleet, runs, log);
         sharing = new CoreSharing(fleet, runs, attempts);
+        turns = new MethodTurns(fleet, runs, attempts);
         express = new ExpressLane(fleet, attempts);
         evacuation = new Evacuation(fleet, runs, attempts, drivers);
         takeover = new Takeover(now());
@@ -134,7 +136,10 @@ public final class Scheduler {
         host.heardMillis = now();
         host.vitals = vitals;
         vitals.progress()
-                .forEach((number, progress) -> attempts.find(number).ifPresent(attempt -> attempt.progress = progress));
+                .forEach((number, progress) -> attempts.find(number).ifPresent(attempt -> {
+                    attempt.progress = progress;
+                    attempt.unheard = false;
+                }));
         reports.forEach(report -> handle(host, report));
     }
 
@@ -147,14 +152,15 @@ public final class Scheduler {
             return false;
         }
         List<WorkerHost> usable = fleet.usable(now());
-        dispatchAtMillis = now() + (runs.all().size() + RUNS_PER_NODE * usable.size()) / RUNS_PER_MILLI_OF_REST;
+        dispatchAtMillis = now() + (runs.tasks().size() + RUNS_PER_NODE * usable.size()) / RUNS_PER_MILLI_OF_REST;
         drivers.dispatch(() -> fleet.offCatalog(usable), job -> !takingOver || mayHurry(job));
+        turns.review(sharing.idleCores(), now());
         if (!takingOver) {
             sharing.share(usable, now());
         }
         express.admit(drivers.owners(), run -> !takingOver || mayHurry(run), usable, now());
         if (takingOver) {
-            attempts.all().forEach(attempt -> takeover.noteStarted(attempt.run.name()));
+            attempts.all().forEach(attempt -> takeover.noteStarted(attempt.run.task.name()));
         }
         return true;
     }
@@ -176,11 +182,11 @@ public final class Scheduler {
         drivers.review();
         if (!takingOver) {
             drivers.endOverdue();
-            drivers.all().forEach(job -> job.leftovers(now()).forEach(run -> withdraw(job, run)));
+            drivers.all().forEach(job -> job.leftovers(now()).forEach(task -> withdraw(job, task)));
         }
         attempts.review();
         express.review(now());
-        log.review(attempts.all(), waitingRuns(), fleet.usable(now()), now());
+        log.review(attempts.all(), waitingTasks(), fleet.usable(now()), now());
     }
 
     /** Tells whether the workers have had time to find this leader. */
@@ -194,7 +200,7 @@ public final class Scheduler {
     }
 
     public Progress progress() {
-        return Run.total(runs.all());
+        return runs.tasks().stream().map(AwaitedTask::progress).reduce(Progress.NONE, Progress::plus);
     }
 
     /** Returns the nodes that can take on a lasting duty without slowing the catalog. */
@@ -211,13 +217,13 @@ public final class Scheduler {
                 drivers.undriven(),
                 drivers.driven(),
                 lead.jobs().endedJobs(),
-                waitingRuns(),
-                attempts.all().size());
+                waitingTasks(),
+                runs.tasks().size() - waitingTasks());
     }
 
     /** Whether nothing suggests that an earlier leader has started an attempt at a run. */
     private boolean mayHurry(Run run) {
-        return run.waiters.stream().allMatch(this::mayHurry) && !takeover.holds(run.name());
+        return run.task.waiters.stream().allMatch(this::mayHurry) && !takeover.holds(run.task.name());
     }
 
     /** Whether a job need not wait for the takeover: it is new, or it is short and all nodes but the lost leader have said what they hold. */
@@ -237,8 +243,10 @@ public final class Scheduler {
                 runs.all().stream().map(run -> run.suspicion));
     }
 
-    private int waitingRuns() {
-        return runs.all().size() - attempts.all().size();
+    private int waitingTasks() {
+        return (int) runs.tasks().stream()
+                .filter(task -> task.runs().stream().allMatch(run -> run.attempt == null))
+                .count();
     }
 
     private ScheduledJob add(LedgerEntry entry) {
@@ -248,7 +256,7 @@ public final class Scheduler {
     }
 
     private void remove(ScheduledJob job) {
-        List.copyOf(job.awaited).forEach(run -> withdraw(job, run));
+        List.copyOf(job.awaited).forEach(task -> withdraw(job, task));
         drivers.remove(job);
         replies.forget(job);
         lead.notes().forget(job.id());
@@ -292,8 +300,8 @@ public final class Scheduler {
                 replies.find(job, ask.task().run())
                         .or(() -> overlap(job, ask.task()))
                         .ifPresentOrElse(job::reply, () -> await(job, ask.task()));
-            case Report.Confirm confirm -> runs.find(confirm.run()).ifPresent(run -> run.confirmed = true);
-            case Report.Withdraw withdrawal -> runs.find(withdrawal.run()).ifPresent(run -> withdraw(job, run));
+            case Report.Confirm confirm -> runs.find(confirm.run()).ifPresent(task -> task.confirmed = true);
+            case Report.Withdraw withdrawal -> runs.find(withdrawal.run()).ifPresent(task -> withdraw(job, task));
             case Report.DriverFailed failed -> drivers.fail(job, failed.cause());
             case Report.JobEnded ended -> lead.jobs().end(job.entry, ended.ending());
         }
@@ -303,14 +311,17 @@ public final class Scheduler {
         switch (report) {
             case Report.Running(AttemptSpec spec) -> {
                 if (!takingOver || takeover.hasStarted(spec.task().run()) || !takeOver(host, spec)) {
-                    host.send(new LeaderOrder.DropAttempt(spec.task().run(), spec.number()));
+                    host.send(new LeaderOrder.DropAttempt(spec.runName(), spec.number()));
                 }
             }
             case Report.Commit commit ->
                 ofCurrent(commit.run(), commit.attempt(), report, attempt -> attempts.commit(attempt, commit));
             case Report.Sighted sighted ->
                 ofCurrent(
-                        sighted.run(), sighted.attempt(), report, attempt -> attempt.run.sighted(sighted.sightings()));
+                        sighted.run(),
+                        sighted.attempt(),
+                        report,
+                        attempt -> attempt.run.task.sighted(attempt.run, sighted.sightings()));
             case Report.AttemptEnded ended ->
                 ofCurrent(ended.run(), ended.attempt(), report, attempt -> attempts.ended(attempt, ended.ending()));
         }
@@ -323,7 +334,7 @@ public final class Scheduler {
     /** Tells whether an earlier leader's attempt may go on. The job that it started for need not be the one that wants it now. */
     private boolean takeOver(WorkerHost host, AttemptSpec spec) {
         Optional<ScheduledJob> payer =
-                runs.find(spec.task().run()).map(Run::payer).or(() -> drivers.find(spec.job()));
+                runs.find(spec.task().run()).map(AwaitedTask::payer).or(() -> drivers.find(spec.job()));
         if (payer.isEmpty() && drivers.undriven() > 0) {
             orphans.add(host, spec, now());
             return true;
@@ -340,14 +351,14 @@ public final class Scheduler {
             return Optional.empty();
         }
         return task.questions()
-                .bestServedBy(runs.all(), run -> run.spec.questions())
-                .map(run ->
-                        new LeaderOrder.Reply(job.id(), task.run(), new TaskEnding.Overlapped(run.spec.task()), true));
+                .bestServedBy(runs.tasks(), other -> other.spec.questions())
+                .map(other -> new LeaderOrder.Reply(
+                        job.id(), task.run(), new TaskEnding.Overlapped(other.spec.task()), true));
     }
 
     private void await(ScheduledJob job, TaskSpec task) {
         runs.await(job, task, now()).tellSightings(job);
-        orphans.take(task.run()).ifPresent(orphan -> {
+        orphans.take(task.run()).forEach(orphan -> {
             if (attempts.adopt(orphan.spec(), job)) {
                 orphan.reports().forEach(report -> handleAttempt(orphan.host(), report));
             } else {
@@ -356,10 +367,10 @@ public final class Scheduler {
         });
     }
 
-    private void withdraw(ScheduledJob job, Run run) {
-        if (runs.withdraw(job, run)) {
-            Optional.ofNullable(run.attempt).ifPresent(attempt -> attempts.stop(attempt, "withdrawn"));
-            runs.remove(run);
+    private void withdraw(ScheduledJob job, AwaitedTask task) {
+        if (runs.withdraw(job, task)) {
+            attempts.stopAll(task, "withdrawn");
+            runs.remove(task);
         }
     }
 

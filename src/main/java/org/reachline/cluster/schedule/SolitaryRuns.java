@@ -2,7 +2,6 @@ package org.reachline.cluster.schedule;
 
 import java.util.Comparator;
 import java.util.List;
-import org.reachline.model.task.Progress;
 
 /**
  * Gives the machine of a local check to one run at a time, once that has run out of memory beside others. It waits until no other is needed,
@@ -22,30 +21,19 @@ final class SolitaryRuns {
     List<Run> contenders(WorkerHost host, long nowMillis) {
         busyAtMillis = host.attempts.isEmpty() ? busyAtMillis : nowMillis;
         List<Run> others =
-                runs.all().stream().filter(run -> !run.hasLackedMemory()).toList();
-        Run solitary = runs.all().stream()
-                .filter(run -> run.hasLackedMemory() && run.confirmed)
+                runs.due().stream().filter(run -> !run.hasLackedMemory()).toList();
+        Run solitary = runs.due().stream()
+                .filter(run -> run.hasLackedMemory() && run.task.confirmed)
                 .max(Comparator.comparing(run -> run.attempt != null))
                 .orElse(null);
         if (solitary != null && solitary.attempt != null) {
             return List.of(solitary);
         }
-        if (solitary == null || others.stream().anyMatch(run -> run.confirmed)) {
+        if (solitary == null || others.stream().anyMatch(run -> run.task.confirmed)) {
             return others;
         }
-        List.copyOf(host.attempts.keySet()).forEach(this::end);
+        List.copyOf(host.attempts.keySet()).forEach(attempts::yieldCores);
         boolean cleared = host.vitals.usedMemoryBytes() == 0 || nowMillis - busyAtMillis > Attempt.CLEARING_MILLIS;
         return host.attempts.isEmpty() && cleared ? List.of(solitary) : List.of();
-    }
-
-    private void end(Attempt attempt) {
-        if (attempt.suspended()) {
-            return;
-        }
-        if (attempt.progress.phase() == Progress.Phase.SEARCHING) {
-            attempts.suspend(attempt);
-        } else {
-            attempts.stop(attempt, "stopped");
-        }
     }
 }

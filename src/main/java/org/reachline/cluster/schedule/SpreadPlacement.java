@@ -42,7 +42,7 @@ final class SpreadPlacement {
         if (run.attempt != null) {
             return run.attempt.cores();
         }
-        if (!run.confirmed) {
+        if (!run.task.confirmed) {
             return 0;
         }
         if (!run.formerHosts.isEmpty()) {

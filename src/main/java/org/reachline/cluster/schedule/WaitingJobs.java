@@ -92,7 +92,7 @@ final class WaitingJobs {
     private boolean onlyWaits(ScheduledJob job, long nowMillis) {
         return !job.hasNews
                 && nowMillis - job.activeAtMillis >= Math.min(MOST_QUIET_MILLIS, QUIET_MILLIS * job.drives)
-                && job.awaited.stream().anyMatch(run -> run.confirmed)
+                && job.awaited.stream().anyMatch(task -> task.confirmed)
                 && millisToTimeLimit.applyAsLong(job) > QUIET_MILLIS;
     }
 
@@ -102,6 +102,6 @@ final class WaitingJobs {
     }
 
     private static boolean onlyShares(ScheduledJob job) {
-        return job.awaited.stream().noneMatch(run -> job.equals(run.payer()));
+        return job.awaited.stream().noneMatch(task -> job.equals(task.payer()));
     }
 }

@@ -11,6 +11,7 @@ import org.reachline.check.Failures;
 import org.reachline.cluster.protocol.AttemptSpec;
 import org.reachline.cluster.protocol.ClusterEnvironment;
 import org.reachline.cluster.protocol.LeaderOrder;
+import org.reachline.cluster.protocol.Packed;
 import org.reachline.cluster.protocol.Report;
 import org.reachline.cluster.protocol.Sightings;
 import org.reachline.cluster.protocol.TaskEnding;
@@ -32,12 +33,16 @@ final class CoordinatedAttempt implements CheckpointLog {
     /** Within a process it costs next to nothing to tell of them. */
     private static final long LOCAL_SIGHTINGS_MILLIS = 20;
 
+    /** Most compositions that lose to a search are given up within this time. */
+    private static final long TRIAL_MILLIS = 2_000;
+
     private record PendingCommit(Report.Commit report, CompletableFuture<Void> durable) {}
 
     private final List<byte[]> checkpoints;
     private final ClusterEnvironment environment;
     private final Consumer<Report> reports;
     private final SortedMap<Integer, PendingCommit> pending = new TreeMap<>();
+    private final long startedMillis;
     private AttemptSpec spec;
     private int commits;
     private int toldSightings;
@@ -51,7 +56,8 @@ final class CoordinatedAttempt implements CheckpointLog {
         this.checkpoints = order.checkpoints();
         this.environment = environment;
         this.reports = reports;
-        lookedAtMillis = environment.nowMillis();
+        startedMillis = environment.nowMillis();
+        lookedAtMillis = startedMillis;
     }
 
     void start(TaskEngine engine) {
@@ -102,6 +108,14 @@ final class CoordinatedAttempt implements CheckpointLog {
 
     void allowSpilling(boolean allowed) {
         coordinator.ifPresent(running -> running.allowSpilling(allowed));
+    }
+
+    void takeVerdicts(Packed interim) {
+        coordinator.ifPresent(running -> running.takeVerdicts(interim));
+    }
+
+    boolean isOnTrial() {
+        return spec.role().composes() && environment.nowMillis() - startedMillis < TRIAL_MILLIS;
     }
 
     void suspend() {

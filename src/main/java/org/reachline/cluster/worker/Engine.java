@@ -8,6 +8,7 @@ import org.reachline.check.Answer;
 import org.reachline.cluster.protocol.JobEnding;
 import org.reachline.cluster.protocol.JobSpec;
 import org.reachline.cluster.protocol.LeaderOrder;
+import org.reachline.cluster.protocol.Packed;
 import org.reachline.cluster.protocol.TaskEnding;
 import org.reachline.cluster.protocol.TaskSpec;
 import org.reachline.explore.Assignment;
@@ -48,6 +49,9 @@ public interface Engine extends TaskEngine {
         default Optional<Answer> interim() {
             return Optional.empty();
         }
+
+        /** See {@link LeaderOrder.Settled}. */
+        default void takeVerdicts(Packed interim) {}
 
         void resize(List<Assignment.Member> members);
 

@@ -8,13 +8,17 @@ import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.reachline.cluster.protocol.ClusterEnvironment;
+import org.reachline.cluster.protocol.Heartbeats;
 import org.reachline.cluster.protocol.LeaderOrder;
+import org.reachline.cluster.protocol.Packed;
 import org.reachline.cluster.protocol.Report;
 import org.reachline.model.task.Progress;
 import org.reachline.platform.transport.Peer;
 
 /** The jobs that a node drives and the attempts that it coordinates, each until it is told to drop it. It lives on the environment's thread. */
 public final class HeldWork {
+    private static final long TRIAL_REPORTING_MILLIS = 100;
+
     private final TaskEngine engine;
     private final ClusterEnvironment environment;
     private final Consumer<Report> reports;
@@ -52,6 +56,8 @@ public final class HeldWork {
                 attempt(number).ifPresent(attempt -> attempt.lose(node));
             case LeaderOrder.AllowSpilling(long number, boolean allowed) ->
                 attempt(number).ifPresent(attempt -> attempt.allowSpilling(allowed));
+            case LeaderOrder.Settled(long number, Packed interim) ->
+                attempt(number).ifPresent(attempt -> attempt.takeVerdicts(interim));
             case LeaderOrder.Suspend(long number) -> attempt(number).ifPresent(CoordinatedAttempt::suspend);
             case LeaderOrder.Committed(long number, int index) ->
                 attempt(number).ifPresent(attempt -> attempt.committed(index));
@@ -83,8 +89,14 @@ public final class HeldWork {
         return progress;
     }
 
-    boolean coordinates() {
-        return !attempts.isEmpty();
+    /** Returns the longest time between two reports. The leader steers attempts by their progress, and a trial most closely. */
+    long reportingMillis() {
+        if (attempts.isEmpty()) {
+            return Long.MAX_VALUE;
+        }
+        return attempts.values().stream().anyMatch(CoordinatedAttempt::isOnTrial)
+                ? TRIAL_REPORTING_MILLIS
+                : Heartbeats.BRISK.workerMillis();
     }
 
     boolean isEmpty() {

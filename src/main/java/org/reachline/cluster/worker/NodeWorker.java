@@ -103,7 +103,7 @@ public final class NodeWorker {
             work.reportFiles();
         }
         work.reportSightings();
-        uplink.flush(work.coordinates(), this::vitals);
+        uplink.flush(work.reportingMillis(), this::vitals);
     }
 
     private void obey(LeaderOrder order) {

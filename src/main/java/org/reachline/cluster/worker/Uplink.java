@@ -113,12 +113,12 @@ final class Uplink {
         channel.send(report);
     }
 
-    /** Sends what is due. The leader steers by the progress of attempts, so a coordinator keeps a brisk pace. */
-    void flush(boolean coordinating, Supplier<Vitals> vitals) {
+    /** Sends what is due, and a heartbeat after {@code mostMillis} at the latest. */
+    void flush(long mostMillis, Supplier<Vitals> vitals) {
         Optional<Peer> heard = leader();
         heard.ifPresent(to -> channel.flush(
                 environment.nowMillis(),
-                (coordinating ? Heartbeats.BRISK : pace).workerMillis(),
+                Math.min(mostMillis, pace.workerMillis()),
                 frame -> environment.send(to, new Packet.Reports(frame, vitals.get()))));
         members.flush(channel.session(), heard.isPresent(), pace);
     }

@@ -8,6 +8,7 @@ import org.reachline.explore.group.SearchSession;
 import org.reachline.explore.message.SearchMessage;
 import org.reachline.explore.message.WaveReport;
 import org.reachline.model.task.ClaimAtHand;
+import org.reachline.model.task.ClaimSharing;
 import org.reachline.model.task.Goal;
 import org.reachline.model.task.Task;
 import org.reachline.model.task.Verdict;
@@ -32,7 +33,7 @@ final class AfterCount implements AutoCloseable {
     private final CountedOwners owners;
     private final Paths paths;
     private final Consumer<Findings> interim;
-    private final Consumer<@Nullable ClaimAtHand> atHand;
+    private final SearchControl handle;
     private final Consumer<Findings> then;
     private final OwnedSets sets;
     /** The configurations that may have a time lock. */
@@ -58,7 +59,6 @@ final class AfterCount implements AutoCloseable {
 
     /**
      * @param interim hears what is known, from the start. Its verdicts are undecided at first, and gain their traces last.
-     * @param atHand hears which claim is being judged, if any
      * @param then is called once the owners are no longer needed
      */
     AfterCount(
@@ -67,9 +67,9 @@ final class AfterCount implements AutoCloseable {
             CountedOwners owners,
             Paths paths,
             Consumer<Findings> interim,
-            Consumer<@Nullable ClaimAtHand> atHand,
+            SearchControl handle,
             Consumer<Findings> then) {
-        this.atHand = atHand;
+        this.handle = handle;
         this.session = session;
         this.ledger = ledger;
         this.owners = owners;
@@ -101,8 +101,13 @@ final class AfterCount implements AutoCloseable {
 
     private final class JudgeObserver implements ClaimJudge.Observer {
         @Override
+        public ClaimSharing sharing() {
+            return handle.sharing();
+        }
+
+        @Override
         public void judging(ClaimAtHand claim, List<Verdict> soFar) {
-            atHand.accept(claim);
+            handle.showJudging(claim);
             verdicts = soFar;
             showInterim(timeLocks);
         }
@@ -120,7 +125,7 @@ final class AfterCount implements AutoCloseable {
     }
 
     private void seekTimeLocks() {
-        atHand.accept(null);
+        handle.showJudging(null);
         stage = Stage.TIME_LOCKS;
         if (suspects.isEmpty()) {
             seekPaths(List.of());

@@ -1,5 +1,6 @@
 package org.reachline.explore.coordinator;
 
+import org.reachline.check.Findings;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
@@ -97,7 +98,7 @@ public final class Coordinator extends Actor {
                     owners,
                     paths(),
                     Coordinator.this::showInterim,
-                    handle::showJudging,
+                    handle,
                     found -> finish(true, found));
             afterCount.start();
         }
@@ -260,8 +261,6 @@ public final class Coordinator extends Actor {
         } else if (searching && !proofTried && session.nanoTime() - startNanos > PROOF_AFTER_NANOS) {
             proofTried = true;
             session.space().refuseIfUnbounded();
-        } else if (mayLendMemory()) {
-            handle.wantedLoan().ifPresent(this::lendMemory);
         }
         long restNanos = waves.advance();
         if (afterCount != null && afterCount.advance()) {
@@ -282,25 +281,6 @@ public final class Coordinator extends Actor {
         return (handle.hasSpareCore() || roster.sparesThread(handle.members()))
                 ? trace.getAsBoolean()
                 : controller != null && controller.onCoreOfTeam(trace);
-    }
-
-    private boolean mayLendMemory() {
-        return searching
-                && spill.spilling()
-                && !restarting
-                && afterCount == null
-                && handle.progress().phase() == Progress.Phase.SEARCHING
-                && !handle.suspending()
-                && !checkpoints.busy();
-    }
-
-    private void lendMemory(SearchControl.Loan loan) {
-        restartWith(() -> {
-            handle.show(ledger.progress(Progress.Phase.RESTORING, 1));
-            loan.granted().complete(null);
-            Runnable resume = () -> recovery.findNewest(this::startFrom);
-            await(loan.returned(), _ -> resume.run(), _ -> resume.run());
-        });
     }
 
     /** A search that has come far saves a checkpoint, and goes on from that. If that fails, an older one will do. */

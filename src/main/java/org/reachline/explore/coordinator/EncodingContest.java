@@ -46,7 +46,7 @@ final class EncodingContest {
         busy = false;
         if (phase == Progress.Phase.COUNTING || phase == Progress.Phase.JUDGING) {
             stop();
-        } else if (running != null && phase == Progress.Phase.SEARCHING && !handle.paused()) {
+        } else if (running != null && phase == Progress.Phase.SEARCHING) {
             if (!OptionalWork.run(
                     "the trial of another encoding",
                     () -> busy = running.advance(searchWork, ledger.heldStates(), mostThreads()))) {

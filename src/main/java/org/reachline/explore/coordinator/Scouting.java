@@ -56,10 +56,7 @@ final class Scouting {
                 || (better.isPresent() && !mayStartAfresh() && !suitsCheckpoints)) {
             stop();
         }
-        if (!allowed
-                || progress.phase() != Progress.Phase.SEARCHING
-                || handle.paused()
-                || ledger.busyNanos() < AFTER_NANOS) {
+        if (!allowed || progress.phase() != Progress.Phase.SEARCHING || ledger.busyNanos() < AFTER_NANOS) {
             return false;
         }
         if (!OptionalWork.run("the search for stretches", () -> scoutOn(progress))) {

@@ -11,6 +11,7 @@ import org.reachline.explore.group.Silence;
 import org.reachline.explore.message.SearchMessage;
 import org.reachline.explore.shard.Sighting;
 import org.reachline.model.task.ClaimAtHand;
+import org.reachline.model.task.ClaimSharing;
 import org.reachline.model.task.Outcome;
 import org.reachline.model.task.Progress;
 import org.reachline.platform.failure.NoVerdictException;
@@ -29,16 +30,12 @@ final class SearchControl implements Exploration {
     private volatile List<Assignment.Member> members;
     private volatile List<Sighting> sightings = List.of();
     private volatile Optional<Outcome> interim = Optional.empty();
-    private volatile Optional<Loan> loan = Optional.empty();
     private volatile boolean suspending;
-    private volatile boolean paused;
+    private volatile ClaimSharing sharing = ClaimSharing.ALONE;
     private volatile boolean spareCore;
     private volatile boolean markingsWanted;
     private volatile Optional<GraphManifest> keptGraph = Optional.empty();
     private volatile List<MarkingDiagram> markings = List.of();
-
-    /** A loan of the search's memory. */
-    record Loan(CompletableFuture<Void> granted, CompletableFuture<Void> returned) {}
 
     /** The outcome is held back until {@code freed} completes. */
     SearchControl(Coordinator coordinator, List<Assignment.Member> members, CompletableFuture<Void> freed) {
@@ -99,15 +96,8 @@ final class SearchControl implements Exploration {
     }
 
     @Override
-    public void pause(boolean pause) {
-        paused = pause;
-    }
-
-    @Override
-    public CompletableFuture<Void> borrowMemory(CompletableFuture<Void> returned) {
-        Loan wanted = new Loan(new CompletableFuture<>(), returned);
-        loan = Optional.of(wanted);
-        return wanted.granted();
+    public void shareClaims(ClaimSharing shared) {
+        sharing = shared;
     }
 
     @Override
@@ -129,12 +119,8 @@ final class SearchControl implements Exploration {
         return members;
     }
 
-    boolean paused() {
-        return paused;
-    }
-
-    Optional<Loan> wantedLoan() {
-        return loan.filter(wanted -> !wanted.granted().isDone());
+    ClaimSharing sharing() {
+        return sharing;
     }
 
     boolean hasSpareCore() {

@@ -178,8 +178,7 @@ final class SearchController {
 
     private void search() {
         phase = Progress.Phase.SEARCHING;
-        boolean paused = parts.handle().paused() && !parts.handle().suspending() && workersAreMembers();
-        poller.poll(paused ? WaveOrder.Phase.HOLD : WaveOrder.Phase.EXPAND, status -> {
+        poller.poll(WaveOrder.Phase.EXPAND, status -> {
             if (options.failFast()
                     && !parts.ledger().faults(options.passedOver()).isEmpty()) {
                 parts.finish().stopped();
@@ -191,20 +190,12 @@ final class SearchController {
                         search();
                     }
                 });
-            } else if (paused) {
-                poller.afterPause(this::search);
             } else if (checkpointDue()) {
                 save();
             } else {
                 adjustGroup();
             }
         });
-    }
-
-    /** A paused search first leaves the nodes that it has lost. */
-    private boolean workersAreMembers() {
-        return parts.roster().within(parts.handle().members()).size()
-                == parts.roster().ready().size();
     }
 
     /** A worker has run out of memory. Returns how the group could make room by itself, if it could. */

@@ -17,6 +17,7 @@ import org.reachline.explore.InterruptedAttemptException;
 import org.reachline.explore.shard.Sighting;
 import org.reachline.explore.shard.StateSpaces;
 import org.reachline.model.task.CheckOptions;
+import org.reachline.model.task.ClaimSharing;
 import org.reachline.model.task.Outcome;
 import org.reachline.model.task.Progress;
 import org.reachline.model.task.Work;
@@ -204,13 +205,8 @@ public final class LocalExplorer implements AutoCloseable {
         }
 
         @Override
-        public void pause(boolean paused) {
-            exploration.pause(paused);
-        }
-
-        @Override
-        public CompletableFuture<Void> borrowMemory(CompletableFuture<Void> returned) {
-            return exploration.borrowMemory(returned);
+        public void shareClaims(ClaimSharing sharing) {
+            exploration.shareClaims(sharing);
         }
 
         @Override

@@ -55,7 +55,10 @@ public record Progress(
     /** What a run is doing. */
     public enum Phase {
         PREPARING,
+
+        /** Its states are those known to exist, and until they are counted also those passed while waiting. Its frontier is 0 once it has all. */
         COMPOSING,
+
         RESTORING,
         SEARCHING,
         COUNTING,
@@ -76,6 +79,14 @@ public record Progress(
 
     public Progress withMemoryBytes(long bytes) {
         return new Progress(states, frontier, phase, cpuMillis, usefulCores, bytes, time, judging);
+    }
+
+    public Progress withUsefulCores(int cores) {
+        return new Progress(states, frontier, phase, cpuMillis, cores, memoryBytes, time, judging);
+    }
+
+    public Progress withoutStates() {
+        return new Progress(0, 0, phase, cpuMillis, usefulCores, memoryBytes, time, judging);
     }
 
     public Progress plusCpuMillis(long millis) {

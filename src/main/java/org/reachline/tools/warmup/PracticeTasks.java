@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import org.reachline.check.RunRole;
 import org.reachline.cluster.protocol.AttemptSpec;
 import org.reachline.cluster.protocol.LeaderOrder;
 import org.reachline.cluster.protocol.TaskEnding;
@@ -72,7 +73,9 @@ final class PracticeTasks implements Engine.TaskRequests {
         }
         List<Assignment.Member> group =
                 members.subList(0, Math.max(1, task.options().spread()));
-        AttemptSpec attempt = new AttemptSpec(OWNER, task, ++attempts, group, List.of(), group.size(), false, false);
+        // The tasks that leave a choice are small enough to compose.
+        RunRole role = task.race() == null ? RunRole.forcedBy(task.options()) : RunRole.COMPOSITION;
+        AttemptSpec attempt = new AttemptSpec(OWNER, task, ++attempts, group, List.of(), role, false, false);
         Engine.Coordinator coordinator = engines.getFirst().start(attempt, FORGETFUL);
         running.put(task.run(), coordinator);
         return coordinator.ending().whenCompleteAsync((_, _) -> drop(attempt));

@@ -18,29 +18,27 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.reachline.check.Answer;
 import org.reachline.check.Counterexample;
-import org.reachline.check.FakeExploration;
 import org.reachline.check.PropertyResult;
 import org.reachline.check.Result;
+import org.reachline.check.RunRole;
 import org.reachline.check.Source;
 import org.reachline.check.TaskRun;
 import org.reachline.check.TaskRunner;
 import org.reachline.check.TaskSpaces;
 import org.reachline.check.plan.Planner;
+import org.reachline.cluster.local.LocalChecker;
 import org.reachline.explore.node.LocalExplorer;
 import org.reachline.explore.shard.Sighting;
 import org.reachline.model.canonical.CanonicalTask;
 import org.reachline.model.language.ModelReader;
-import org.reachline.model.language.ParsedModel;
 import org.reachline.model.task.CheckOptions;
 import org.reachline.model.task.Goal;
 import org.reachline.model.task.Outcome;
 import org.reachline.model.task.Progress;
 import org.reachline.model.task.Task;
-import org.reachline.model.task.Verdict;
 import org.reachline.model.task.Witness;
 import org.reachline.platform.failure.NoVerdictException;
 import org.reachline.platform.memory.MemoryPool;
-import org.reachline.platform.store.FolderStore;
 import org.reachline.platform.store.Store;
 import org.reachline.testing.ExtremeModels;
 import org.reachline.testing.KnownIssue;
@@ -117,37 +115,26 @@ final class InterimAnswersTest {
 
     @Test
     @Timeout(120)
-    void aCompositionThatIsEndedInItsTracingAnswersWithItsNearPathsAndIsNotStored(@TempDir Path folder)
-            throws InterruptedException {
-        ParsedModel parsed = ModelReader.parse(Models.sources(GRID));
-        byte[] task = CanonicalTask.of(new Task(
-                        parsed.model(),
-                        List.of(0),
-                        false,
-                        List.of(parsed.properties().getFirst().claim())))
-                .bytes();
+    void aCompositionThatIsEndedInItsTracingAnswersWithItsNearPathsAndIsNotStored(@TempDir Path folder) {
         CheckOptions few = new CheckOptions(true, CheckOptions.Method.AUTO, 0, 10, false, 5_000);
-        Store store = new FolderStore(folder, 1 << 30);
-        FakeExploration search = new FakeExploration(1);
-        try (Planner planner = new Planner(store, new MemoryPool(1 << 28))) {
-            TaskRun run = planner.start(task, few, LocalExplorer.group(2), _ -> search);
-            while (run.interim().stream()
-                    .flatMap(known -> known.outcome().witnesses().stream())
-                    .allMatch(Witness::traceLeftOut)) {
-                Thread.sleep(10);
-            }
-            search.outcome()
-                    .completeExceptionally(new NoVerdictException(NoVerdictException.Reason.STATE_LIMIT, "many"));
-            Outcome outcome = run.answer().join().outcome();
+        for (int check = 0; check < 2; check++) {
+            try (LocalChecker checker = new LocalChecker(folder, 2, 1 << 28)) {
+                Result.Complete result =
+                        (Result.Complete) checker.check("grid", () -> ModelReader.parse(Models.sources(GRID)), few)
+                                .result()
+                                .join();
 
-            assertThat(outcome.shares().getFirst().states())
-                    .isEqualTo(BigInteger.valueOf(161).pow(16).multiply(BigInteger.valueOf(501 * 501)));
-            assertThat(outcome.verdicts()).extracting(Verdict::holds).containsExactly(false);
-            assertThat(outcome.witnesses())
-                    .extracting(witness -> witness.moves().size())
-                    .contains(1);
-            assertThat(planner.stored(task, few)).isEmpty();
-            assertThat(planner.hasKeptGraph(task)).isFalse();
+                assertThat(result.states())
+                        .isEqualTo(BigInteger.valueOf(161).pow(16).multiply(BigInteger.valueOf(501 * 501)));
+                assertThat(result.properties())
+                        .filteredOn(property -> property.name().equals("far"))
+                        .extracting(PropertyResult::holds)
+                        .containsExactly(false);
+                assertThat(result.configurations().getFirst().counterexamples())
+                        .extracting(found -> found.trace().size())
+                        .contains(1);
+                assertThat(result.work().configurationsReused()).isZero();
+            }
         }
     }
 
@@ -196,8 +183,12 @@ final class InterimAnswersTest {
                 LocalExplorer explorer = new LocalExplorer(folder, memory, new TaskSpaces())) {
             Result.Complete result = (Result.Complete) checkUntilLimit(model, task -> {
                 byte[] bytes = CanonicalTask.of(task).bytes();
-                TaskRun run =
-                        planner.start(bytes, options, LocalExplorer.group(1), _ -> explorer.start(bytes, options, 1));
+                TaskRun run = planner.start(
+                        bytes,
+                        options,
+                        RunRole.forcedBy(options),
+                        LocalExplorer.group(1),
+                        _ -> explorer.start(bytes, options, 1));
                 run.answer().join();
                 return run.interim().map(answer -> CanonicalTask.of(task).restore(answer.outcome()));
             });

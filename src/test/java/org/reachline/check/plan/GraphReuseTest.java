@@ -28,6 +28,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.reachline.check.Answer;
 import org.reachline.check.FakeExploration;
+import org.reachline.check.RunRole;
 import org.reachline.check.Source;
 import org.reachline.check.TaskSpaces;
 import org.reachline.explore.Exploration;
@@ -156,7 +157,7 @@ final class GraphReuseTest {
                 Task task = CanonicalTask.decode(one.bytes());
                 try (StoredResults results = new StoredResults(store)) {
                     new GraphReuse(results, memory, 0)
-                            .answer(task, new PlannedRun(LocalExplorer.group(1), _ -> new FakeExploration(1)))
+                            .answer(task, Plans.idleRun())
                             .ifPresent(answer -> {
                                 queried.incrementAndGet();
                                 PlainVerdicts.assertRight(task, answer.outcome().verdicts());
@@ -181,7 +182,7 @@ final class GraphReuseTest {
                 List.of(parsed.model().initial()),
                 false,
                 List.of(parsed.properties().getFirst().claim()));
-        PlannedRun run = new PlannedRun(LocalExplorer.group(1), _ -> new FakeExploration(1));
+        PlannedRun run = Plans.idleRun();
         // The search for a path is the first to notice.
         run.cancel();
         try (StoredResults results = new StoredResults(store)) {
@@ -218,6 +219,7 @@ final class GraphReuseTest {
             Answer answer = planner.start(
                             CanonicalTask.of(WITH_NEW_VIOLATION).bytes(),
                             CheckOptions.DEFAULT,
+                            RunRole.SEARCH,
                             LocalExplorer.group(1),
                             _ -> search)
                     .answer()
@@ -290,7 +292,7 @@ final class GraphReuseTest {
         FakeExploration search = new FakeExploration(1);
         search.outcome().complete(withoutPaths(PlainExplorer.explore(CanonicalTask.decode(bytes)), path));
         try (Planner planner = new Planner(store, memory)) {
-            planner.start(bytes, ON_THREE_OWNERS, LocalExplorer.group(1), _ -> search)
+            planner.start(bytes, ON_THREE_OWNERS, RunRole.SEARCH, LocalExplorer.group(1), _ -> search)
                     .answer()
                     .join();
 
@@ -312,7 +314,7 @@ final class GraphReuseTest {
         Outcome whole = PlainExplorer.explore(CanonicalTask.decode(bytes));
         search.outcome().complete(new Outcome(true, whole.shares(), List.of(), whole.work(), List.of(), knows));
         try (Planner planner = new Planner(store, memory)) {
-            planner.start(bytes, ON_THREE_OWNERS, LocalExplorer.group(1), _ -> search)
+            planner.start(bytes, ON_THREE_OWNERS, RunRole.SEARCH, LocalExplorer.group(1), _ -> search)
                     .answer()
                     .join();
 
@@ -347,7 +349,12 @@ final class GraphReuseTest {
         unlisted.outcome()
                 .complete(plan(first, CheckOptions.DEFAULT, Store.NONE, memory).outcome());
         try (Planner planner = new Planner(store, memory, 0, 0)) {
-            planner.start(first, forcing(CheckOptions.Method.EXPLORE), LocalExplorer.group(1), _ -> unlisted)
+            planner.start(
+                            first,
+                            forcing(CheckOptions.Method.EXPLORE),
+                            RunRole.SEARCH,
+                            LocalExplorer.group(1),
+                            _ -> unlisted)
                     .answer()
                     .join();
         }
@@ -391,11 +398,9 @@ final class GraphReuseTest {
         byte[] task = CanonicalTask.of(Task.of(Models.parse(Models.PUSHER))).bytes();
         CheckOptions keeping = keeping(CheckOptions.Method.AUTO);
         try (Planner planner = new Planner(store, memory, Long.MAX_VALUE, 0)) {
-            Function<CheckOptions, Source> source = options -> planner.start(
-                            task, options, LocalExplorer.group(1), _ -> explorer.start(task, options, 1))
-                    .answer()
-                    .join()
-                    .source();
+            Function<CheckOptions, Source> source =
+                    options -> Plans.answer(planner, task, options, 1, () -> explorer.start(task, options, 1))
+                            .source();
 
             assertThat(Stream.of(CheckOptions.DEFAULT, CheckOptions.DEFAULT, keeping, keeping)
                             .map(source)
@@ -432,10 +437,7 @@ final class GraphReuseTest {
     private Answer plan(byte[] task, CheckOptions options, Store kept, MemoryPool plannersMemory) {
         int threads = options.spread() > 0 ? 3 : 1;
         try (Planner planner = new Planner(kept, plannersMemory, 0, 0)) {
-            return planner.start(
-                            task, options, LocalExplorer.group(threads), _ -> explorer.start(task, options, threads))
-                    .answer()
-                    .join();
+            return Plans.answer(planner, task, options, threads, () -> explorer.start(task, options, threads));
         }
     }
 

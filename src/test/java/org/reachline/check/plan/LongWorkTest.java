@@ -10,6 +10,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 import org.reachline.check.FakeExploration;
+import org.reachline.check.RunRole;
 import org.reachline.check.TaskRun;
 import org.reachline.explore.Assignment;
 import org.reachline.explore.Exploration;
@@ -49,7 +50,7 @@ class LongWorkTest {
 
     private void assertShowsWork(Supplier<Exploration> explorer) {
         try (Planner planner = new Planner(new MemoryStore(), new MemoryPool(1 << 20))) {
-            TaskRun run = planner.start(task, NO_REUSE, LocalExplorer.group(1), _ -> explorer.get());
+            TaskRun run = planner.start(task, NO_REUSE, RunRole.SEARCH, LocalExplorer.group(1), _ -> explorer.get());
             BooleanSupplier late = Interruption.after(Duration.ofMinutes(1));
             while (run.progress().cpuMillis() < TELLING_MILLIS && !late.getAsBoolean()) {
                 LockSupport.parkNanos(Duration.ofMillis(20).toNanos());
@@ -80,9 +81,6 @@ class LongWorkTest {
 
         @Override
         public void resize(List<Assignment.Member> members) {}
-
-        @Override
-        public void pause(boolean paused) {}
 
         @Override
         public void suspend() {}

@@ -14,7 +14,6 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.reachline.check.Answer;
 import org.reachline.check.FakeExploration;
 import org.reachline.check.Source;
-import org.reachline.explore.node.LocalExplorer;
 import org.reachline.model.canonical.CanonicalTask;
 import org.reachline.model.task.CheckOptions;
 import org.reachline.model.task.Outcome;
@@ -94,7 +93,7 @@ final class WarmStoreTest {
 
             for (int mebibytes : List.of(2, 64)) {
                 MemoryPool memory = new MemoryPool(mebibytes << 20);
-                PlannedRun run = new PlannedRun(LocalExplorer.group(1), _ -> new FakeExploration(1));
+                PlannedRun run = Plans.idleRun();
 
                 assertThat(new GraphReuse(results, memory, 0)
                                 .answer(edited, run)
@@ -119,7 +118,7 @@ final class WarmStoreTest {
 
             for (int mebibytes : List.of(2, 64)) {
                 MemoryPool memory = new MemoryPool(mebibytes << 20);
-                PlannedRun run = new PlannedRun(LocalExplorer.group(1), _ -> new FakeExploration(1));
+                PlannedRun run = Plans.idleRun();
 
                 assertThat(new GraphReuse(to, memory, 0).answer(task, run).isPresent())
                         .isEqualTo(mebibytes > 2);
@@ -188,9 +187,7 @@ final class WarmStoreTest {
         FakeExploration search = new FakeExploration(1);
         search.outcome().complete(explored);
         try (Planner planner = new Planner(store, memory, 0, 0)) {
-            return planner.start(task, options, LocalExplorer.group(1), _ -> search)
-                    .answer()
-                    .join();
+            return Plans.answer(planner, task, options, 1, () -> search);
         }
     }
 

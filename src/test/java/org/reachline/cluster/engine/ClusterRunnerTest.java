@@ -175,7 +175,7 @@ final class ClusterRunnerTest {
                 .complete(new LeaderOrder.Reply(
                         "job",
                         runs.getLast(),
-                        new TaskEnding.Answered(1, Packed.ofCargo(answer), askedForGraph),
+                        new TaskEnding.Answered(1, Packed.ofCargo(answer), askedForGraph, false, null),
                         shared));
     }
 }

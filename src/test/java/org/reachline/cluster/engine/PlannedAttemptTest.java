@@ -9,6 +9,9 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.reachline.check.Answer;
 import org.reachline.check.FakeExploration;
 import org.reachline.check.FakeRun;
+import org.reachline.check.RunRole;
+import org.reachline.check.plan.Forecast;
+import org.reachline.check.plan.RaceTerms;
 import org.reachline.cluster.protocol.AttemptSpec;
 import org.reachline.cluster.protocol.TaskEnding;
 import org.reachline.cluster.protocol.TaskSpec;
@@ -22,52 +25,40 @@ import org.reachline.platform.transport.Peer;
 import org.reachline.testing.Models;
 import org.reachline.testing.PlainExplorer;
 
-/** The planner's run here never ends by itself, like a composition that goes on after the exploration has failed. */
+/** The planner's run here never ends by itself. */
 class PlannedAttemptTest {
     private static final Assignment.Member MEMBER = new Assignment.Member(new Peer("node", "host", 1, "machine"), 1);
 
     private final NoVerdictException full = new NoVerdictException(NoVerdictException.Reason.OUT_OF_MEMORY, "full");
     private final FakeExploration exploration = new FakeExploration(1);
     private final FakeRun run = new FakeRun(exploration);
-    private final TaskSpec task = TaskSpec.of(new byte[1], CheckOptions.DEFAULT, "", Estimate.UNKNOWN);
+    private final TaskSpec task = TaskSpec.of(new byte[1], CheckOptions.DEFAULT, "", Estimate.UNKNOWN)
+            .raced(new RaceTerms(true, 0, new Forecast(false, 50_000, 40)));
     private final PlannedAttempt attempt = new PlannedAttempt(
-            new AttemptSpec("job", task, 1, List.of(MEMBER), List.of(), 2, false, false),
-            (_, _, members, explorer) -> {
+            new AttemptSpec("job", task, 1, List.of(MEMBER), List.of(), RunRole.SEARCH, false, false),
+            (_, _, _, members, explorer) -> {
                 assertThat(explorer.apply(members)).isSameAs(exploration);
                 return run;
             },
             _ -> exploration);
 
     @Test
-    void aLackOfMemoryIsReportedAtOnceIfThereAreMoreNodes() {
-        exploration.outcome().completeExceptionally(full);
+    void aLackOfMemoryIsReported() {
+        run.answer().completeExceptionally(full);
 
         assertThat(attempt.ending().getNow(null))
                 .isInstanceOfSatisfying(
                         TaskEnding.NoVerdict.class,
                         none -> assertThat(none.reason()).isEqualTo(full.reason()));
-        assertThat(run.answer()).isCompletedExceptionally();
     }
 
     @Test
-    void onAllNodesCompositionGoesOnUntilTheAttemptIsSuspended() {
-        attempt.resize(List.of(MEMBER, MEMBER));
-        exploration.outcome().completeExceptionally(full);
-        assertThat(run.sizes()).containsExactly(2);
-        assertThat(attempt.ending()).isNotDone();
+    void aLineThatWasSearchedAsksForItsCoresUntilItShouldHaveWidened() {
+        run.shown().set(new Progress(10, 1, Progress.Phase.SEARCHING, 100, 1, 0));
+        assertThat(attempt.progress().usefulCores()).isEqualTo(40);
 
-        attempt.suspend();
-        assertThat(attempt.ending()).isDone();
-    }
-
-    @Test
-    void compositionAlsoGoesOnIfTheGroupHasShrunkWhileItsFailedSearchTraced() {
-        attempt.resize(List.of(MEMBER, MEMBER));
-        run.shown().set(new Progress(7, 0, Progress.Phase.TRACING, 1, 1, 0));
-        attempt.resize(List.of(MEMBER));
-        exploration.outcome().completeExceptionally(full);
-
-        assertThat(attempt.ending()).isNotDone();
+        run.shown().set(new Progress(10, 1, Progress.Phase.SEARCHING, 30_000, 1, 0));
+        assertThat(attempt.progress().usefulCores()).isEqualTo(1);
     }
 
     @ParameterizedTest
@@ -76,8 +67,8 @@ class PlannedAttemptTest {
         CheckOptions options = new CheckOptions(true, CheckOptions.Method.AUTO, 0, 1_000, false, 5_000, 0, keepGraph);
         TaskSpec asked = TaskSpec.of(new byte[1], options, "", Estimate.UNKNOWN);
         PlannedAttempt keeping = new PlannedAttempt(
-                new AttemptSpec("job", asked, 1, List.of(MEMBER), List.of(), 2, false, false),
-                (_, _, _, _) -> run,
+                new AttemptSpec("job", asked, 1, List.of(MEMBER), List.of(), RunRole.SEARCH, false, false),
+                (_, _, _, _, _) -> run,
                 _ -> exploration);
 
         run.answer().complete(Answer.reusing(PlainExplorer.explore(Task.of(Models.parse(Models.PUSHER)))));

@@ -91,22 +91,6 @@ final class OneNodeClusterTest {
         }
     }
 
-    @Test
-    void aSearchThatRanOutOfMemoryBesideAnotherDoesNotWaitForItsComposition() throws InterruptedException {
-        try (TwoJobs runner = runner(2)) {
-            TaskRun victim = startNeeded(runner, 0);
-            startNeeded(runner, 1);
-            FakeRun first = attempts.get(0).take();
-            FakeRun second = attempts.get(1).take();
-
-            first.exploration().outcome().completeExceptionally(full);
-            assertThatThrownBy(first.answer()::join).hasRootCauseMessage("cancelled");
-            answer(second, ANSWER);
-            answer(attempts.get(0).take(), ANSWER);
-
-            assertThat(victim.answer().join()).isEqualTo(ANSWER);
-        }
-    }
 
     @Test
     void aTaskThatRunsOutOfMemoryAloneFails() throws InterruptedException {
@@ -288,7 +272,7 @@ final class OneNodeClusterTest {
     /** The tasks are those of one job. The other keeps a lone task from starting on all threads. */
     private final class TwoJobs implements AutoCloseable {
         private final LocalEngine engine = new LocalEngine(
-                (task, _, members, explorer) -> {
+                (task, _, _, members, explorer) -> {
                     FakeRun run = new FakeRun(explorer.apply(members));
                     attempts.get(task[0]).add(run);
                     return run;

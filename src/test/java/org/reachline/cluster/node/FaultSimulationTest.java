@@ -25,9 +25,20 @@ class FaultSimulationTest {
 
     @Test
     void everyJobGetsItsRightResultOnceAndNothingIsLeftBehind() {
+        runSeeds(false);
+    }
+
+    @Test
+    void theSameHoldsIfEitherMethodMayAnswer() {
+        runSeeds(true);
+    }
+
+    private static void runSeeds(boolean racing) {
         LongStream.range(FIRST_SEED, FIRST_SEED + SEEDS).parallel().forEach(seed -> {
             try {
-                run(smallCluster(seed), 12);
+                Simulation simulation = smallCluster(seed);
+                simulation.racing = racing;
+                run(simulation, 12);
             } catch (RuntimeException | AssertionError failure) {
                 throw new AssertionError("seed " + seed + " fails", failure);
             }
@@ -91,6 +102,9 @@ class FaultSimulationTest {
                 .ints(time.random.nextInt(1, 8), 0, 4 * simulation.nodes.size() + 20)
                 .distinct()
                 .mapToObj(FaultSimulationTest::task)
+                .map(task -> simulation.racing
+                        ? task.composedIn(Math.pow(10, new SplittableRandom(~task.id()).nextDouble(-1, 3)))
+                        : task)
                 .toList();
         CheckOptions options =
                 new CheckOptions(time.chance(0.6), CheckOptions.Method.AUTO, 0, Long.MAX_VALUE, false, 1_000);

@@ -35,6 +35,7 @@ final class FenceWatch {
 
     final List<String> breaches = new ArrayList<>();
     private final SimulatedTime time;
+    private final Map<Long, String> runs = new HashMap<>();
     private final Map<RunInTerm, Started> latest = new HashMap<>();
     private final Map<AnswerInTerm, Boolean> arrivedInTime = new HashMap<>();
     /** The first term in which each attempt's answer was written to the catalog. Later leaders may pass it on. */
@@ -50,8 +51,9 @@ final class FenceWatch {
         long term = termOf(frame);
         for (LeaderOrder order : frame.messages()) {
             if (order instanceof LeaderOrder.Start(AttemptSpec attempt, var _)) {
+                runs.put(attempt.number(), attempt.runName());
                 latest.merge(
-                        new RunInTerm(attempt.task().run(), term),
+                        new RunInTerm(attempt.runName(), term),
                         new Started(attempt.number(), time.steps()),
                         (known, next) -> next.attempt() > known.attempt() ? next : known);
             } else if (order instanceof LeaderOrder.Reply reply && reply.ending() instanceof TaskEnding.Answered) {
@@ -69,7 +71,8 @@ final class FenceWatch {
         reportsInOrder.merge(frame.session(), frame.first() + frame.messages().size(), Math::max);
         for (Report report : frame.messages()) {
             if (report instanceof Report.AttemptEnded ended) {
-                boolean inTime = !replaced(new RunInTerm(ended.run(), termOf(frame)), ended.attempt());
+                boolean inTime = !replaced(
+                        new RunInTerm(runs.getOrDefault(ended.attempt(), ended.run()), termOf(frame)), ended.attempt());
                 arrivedInTime.putIfAbsent(new AnswerInTerm(ended.attempt(), termOf(frame)), inTime);
             }
         }

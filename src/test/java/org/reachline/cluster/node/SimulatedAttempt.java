@@ -50,6 +50,8 @@ final class SimulatedAttempt implements Engine.Coordinator {
     /** The lost nodes that it was told of. */
     final List<Peer> lostLeavers = new ArrayList<>();
 
+    private final boolean raced;
+    private final long composeMillis;
     private final Simulation simulation;
     private final SimulatedNode.Life coordinator;
     private final CheckpointLog log;
@@ -78,6 +80,8 @@ final class SimulatedAttempt implements Engine.Coordinator {
         this.log = log;
         task = spec.task().task().unpack(SimulatedTask.class);
         group = new SimulatedGroup(simulation, this, spec.members());
+        raced = spec.task().race() != null;
+        composeMillis = raced && !spec.role().composes() ? 0 : task.composeMillis();
         startedMillis = simulation.time.nowMillis();
         checkpointedMillis = startedMillis;
         Count resumed = log.entries().isEmpty()
@@ -90,7 +94,8 @@ final class SimulatedAttempt implements Engine.Coordinator {
         repeatWorkOn(1);
         prelude.put(
                 Phase.PREPARING, coordinator.warmUpMillis() + Math.min(MOST_PREPARING_MILLIS, task.cpuMillis() / 5.0));
-        prelude.put(Phase.COMPOSING, (double) task.composeMillis());
+        prelude.put(Phase.COMPOSING, (double) composeMillis);
+        traced = spec.role().composes() && raced;
         prelude.put(
                 Phase.RESTORING,
                 resumedStates > 0 ? simulation.restoringMillis + group.wireMillis(states * task.bytesPerState()) : 0.0);
@@ -108,12 +113,18 @@ final class SimulatedAttempt implements Engine.Coordinator {
 
     @Override
     public Progress progress() {
-        long composed = task.composeMillis()
-                - prelude.getOrDefault(Phase.COMPOSING, 0.0).longValue();
+        long composed =
+                composeMillis - prelude.getOrDefault(Phase.COMPOSING, 0.0).longValue();
         long cpuMillis = composed + (long) searchedMillis;
         return switch (phase()) {
             case SEARCHING ->
                 new Progress(states, states / 5, Phase.SEARCHING, cpuMillis, task.coresAskedAt(states), bytes(), time);
+            case COMPOSING -> {
+                // In a race, it finds its states in a tenth of its time.
+                double part = raced ? Math.min(1, 10.0 * composed / composeMillis) : 0;
+                yield new Progress(
+                        (long) (part * task.states()), raced && part < 1 ? 1 : 0, Phase.COMPOSING, composed, 1, 0);
+            }
             case TRACING -> new Progress(states, 0, Phase.TRACING, cpuMillis, 1, 0, time);
             default -> new Progress(0, 0, phase(), composed, 1, bytes());
         };
@@ -189,8 +200,12 @@ final class SimulatedAttempt implements Engine.Coordinator {
         if (ending.isDone()) {
             return;
         }
+        if (raced && spec.role().composes() && simulation.compositionsEnd != null) {
+            ending.complete(simulation.compositionsEnd);
+            return;
+        }
         if (traced && prelude.isEmpty()) {
-            ending.complete(full ? OUT_OF_MEMORY : new TaskEnding.Answered(states, Packed.ofValue(count())));
+            ending.complete(full ? OUT_OF_MEMORY : new TaskEnding.Answered(task.states(), Packed.ofValue(count())));
             return;
         }
         Set<SimulatedNode.Life> members = traced ? Set.of(coordinator) : group.members();

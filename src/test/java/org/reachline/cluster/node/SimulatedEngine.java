@@ -9,6 +9,7 @@ import java.util.concurrent.CompletableFuture;
 import org.reachline.check.JobWork;
 import org.reachline.check.Result;
 import org.reachline.check.Status;
+import org.reachline.check.plan.RaceTerms;
 import org.reachline.cluster.protocol.AttemptSpec;
 import org.reachline.cluster.protocol.JobEnding;
 import org.reachline.cluster.protocol.JobSpec;
@@ -106,8 +107,13 @@ final class SimulatedEngine implements Engine {
             if (!task.entered() && !simulation.speculating) {
                 continue;
             }
-            TaskSpec spec = TaskSpec.of(
+            TaskSpec plain = TaskSpec.of(
                     Cbor.write(task), job.options(), job.options().reuse() ? "" : job.id(), task.estimate());
+            TaskSpec spec = simulation.racing
+                            && task.composeMillis() > 0
+                            && job.options().reuse()
+                    ? plain.raced(new RaceTerms(false, 3, null))
+                    : plain;
             CompletableFuture<LeaderOrder.Reply> reply = requests.ask(spec, task.entered());
             if (task.entered()) {
                 replies.add(reply);

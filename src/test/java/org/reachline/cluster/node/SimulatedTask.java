@@ -60,6 +60,11 @@ record SimulatedTask(
         return new SimulatedTask(id, states, composeMillis, usefulCores, bytesPerState, similar, entered, scaling);
     }
 
+    SimulatedTask composedIn(double cpuSeconds) {
+        return new SimulatedTask(
+                id, states, (long) (cpuSeconds * 1_000), usefulCores, bytesPerState, estimate, entered, scaling);
+    }
+
     SimulatedTask withBytesPerState(int bytes) {
         return new SimulatedTask(id, states, composeMillis, usefulCores, bytes, estimate, entered, scaling);
     }

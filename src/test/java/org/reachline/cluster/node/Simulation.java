@@ -12,6 +12,7 @@ import java.util.stream.IntStream;
 import org.reachline.cluster.jobs.LedgerLimits;
 import org.reachline.cluster.protocol.Packet;
 import org.reachline.cluster.protocol.Sender;
+import org.reachline.cluster.protocol.TaskEnding;
 import org.reachline.model.task.CheckOptions;
 import org.reachline.platform.store.Cbor;
 import org.reachline.platform.transport.Peer;
@@ -62,6 +63,12 @@ final class Simulation {
 
     /** Whether an attempt that is suspended gets its last checkpoint saved. */
     boolean handingOver = true;
+
+    /** Whether either method may answer a task that has a time to compose. Otherwise it composes first and searches then. */
+    boolean racing;
+
+    /** How every composition of a race ends at once, unless it is null. */
+    TaskEnding compositionsEnd;
 
     boolean fenced = true;
     long packets;

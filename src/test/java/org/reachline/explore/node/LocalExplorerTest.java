@@ -207,23 +207,6 @@ class LocalExplorerTest {
     }
 
     @Test
-    void aPausedSearchRestsAndThenGoesOn() {
-        byte[] task = Grids.grid(6, 14);
-        try (LocalExplorer explorer = explorer(memory)) {
-            Exploration paused = explorer.start(task, OPTIONS, 2);
-            paused.pause(true);
-            paused.resize(LocalExplorer.group(1));
-
-            Grids.assertExplored(explorer.start(task, OPTIONS, 1).outcome().join(), 6, 14);
-            Grids.assertExplored(explorer.start(task, OPTIONS, 1).outcome().join(), 6, 14);
-            assertThat(paused.outcome()).isNotDone();
-
-            paused.pause(false);
-            Grids.assertExplored(paused.outcome().join(), 6, 14);
-        }
-    }
-
-    @Test
     void theSameTaskCanRunTwiceAtOnce() {
         byte[] task = Grids.grid(5, 14);
         try (LocalExplorer explorer = explorer(memory)) {

@@ -7,7 +7,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.reachline.explore.Assignment;
@@ -32,16 +31,12 @@ final class SearchSimulation {
     /** A test may replace it before it starts an attempt. */
     SmallSpace space;
 
-    /** Whether each attempt is asked for its memory. */
-    boolean borrowsMemory;
-
     /** Whether an attempt that is started calmly has all the memory that can be had. */
     boolean lastResort;
 
     /** With more than one, a search may have a team of real threads, whose timing the seed does not fix. */
     int threadsOfNodes = 1;
 
-    int loans;
     final SearchLimits limits;
     final List<Peer> peers;
     final SimulatedCheckpointLog catalog = new SimulatedCheckpointLog(this);
@@ -211,14 +206,6 @@ final class SearchSimulation {
         return group;
     }
 
-    private void borrowMemory(Exploration lender) {
-        CompletableFuture<Void> returned = new CompletableFuture<>();
-        var _ = lender.borrowMemory(returned).thenRun(() -> {
-            loans++;
-            timeline.after(timeline.delayNanos(90_000), () -> returned.complete(null));
-        });
-    }
-
     private void startAttempt() {
         if (!answers.isEmpty()) {
             return;
@@ -239,10 +226,6 @@ final class SearchSimulation {
         boolean paused = nodes.values().stream().anyMatch(node -> !node.answers());
         current = leading.host.start(
                 new Assignment(RUN, number, new byte[0], options, members, spares, () -> true), catalog.open(number));
-        Exploration started = current;
-        if (borrowsMemory) {
-            timeline.after(calmNanos(), () -> borrowMemory(started));
-        }
         var _ = current.outcome().whenComplete((outcome, error) -> {
             if (error == null) {
                 answers.add(outcome);

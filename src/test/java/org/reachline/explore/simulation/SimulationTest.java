@@ -147,22 +147,6 @@ class SimulationTest {
     }
 
     @Test
-    void aSearchOnDiskThatLendsItsMemoryIsCountedRightWhateverFails() {
-        int loans = 0;
-        for (long seed = FIRST_SEED; seed < FIRST_SEED + SEEDS / 30; seed++) {
-            Task task = SmallLines.task(seed);
-            SearchSimulation simulation =
-                    new SearchSimulation(seed, task, bytesPerState(task, 5), 1 + (int) (seed % 3), true);
-            simulation.borrowsMemory = true;
-            simulation.run();
-            assertThat(failureOf(seed, () -> simulation, ConcurrentHashMultiset.create()))
-                    .isEmpty();
-            loans += simulation.loans;
-        }
-        assertThat(loans).isGreaterThanOrEqualTo(SEEDS / 120);
-    }
-
-    @Test
     void everyVerdictIsRightWhateverFails() {
         Multiset<Coverage.Feature> reached = ConcurrentHashMultiset.create();
         int seeds = SEEDS / 8;

@@ -1,6 +1,6 @@
-package org.reachline.check.plan;
+package org.reachline.cluster.policy;
 
-import java.util.concurrent.TimeUnit;
+import org.reachline.check.plan.Forecast;
 import org.reachline.model.task.Progress;
 import org.reachline.model.task.SpeedUp;
 
@@ -14,48 +14,49 @@ final class SearchCost {
     /** Reports are usually less far apart. */
     private static final long LEAST_SILENCE_MILLIS = 1_000;
 
-    private long silentNanos;
+    private long silentMillis;
+    private long reportedMillis;
     private long seenMillis;
     private double oneCoreMillis;
     private double usefulCoreMillis;
     private long countingMillis;
     private long states;
 
-    /** Takes the search's latest progress, and the cores that it has had since the last call. */
-    void observe(Progress progress, int cores) {
+    /** Takes the search's latest progress, and the cores that it has had for the time since the last call. */
+    void observe(Progress progress, int cores, long passedMillis) {
+        if (progress.cpuMillis() != reportedMillis && progress.cpuMillis() > 0) {
+            silentMillis = 0;
+            reportedMillis = progress.cpuMillis();
+        } else if (cores > 0) {
+            silentMillis += passedMillis;
+        }
         long millis = Math.max(0, progress.cpuMillis() - seenMillis);
         double onOneCore = millis / SpeedUp.workFactor(Math.clamp(progress.usefulCores(), 1, Math.max(1, cores)));
         seenMillis += millis;
-        silentNanos = millis > 0 ? 0 : silentNanos;
         oneCoreMillis += onOneCore;
         usefulCoreMillis += onOneCore * progress.usefulCores();
-        states = progress.states();
+        states = progress.states() > 0 ? progress.states() : states;
         if (progress.phase() != Progress.Phase.JUDGING && progress.phase() != Progress.Phase.TRACING) {
             countingMillis = oneCoreMillis();
         }
     }
 
-    RaceStanding against(Composing.Standing composed) {
+    RaceStanding against(CompositionStanding composed) {
         return new RaceStanding(composed, oneCoreMillis(), countingMillis, states);
-    }
-
-    /** Takes some time in which the search was free to work. */
-    void pass(long nanos) {
-        silentNanos += nanos;
     }
 
     /** Returns for how long it has been free to work without reporting any, or 0 if that is not unusual. */
     long silentMillis() {
-        long millis = TimeUnit.NANOSECONDS.toMillis(silentNanos);
-        return millis < LEAST_SILENCE_MILLIS ? 0 : millis;
+        return silentMillis < LEAST_SILENCE_MILLIS ? 0 : silentMillis;
     }
 
     long oneCoreMillis() {
         return Math.round(oneCoreMillis) + silentMillis();
     }
 
-    Forecast forecast() {
-        long usefulCores = Math.round(usefulCoreMillis / Math.max(1, oneCoreMillis));
-        return new Forecast(false, Math.round(oneCoreMillis), Math.clamp(usefulCores, 1, Integer.MAX_VALUE));
+    /** Returns what the search teaches, once it has ended after this much processor time. */
+    Forecast forecast(long cpuMillis) {
+        int usefulCores = Math.clamp(Math.round(usefulCoreMillis / Math.max(1, oneCoreMillis)), 1, Integer.MAX_VALUE);
+        return new Forecast(false, Math.round(cpuMillis * (oneCoreMillis + 1) / (seenMillis + 1.0)), usefulCores);
     }
 }

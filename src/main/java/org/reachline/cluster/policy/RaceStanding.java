@@ -1,4 +1,4 @@
-package org.reachline.check.plan;
+package org.reachline.cluster.policy;
 
 /**
  * How far the two methods have come on one task. Times are processor time on one core.
@@ -6,4 +6,4 @@ package org.reachline.check.plan;
  * @param searchedMillis all that the search has taken
  * @param countingMillis the part of that until it had all states
  */
-record RaceStanding(Composing.Standing composed, long searchedMillis, long countingMillis, long searchedStates) {}
+record RaceStanding(CompositionStanding composed, long searchedMillis, long countingMillis, long searchedStates) {}

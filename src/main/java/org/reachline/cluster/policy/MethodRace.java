@@ -1,0 +1,134 @@
+package org.reachline.cluster.policy;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import org.reachline.check.RunRole;
+import org.reachline.check.plan.Forecast;
+import org.reachline.check.plan.RaceTerms;
+import org.reachline.model.task.Progress;
+
+/**
+ * Follows the runs of one task, and says which cores each is entitled to. The runs know nothing of it, or of each other.
+ * One thread uses it.
+ *
+ * <p>The {@link MethodPolicy} says which method is due, and at least one is while either may still answer. The others may
+ * have cores that would be idle: a search as soon as it promises to win by them, and every <i>long shot</i> once enough processor
+ * time has gone unused while the task lasted. Further compositions, which begin with other properties, are long shots.
+ */
+public final class MethodRace {
+    /** A search that is silent for this long loses its forecast's right to work alone, well before it counts as stuck. */
+    private static final long MOST_SILENT_MILLIS_ALONE = 10_000;
+
+    /** This much unused processor time pays for each long shot: a few seconds of a large cluster, or minutes of a small machine. */
+    private static final long IDLE_MILLIS_PER_LONG_SHOT = 1_000_000;
+
+    private final int claims;
+    private final SearchCost search = new SearchCost();
+    private MethodPolicy policy;
+    private CompositionStanding composed = CompositionStanding.NONE;
+    private Progress.Phase searchPhase = Progress.Phase.PREPARING;
+    private boolean searching;
+    private boolean composing;
+    private boolean seeksOrder;
+    private boolean searchHasYielded;
+    private long givenUpMillis;
+    private long idleMillis;
+
+    /** What has become of the runs, apart from their progress. */
+    public enum Setback {
+        SEARCH_FAILED,
+        COMPOSITION_FAILED,
+
+        /** The search has run out of all the memory that it can get. */
+        SEARCH_LACKS_ROOM,
+
+        /** The two have only one node, and its memory is not enough for both. */
+        ROOM_FOR_ONE
+    }
+
+    public MethodRace(RaceTerms terms) {
+        claims = terms.claims();
+        policy = new MethodPolicy(terms.timed(), claims > 0, Optional.ofNullable(terms.forecast()));
+    }
+
+    /**
+     * Takes the latest progress of both methods, some time after the last call.
+     *
+     * @param searchCores 0 if the search has no attempt
+     * @param composition nothing if that has none
+     */
+    public void observe(
+            Progress searched, int searchCores, Optional<Progress> composition, int idleCores, long passedMillis) {
+        searching = searchCores > 0;
+        composing = composition.isPresent();
+        searchPhase = searched.phase();
+        search.observe(searched, searchCores, passedMillis);
+        if (search.silentMillis() >= MOST_SILENT_MILLIS_ALONE) {
+            policy = new MethodPolicy(
+                    policy.timed(), policy.hasClaims(), policy.forecast().filter(Forecast::composed));
+        }
+        seeksOrder = composing ? seeksOrder : policy.seeksOrder(search.oneCoreMillis());
+        composed = composed.after(composition.orElse(Progress.NONE), seeksOrder);
+        idleMillis += searching || composing ? idleCores * passedMillis : 0;
+    }
+
+    /** Returns what the run in each {@link RunRole#lane} is entitled to. If none is due, and none is under way, the task has no answer. */
+    public List<Entitlement> decide(Set<Setback> setbacks, int idleCores) {
+        RaceStanding standing = search.against(composed);
+        boolean roomForOne = setbacks.contains(Setback.ROOM_FOR_ONE);
+        boolean mayCompose = !setbacks.contains(Setback.COMPOSITION_FAILED);
+        boolean maySearch = !setbacks.contains(Setback.SEARCH_FAILED);
+        boolean lacksRoom = !maySearch || setbacks.contains(Setback.SEARCH_LACKS_ROOM);
+        // No checkpoint holds what a search does after its last state.
+        boolean counted = searching && searchPhase.compareTo(Progress.Phase.SEARCHING) > 0;
+        boolean composes = mayCompose
+                && !(roomForOne && counted)
+                && (composing
+                        ? policy.mayCompose(standing, lacksRoom)
+                        : searchPhase != Progress.Phase.TRACING
+                                && policy.mayStartComposing(standing, givenUpMillis, lacksRoom));
+        boolean inTurn = !searchHasYielded && standing.searchedMillis() > 0;
+        boolean searches = maySearch && (!composes || counted || (!roomForOne && policy.maySearch(standing, inTurn)));
+        searchHasYielded = !searches;
+        if (!composes) {
+            givenUpMillis = Math.max(givenUpMillis, composed.preparationMillis() + composed.millis());
+        }
+
+        long longShots = roomForOne || !maySearch ? 0 : idleMillis / IDLE_MILLIS_PER_LONG_SHOT;
+        List<Entitlement> lanes = new ArrayList<>();
+        lanes.add(
+                !searches && maySearch && !roomForOne && policy.groupMayWin(standing, idleCores)
+                        ? Entitlement.IDLE_CORES
+                        : entitlement(searches && !(roomForOne && composing), longShots > 0));
+        lanes.add(entitlement(composes && !(roomForOne && searching), mayCompose && longShots > 0));
+        for (int further = 1; lanes.size() < RunRole.LANES; further++) {
+            lanes.add(entitlement(false, composes && further < claims && further <= longShots));
+        }
+        return lanes;
+    }
+
+    private static Entitlement entitlement(boolean due, boolean longShot) {
+        if (due) {
+            return Entitlement.DUE;
+        }
+        return longShot ? Entitlement.ONE_IDLE_CORE : Entitlement.NONE;
+    }
+
+    /** Whether a composition that starts now tries several orders first. */
+    public boolean seeksOrder() {
+        return seeksOrder;
+    }
+
+    /** Returns the forecast for similar tasks, given what the winner took. It names the cheaper method, which a group may have outrun. */
+    public Forecast lesson(Forecast winner) {
+        if (winner.composed()) {
+            return winner;
+        }
+        Forecast searched = search.forecast(winner.cpuMillis());
+        return policy.cheaperThanWinner(composed, searched.cpuMillis())
+                .filter(_ -> composing)
+                .orElse(searched);
+    }
+}

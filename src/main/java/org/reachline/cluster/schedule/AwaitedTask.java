@@ -1,0 +1,174 @@
+package org.reachline.cluster.schedule;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.Collection;
+import java.util.EnumSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.SequencedSet;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.reachline.check.RunRole;
+import org.reachline.cluster.policy.MethodRace;
+import org.reachline.cluster.protocol.LeaderOrder;
+import org.reachline.cluster.protocol.Sightings;
+import org.reachline.cluster.protocol.TaskEnding;
+import org.reachline.cluster.protocol.TaskSpec;
+import org.reachline.model.task.Progress;
+import org.reachline.platform.failure.NoVerdictException;
+
+/**
+ * A task that jobs wait for, and the runs that work on it. Unless its options force a method, it has a search and a composition, and
+ * perhaps further compositions. The first whole answer counts, and the task fails only once neither method can answer.
+ */
+final class AwaitedTask {
+    /** The failures of a search that need not be those of a composition. */
+    private static final Set<NoVerdictException.Reason> LACKS_OF_ROOM = EnumSet.of(
+            NoVerdictException.Reason.STATE_LIMIT,
+            NoVerdictException.Reason.OUT_OF_MEMORY,
+            NoVerdictException.Reason.DISK_FULL,
+            NoVerdictException.Reason.OVER_BUDGET,
+            NoVerdictException.Reason.TOO_MANY_PATHS);
+
+    final TaskSpec spec;
+    final SequencedSet<ScheduledJob> waiters = new LinkedHashSet<>();
+    final @Nullable MethodRace race;
+
+    /** Whether some job cannot end without it. */
+    boolean confirmed;
+
+    /** When its race was last looked at. */
+    long reviewedAtMillis;
+
+    private final SortedMap<Integer, Run> byLane = new TreeMap<>();
+    private @Nullable Sightings sightings;
+
+    AwaitedTask(TaskSpec spec, long nowMillis) {
+        this.spec = spec;
+        reviewedAtMillis = nowMillis;
+        race = spec.race() == null ? null : new MethodRace(spec.race());
+    }
+
+    String name() {
+        return spec.run();
+    }
+
+    /** Returns the job that its work is charged to. */
+    ScheduledJob payer() {
+        return waiters.getFirst();
+    }
+
+    /** Returns those that it has needed so far, the search first. */
+    Collection<Run> runs() {
+        return byLane.values();
+    }
+
+    boolean hasRun(int lane) {
+        return byLane.containsKey(lane);
+    }
+
+    /** Returns the run in a {@link RunRole#lane}, which may be new. */
+    Run run(int lane, long nowMillis) {
+        return byLane.computeIfAbsent(lane, _ -> new Run(this, lane, nowMillis));
+    }
+
+    /** Returns what users see: the states that were explored, and the phase of a run that is at work. */
+    Progress progress() {
+        List<Run> working = runs().stream().filter(run -> run.attempt != null).toList();
+        Progress all = sum(runs());
+        Progress shown = working.isEmpty() ? all : sum(working);
+        return new Progress(
+                all.states(),
+                shown.frontier(),
+                shown.phase(),
+                all.cpuMillis(),
+                shown.usefulCores(),
+                shown.memoryBytes(),
+                shown.time(),
+                shown.judging());
+    }
+
+    private static Progress sum(Collection<Run> runs) {
+        return runs.stream()
+                .map(run -> run.composes() ? run.history.progress().withoutStates() : run.history.progress())
+                .reduce(Progress::plus)
+                .orElse(Progress.NONE);
+    }
+
+    /** Passes on what a run has met to the jobs, and what it has judged to the other runs. */
+    void sighted(Run finder, Sightings latest) {
+        finder.sightings = finder.sightings == null ? latest : finder.sightings.orMore(latest);
+        sightings = sightings == null ? latest : sightings.orMore(latest);
+        waiters.forEach(this::tellSightings);
+        for (Run run : runs()) {
+            if (run.attempt != null && !run.equals(finder)) {
+                run.attempt.tellVerdicts(latest);
+            }
+        }
+    }
+
+    void tellSightings(ScheduledJob waiter) {
+        if (sightings != null && waiter.driver != null) {
+            waiter.driver.send(new LeaderOrder.Sighted(waiter.id(), name(), sightings));
+        }
+    }
+
+    /** Tells a new attempt what all before it have judged. */
+    void tellVerdicts(Attempt attempt) {
+        runs().stream().flatMap(run -> Stream.ofNullable(run.sightings)).forEach(attempt::tellVerdicts);
+    }
+
+    /** Forgets all counts and verdicts so far, since they may come from a run with a defect. */
+    void distrust() {
+        runs().forEach(run -> run.sightings = null);
+        sightings = sightings == null ? null : new Sightings(sightings.count(), sightings.packed(), null, 0);
+        waiters.forEach(this::tellSightings);
+    }
+
+    /** Takes the last word of one run, and returns that of the task unless another run may do better. */
+    Optional<TaskEnding> after(Run run, TaskEnding ending) {
+        run.ending = ending;
+        if (race == null) {
+            return Optional.of(ending);
+        }
+        if (ending instanceof TaskEnding.Answered answered && !answered.leavesPaths()) {
+            return Optional.of(answered.took() == null ? answered : answered.withTook(race.lesson(answered.took())));
+        }
+        boolean binding = !run.composes()
+                && ending instanceof TaskEnding.NoVerdict none
+                && !LACKS_OF_ROOM.contains(none.reason());
+        return binding || (endingOf(RunRole.SEARCH) != null && endingOf(RunRole.COMPOSITION) != null)
+                ? Optional.of(lastResort())
+                : Optional.empty();
+    }
+
+    /**
+     * Returns, once the search has ended, an answer that lacks some paths, or else the search's failure. One that only hits a limit
+     * cannot say why, but the cause that ended the composition often does.
+     */
+    TaskEnding lastResort() {
+        TaskEnding searched = requireNonNull(endingOf(RunRole.SEARCH));
+        for (Run run : runs()) {
+            if (run.ending instanceof TaskEnding.Answered answered) {
+                return answered;
+            }
+        }
+        return searched instanceof TaskEnding.NoVerdict limit
+                        && (limit.reason() == NoVerdictException.Reason.STATE_LIMIT
+                                || limit.reason() == NoVerdictException.Reason.OUT_OF_MEMORY)
+                        && endingOf(RunRole.COMPOSITION) instanceof TaskEnding.NoVerdict cause
+                        && cause.reason() == NoVerdictException.Reason.OVER_BUDGET
+                ? new TaskEnding.NoVerdict(limit.reason(), limit.message() + "; " + cause.message(), limit.witnesses())
+                : searched;
+    }
+
+    private @Nullable TaskEnding endingOf(RunRole role) {
+        Run run = byLane.get(role.lane());
+        return run == null ? null : run.ending;
+    }
+}

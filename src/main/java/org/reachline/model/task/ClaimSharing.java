@@ -1,0 +1,18 @@
+package org.reachline.model.task;
+
+import java.util.List;
+
+/** How the judge of one run shares a task's claims with the other runs that work on the same task. Thread-safe. */
+public interface ClaimSharing {
+    ClaimSharing ALONE = new ClaimSharing() {};
+
+    /** Whether another run has given the claim of this index its last verdict. The judge then leaves it as it is, perhaps undecided. */
+    default boolean isSettled(int claim) {
+        return false;
+    }
+
+    /** Puts the properties into this run's order, so that each run begins with other ones. */
+    default <T> List<T> inOrder(List<T> properties) {
+        return properties;
+    }
+}

@@ -19,6 +19,7 @@ packages as they were called at the time; [twelve-packages.md](twelve-packages.m
 - [Finding a line's history](a-lines-history.md)
 - [A store that follows its nodes](a-store-that-follows-its-nodes.md)
 - [Choosing between composition and search](choosing-a-method.md)
+- [Composition and exploration as two scheduled runs](two-scheduled-runs.md)
 - [Where the night's gain comes from](where-the-nights-gain-comes-from.md)
 - [What a night spends beside composing](a-nights-overheads.md)
 - [Exporting graphs](exporting-graphs.md)

@@ -115,7 +115,8 @@ record MethodPolicy(boolean timed, boolean hasClaims, Optional<Forecast> forecas
     /** Whether a composition starts, after the longest so far was given up at {@code givenUpMillis}. */
     boolean mayStartComposing(RaceStanding standing, long givenUpMillis, boolean searchLacksRoom) {
         return (searchLacksRoom || standing.searchedMillis() >= startMillis())
-                && (allowedMillis(standing, searchLacksRoom) >= TURN_GROWTH * givenUpMillis || leadMillis(standing) >= REGAINED_LEAD * givenUpMillis);
+                && (allowedMillis(standing, searchLacksRoom) >= TURN_GROWTH * givenUpMillis
+                        || leadMillis(standing) >= REGAINED_LEAD * givenUpMillis);
     }
 
     /** Whether one that is under way goes on. */
@@ -124,7 +125,8 @@ record MethodPolicy(boolean timed, boolean hasClaims, Optional<Forecast> forecas
         boolean searchIsUntried = !searchLacksRoom
                 && millis > DEAR_MILLIS
                 && standing.searchedMillis() < Math.min(millis / 2, TELLING_SEARCH_MILLIS);
-        return millis < Math.max(allowedMillis(standing, searchLacksRoom), searchIsUntried ? 2 * leadMillis(standing) : 0);
+        return millis
+                < Math.max(allowedMillis(standing, searchLacksRoom), searchIsUntried ? 2 * leadMillis(standing) : 0);
     }
 
     /** Whether a search works beside a composition. It has turns even behind one that leads, since only it can tell its own speed, or prove a net unbounded. */

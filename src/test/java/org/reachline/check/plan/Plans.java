@@ -1,12 +1,11 @@
 package org.reachline.check.plan;
 
-import org.reachline.check.TaskRun;
-import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.reachline.check.Answer;
 import org.reachline.check.FakeExploration;
 import org.reachline.check.RunRole;
+import org.reachline.check.TaskRun;
 import org.reachline.explore.Exploration;
 import org.reachline.explore.node.LocalExplorer;
 import org.reachline.model.task.CheckOptions;
@@ -20,10 +19,14 @@ final class Plans {
     /** Returns the answer of a composition if the options allow one and it succeeds, and else that of a search. */
     static Answer answer(
             Planner planner, byte[] task, CheckOptions options, int threads, Supplier<Exploration> search) {
-        Function<RunRole, TaskRun> start = role -> planner.start(task, options, role, LocalExplorer.group(threads), _ -> search.get());
+        Function<RunRole, TaskRun> start =
+                role -> planner.start(task, options, role, LocalExplorer.group(threads), _ -> search.get());
         if (Planner.mayShareResults(options)) {
             TaskRun composition = start.apply(RunRole.COMPOSITION);
-            if (composition.answer().handle((_, failure) -> failure == null && !composition.leavesPathsToRival()).join()) {
+            if (composition
+                    .answer()
+                    .handle((_, failure) -> failure == null && !composition.leavesPathsToRival())
+                    .join()) {
                 return composition.answer().join();
             }
         }

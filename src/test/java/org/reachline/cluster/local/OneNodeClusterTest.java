@@ -91,7 +91,6 @@ final class OneNodeClusterTest {
         }
     }
 
-
     @Test
     void aTaskThatRunsOutOfMemoryAloneFails() throws InterruptedException {
         try (TwoJobs runner = runner(1)) {

@@ -51,7 +51,10 @@ class RivalRunsTest {
         cluster.time.pass(30_000);
 
         SimulatedAttempt first = cluster.attempts.getFirst();
-        assertThat(cluster.attempts).filteredOn(next -> next.task.equals(first.task) && next.startedMillis < first.startedMillis + 6_000).extracting(next -> next.spec.role().lane()).containsExactly(1, 0);
+        assertThat(cluster.attempts)
+                .filteredOn(next -> next.task.equals(first.task) && next.startedMillis < first.startedMillis + 6_000)
+                .extracting(next -> next.spec.role().lane())
+                .containsExactly(1, 0);
         cluster.finish(HOUR_MILLIS);
     }
 

@@ -91,9 +91,6 @@ final class Attempts {
                 && seats.size() < run.spread()
                 && seats.size() < run.roomyAmong(fleet.offCatalog(usable)).size()
                 && !run.retries.keepsBreaking();
-        int mostNodes = run.mayTakeMoreNodes() || attempt.narrowed
-                ? usable.size()
-                : Math.max(seats.size(), run.retries.keepsBreaking() ? 1 : run.fullSpread(fleet));
         attempt.maySpill = maySpill(attempt);
         // A local check's first attempt may find what a killed process has left.
         boolean afterFailure = fleet.local ? run.formerHosts.isEmpty() : run.retries.any();

@@ -34,12 +34,13 @@ I replayed both on that entry's curves of 122 tasks, against the better method a
 | When it has tripled | 1.38 | 1.13 | 1.03 |
 | That without letting a dear composition run until the search has shown its speed | 1.40 | 1.14 | 1.03 |
 | That with the leader's usual view, twice a second, for twenty times | 1.73 | 1.17 | 1.03 |
-| Doubled, or as soon as the search proves slow | 1.37 | 1.16 | 1.03 |
-| **And a search is expected to get quicker** | 1.37 | 1.15 | 1.03 |
+| **Doubled, or as soon as the search proves slow** | 1.37 | 1.16 | 1.03 |
+| And a search is expected to get quicker | 1.37 | 1.15 | 1.03 |
 
 So resting buys little, and it went, with the search's pause and its loan of memory. A coordinator reports ten times a second in a composition's first 2 s.
 The early restart loses a little here, but without it a made-up task with a slow, steady search missed 1.3 times plus a second.
-With 2.5 s of cold start added to each search, the expected quickening takes the sum from 1.40 to 1.33. I added it after a cold `plc_8` was left to composition, for 24 processor seconds against 14.
+With 2.5 s of cold start added to each search, the expected quickening takes the sum from 1.40 to 1.33. I tried it after a cold `plc_8` was left to composition in two runs of three, for 24 processor seconds against 14.
+It went again, since it cost made-up tasks with a steady search 2.4 and 3.4 times their composition.
 
 Idle cores are not quite free: they share caches, and on a laptop they cost power. So a run that promises nothing starts only when 1,000 core-seconds have gone unused during its task.
 One rule then serves 8 threads and 400 machines. Making such runs merely speculative would not do: the allocator gives each of those a core before it widens any group.

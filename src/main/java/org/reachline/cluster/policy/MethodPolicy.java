@@ -97,8 +97,6 @@ record MethodPolicy(boolean timed, boolean hasClaims, Optional<Forecast> forecas
     /** A slower start than this part of the typical speed is put down to cold code. */
     private static final double SLOWEST_START = 0.05;
 
-    /** As its sets fill, a timed search gets quicker: by about the cube root of their growth, up to this factor. */
-    private static final double MOST_QUICKENING = 4;
 
     /** Returns the search's time at which the first composition starts. */
     private long startMillis() {
@@ -210,11 +208,9 @@ record MethodPolicy(boolean timed, boolean hasClaims, Optional<Forecast> forecas
     private double searchMillis(RaceStanding standing) {
         double typical = timed ? TIMED_STATES_PER_MILLI : UNTIMED_STATES_PER_MILLI;
         double measured = (standing.searchedStates() + 1.0) / (standing.countingMillis() + 1.0);
-        double ahead = (standing.composed().states() + 1.0) / (standing.searchedStates() + 1.0);
-        double later = measured * Math.clamp(Math.cbrt(ahead), 1, timed ? MOST_QUICKENING : 1);
         double doubt = Math.exp(-standing.countingMillis() / FADING_MILLIS);
         double statesPerMilli =
-                Math.pow(typical, doubt) * Math.pow(Math.max(doubt * SLOWEST_START * typical, later), 1 - doubt);
+                Math.pow(typical, doubt) * Math.pow(Math.max(doubt * SLOWEST_START * typical, measured), 1 - doubt);
         long found = Math.min(standing.composed().states(), standing.searchedStates());
         double countMillis = found / measured + (standing.composed().states() - found) / statesPerMilli;
         return hasClaims && standing.composed().allKnown() ? JUDGING_FACTOR * countMillis : countMillis;

@@ -97,7 +97,6 @@ record MethodPolicy(boolean timed, boolean hasClaims, Optional<Forecast> forecas
     /** A slower start than this part of the typical speed is put down to cold code. */
     private static final double SLOWEST_START = 0.05;
 
-
     /** Returns the search's time at which the first composition starts. */
     private long startMillis() {
         return toleratedMillis(false);

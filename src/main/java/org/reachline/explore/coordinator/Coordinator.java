@@ -64,7 +64,6 @@ public final class Coordinator extends Actor {
     private long heardNanos;
     private boolean proofTried;
     private boolean searching = true;
-    private boolean restarting;
     private Crowding crowding = Crowding.NONE;
     private @Nullable SearchController controller;
     private @Nullable Runnable restart;
@@ -168,7 +167,6 @@ public final class Coordinator extends Actor {
         int useful = planned.orElseGet(
                 () -> session.space().under(manifest.encoding()).usefulOwners(manifest.pendingWork()));
         handle.show(ledger.progress(Progress.Phase.PREPARING, useful));
-        restarting = false;
         SearchController.Parts parts =
                 new SearchController.Parts(waves, roster, checkpoints, ledger, handle, spill, kept, new AfterSearch());
         boolean oneOwner = TeamPolicy.suits(session, options, manifest, crowding, spill)
@@ -306,7 +304,6 @@ public final class Coordinator extends Actor {
 
     private void restartWith(Runnable afterDismissal) {
         restart = null;
-        restarting = true;
         judged = null;
         scouting.stop();
         contest.stop();

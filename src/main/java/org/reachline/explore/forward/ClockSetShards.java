@@ -1,5 +1,7 @@
 package org.reachline.explore.forward;
 
+import java.util.Arrays;
+import java.nio.ByteBuffer;
 import java.util.Deque;
 import java.util.Iterator;
 import java.util.List;
@@ -286,11 +288,11 @@ final class ClockSetShards implements MemoryShards {
 
     @Override
     public Iterator<byte[]> snapshot() {
-        return snapshot(Function.identity());
+        return snapshot(batch -> Arrays.copyOf(batch.array(), batch.limit()));
     }
 
     @Override
-    public <T> Iterator<T> snapshot(Function<byte[], T> pack) {
+    public <T> Iterator<T> snapshot(Function<ByteBuffer, T> pack) {
         return router.snapshot(team.graphs(), pack);
     }
 

@@ -82,7 +82,7 @@ final class Expander {
     long countSome(Deque<TableStretch> stretches, @Nullable MarkingLister lister, boolean unseen) {
         sources.size = 0;
         while (sources.size < atOnce && (uncounted != null || (uncounted = stretches.poll()) != null)) {
-            if (uncounted.advance()) {
+            if (uncounted.advance(diagrams)) {
                 visits.freshGroups[sources.size] = uncounted.group;
                 sources.add(uncounted.table.cells, uncounted.slot, uncounted.visited());
             } else {

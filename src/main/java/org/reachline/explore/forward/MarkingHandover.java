@@ -1,5 +1,6 @@
 package org.reachline.explore.forward;
 
+import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.BitSet;
 import java.util.Deque;
@@ -90,27 +91,25 @@ final class MarkingHandover implements ClockSets.Roots {
 
     /** Sends a few megabytes of whole tables, or else fills the outbox from the divided groups. */
     void drain(Shards.Outlet outlet) {
-        for (int bytes = pieceBytes(); bytes > 0 && !leaving.isEmpty(); ) {
-            TableCutter cutter = leaving.getFirst();
-            TablePiece piece = cutter.next(
-                    BatchWriter.alone(graph),
-                    pieceBytes(),
-                    (markings, at, visited) -> store.subtract(markings, at, cutter.group, visited));
-            outlet.send(
-                    owners.firstOwner(piece.group(), piece.shards()), TablePiece.toBatch(List.of(piece), leavingKind));
-            bytes -= piece.markings().length;
-            if (cutter.isDone()) {
-                leaving.remove().tables.forEach(table -> memory.free(table.cells));
-            }
-        }
+        if (!leaving.isEmpty()) { sendPieces(outlet); }
         for (int group; leaving.isEmpty() && !outbox.isLarge() && (group = divided.nextSetBit(0)) >= 0; ) {
             store.release(group, owners::isForeign, this::passOn);
             divided.clear(group);
         }
     }
 
-    /** See {@link Shards#snapshot}. There is a graph for each thread of the crew. */
-    <T> Iterator<T> snapshot(List<SetGraph> graphs, Function<byte[], T> pack) {
+    private void sendPieces(Shards.Outlet outlet) {
+PieceWriter writer = new PieceWriter(graph, leavingKind);
+for (int bytes = pieceBytes(); bytes > 0 && !leaving.isEmpty(); ) {
+TableCutter cutter = leaving.getFirst();
+writer.add(cutter, pieceBytes(), (markings, at, visited) -> store.subtract(markings, at, cutter.group, visited));
+bytes -= writer.length();
+outlet.send(owners.firstOwner(cutter.group, cutter.shards), writer.finish());
+if (cutter.isDone()) { leaving.remove().tables.forEach(table -> memory.free(table.cells)); } }
+}
+
+/** See {@link Shards#snapshot}. There is a graph for each thread of the crew. */
+    <T> Iterator<T> snapshot(List<SetGraph> graphs, Function<ByteBuffer, T> pack) {
         List<TableCutter> tables = TableStretch.of(store, _ -> true, graphs.size()).stream()
                 .map(stretch -> cutterOf(stretch, owners.ownShards(stretch.group)))
                 .toList();

@@ -1,5 +1,6 @@
 package org.reachline.explore.forward;
 
+import java.nio.ByteBuffer;
 import static org.reachline.states.clocks.Sets.EMPTY;
 
 import java.util.ArrayDeque;
@@ -83,7 +84,7 @@ final class Router implements ClockSets.Roots {
     }
 
     /** See {@link Shards#snapshot}. */
-    <T> Iterator<T> snapshot(List<SetGraph> graphs, Function<byte[], T> pack) {
+    <T> Iterator<T> snapshot(List<SetGraph> graphs, Function<ByteBuffer, T> pack) {
         return handover.snapshot(graphs, pack);
     }
 
@@ -206,7 +207,7 @@ final class Router implements ClockSets.Roots {
         for (TablePiece piece; (piece = foreignPieces.poll()) != null; ) {
             outlet.send(
                     owners.soleOwner(piece.group(), piece.shards()),
-                    TablePiece.toBatch(List.of(piece), store.grouping.kind()));
+                    piece.toBatch( store.grouping.kind()));
         }
         handover.drain(outlet);
         outbox.drain(outlet);

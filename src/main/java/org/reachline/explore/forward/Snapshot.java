@@ -1,5 +1,6 @@
 package org.reachline.explore.forward;
 
+import java.nio.ByteBuffer;
 import com.google.common.collect.AbstractIterator;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -18,11 +19,14 @@ import org.reachline.states.symbolic.SetGraph;
  * states. Each thread of the owner's crew writes and packs one at a time. Used by the owner's thread.
  */
 final class Snapshot<T> extends AbstractIterator<T> {
-    private final Deque<TableCutter> tables;
+    /** No piece begins in the last of so many parts, since each piece spells its sets out again. */
+private static final int PARTS_OF_BATCH = 3;
+
+private final Deque<TableCutter> tables;
     private final Deque<StoreCursor> pending;
     private final List<SetGraph> graphs;
-    private final int grouping;
-    private final Function<byte[], T> pack;
+    private final List<PieceWriter> writers;
+    private final Function<ByteBuffer, T> pack;
     private final int batchBytes;
     private final int pieceBytes;
     private final Queue<T> written = new ConcurrentLinkedQueue<>();
@@ -33,13 +37,13 @@ final class Snapshot<T> extends AbstractIterator<T> {
             List<StoreCursor> pending,
             List<SetGraph> graphs,
             int grouping,
-            Function<byte[], T> pack,
+            Function<ByteBuffer, T> pack,
             int batchBytes,
             int pieceBytes) {
         this.tables = new ConcurrentLinkedDeque<>(tables);
         this.pending = new ConcurrentLinkedDeque<>(pending);
         this.graphs = graphs;
-        this.grouping = grouping;
+        writers = graphs.stream().map(graph -> new PieceWriter(graph, grouping)).toList();
         this.pack = pack;
         this.batchBytes = batchBytes;
         this.pieceBytes = pieceBytes;
@@ -48,34 +52,29 @@ final class Snapshot<T> extends AbstractIterator<T> {
     @Override
     protected @Nullable T computeNext() {
         while (written.isEmpty() && !(tables.isEmpty() && pending.isEmpty())) {
-            graphs.getFirst().sets().crew().run(member -> writeOne(graphs.get(member)));
+            graphs.getFirst().sets().crew().run(this::writeOne);
         }
         return written.isEmpty() ? endOfData() : written.remove();
     }
 
-    private void writeOne(SetGraph graph) {
-        List<TablePiece> pieces = cutSome(graph);
-        StoreCursor cursor = pieces.isEmpty() ? pending.poll() : null;
-        if (!pieces.isEmpty()) {
-            written.add(pack.apply(TablePiece.toBatch(pieces, grouping)));
-        } else if (cursor != null) {
-            written.add(pack.apply(writeSome(graph, cursor)));
-        }
-    }
+    private void writeOne(int member) {
+PieceWriter writer = writers.get(member);
+StoreCursor cursor;
+if (cutSome(writer)) { written.add(writer.finish(pack)); }
+else if ((cursor = pending.poll()) != null) { written.add(pack.apply(ByteBuffer.wrap(writeSome(graphs.get(member), cursor)))); }
+}
 
-    /** Small tables share a batch, since each batch becomes a file. */
-    private List<TablePiece> cutSome(SetGraph graph) {
-        List<TablePiece> pieces = new ArrayList<>();
-        TableCutter cutter;
-        for (int bytes = batchBytes; bytes > 0 && (cutter = tables.poll()) != null; ) {
-            pieces.add(cutter.next(BatchWriter.alone(graph), pieceBytes, (_, _, _) -> {}));
-            bytes -= pieces.getLast().markings().length;
-            if (!cutter.isDone()) {
-                tables.push(cutter);
-            }
-        }
-        return pieces;
-    }
+/** Small tables share a batch, since each batch becomes a file. Batches of one size take the threads equally long. Tells if any table was left. */
+private boolean cutSome(PieceWriter writer) {
+int start = writer.length();
+TableCutter cutter;
+for (int left = pieceBytes; left > pieceBytes / PARTS_OF_BATCH && (cutter = tables.poll()) != null; ) {
+writer.add(cutter, left, (_, _, _) -> {});
+left = pieceBytes - (writer.length() - start);
+if (!cutter.isDone()) { tables.push(cutter); }
+}
+return writer.length() > start;
+}
 
     /** Writes the cursor's present marking, and some that follow. */
     private byte[] writeSome(SetGraph graph, StoreCursor cursor) {

@@ -1,5 +1,6 @@
 package org.reachline.explore.forward;
 
+import org.reachline.platform.store.NumberWriter;
 import static org.reachline.states.clocks.Sets.EMPTY;
 
 import com.google.common.primitives.Ints;
@@ -17,9 +18,9 @@ import org.reachline.states.symbolic.KeyTable;
 final class TableCutter {
     final int group;
     final List<KeyTable> tables;
-    private final int shards;
+    final int shards;
     private Map<Integer, Tally> counted;
-    private final TableStretch stretch;
+    final TableStretch stretch;
 
     /** Is told of each marking that is written. Its words begin at {@code at}. */
     @FunctionalInterface
@@ -41,15 +42,9 @@ final class TableCutter {
         return stretch.isDone();
     }
 
-    /** Returns the next piece, of about so many bytes or fewer. The writer is new, and stands alone. */
-    TablePiece next(BatchWriter writer, int bytes, Listener listener) {
-        while (writer.length() < bytes && stretch.advance()) {
-            writer.add(stretch.table.cells, stretch.slot, stretch.visited(), EMPTY);
-            listener.written(stretch.table.cells, stretch.slot, stretch.visited());
-        }
-        TablePiece piece =
-                new TablePiece(group, shards, Ints.saturatedCast(stretch.groupSize), counted, writer.finish());
-        counted = Map.of();
-        return piece;
-    }
+    /** Begins the next piece. */
+void writeHead(NumberWriter out) {
+TablePiece.writeHead(group, shards, Ints.saturatedCast(stretch.groupSize), counted, out);
+counted = Map.of();
+}
 }

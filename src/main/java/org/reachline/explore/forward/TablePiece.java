@@ -1,5 +1,6 @@
 package org.reachline.explore.forward;
 
+import com.google.common.primitives.Bytes;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -31,11 +32,12 @@ record TablePiece(int group, int shards, int tableSize, Map<Integer, Tally> coun
         return batch[2];
     }
 
-    static byte[] toBatch(List<TablePiece> pieces, int grouping) {
-        NumberWriter out = new NumberWriter().write(0).write(0).write(grouping);
-        pieces.forEach(piece -> piece.write(out));
-        return out.toBytes();
-    }
+    byte[] toBatch(int grouping) {
+        NumberWriter out = beginBatch(new NumberWriter(), grouping);
+writeHead(group, shards, tableSize, counted, out);
+return Bytes.concat(out.writeWord(markings.length).toBytes(), markings); }
+
+static NumberWriter beginBatch(NumberWriter out, int grouping) { return out.write(0).write(0).write(grouping); }
 
     static List<TablePiece> readAll(byte[] batch) {
         NumberReader in = new NumberReader(batch);
@@ -44,19 +46,20 @@ record TablePiece(int group, int shards, int tableSize, Map<Integer, Tally> coun
         in.readInt();
         List<TablePiece> pieces = new ArrayList<>();
         while (!in.atEnd()) {
-            pieces.add(new TablePiece(in.readInt(), in.readWord(), in.readInt(), readCounted(in), in.readBytes()));
+            pieces.add(new TablePiece(in.readInt(), in.readWord(), in.readInt(), readCounted(in), in.readBytes(in.readWord())));
         }
         return pieces;
     }
 
-    private void write(NumberWriter out) {
+    /** The length of the markings follows as a word, and then those. */
+static void writeHead(int group, int shards, int tableSize, Map<Integer, Tally> counted, NumberWriter out) {
         out.write(group).writeWord(shards).write(tableSize).write(counted.size());
         counted.forEach((configuration, tally) -> out.write(configuration)
                 .write(tally.states())
                 .write(tally.edges())
                 .writeBytes(BitSet.valueOf(tally.fired()).toByteArray())
                 .write(tally.switchOnly()));
-        out.writeBytes(markings);
+        
     }
 
     private static Map<Integer, Tally> readCounted(NumberReader in) {

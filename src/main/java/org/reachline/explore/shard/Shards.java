@@ -1,5 +1,6 @@
 package org.reachline.explore.shard;
 
+import java.nio.ByteBuffer;
 import com.google.common.collect.Iterators;
 import java.util.Iterator;
 import java.util.List;
@@ -156,9 +157,9 @@ public interface Shards extends AutoCloseable {
      */
     Iterator<byte[]> snapshot();
 
-    /** Does the same, and passes each batch through a function, which any of its threads may call. */
-    default <T> Iterator<T> snapshot(Function<byte[], T> pack) {
-        return Iterators.transform(snapshot(), pack::apply);
+    /** Does the same, and passes each batch through a function, which any of its threads may call. The batch lies at the start of the buffer's array, and only during that call. */
+    default <T> Iterator<T> snapshot(Function<ByteBuffer, T> pack) {
+        return Iterators.transform(snapshot(), batch -> pack.apply(ByteBuffer.wrap(batch)));
     }
 
     /**

@@ -1,5 +1,6 @@
 package org.reachline.explore.tables;
 
+import org.reachline.states.clocks.Sets;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.function.IntSupplier;
 import java.util.function.IntUnaryOperator;
@@ -23,6 +24,7 @@ public final class BatchReader implements ClockSets.Roots {
     private final IntArrayList knownLayouts = new IntArrayList();
     private final IntSupplier readLayout = this::readLayout;
     private int lastLabel;
+private boolean ofTable;
     private NumberReader in = new NumberReader(new byte[0]);
 
     BatchReader(LabelledSets store, int words) {
@@ -33,8 +35,7 @@ public final class BatchReader implements ClockSets.Roots {
     }
 
     /** Turns to a batch whose beginning has been read. */
-    void open(NumberReader batch) {
-        in = batch;
+    void open(NumberReader batch, boolean isOfTable) { in = batch; ofTable = isOfTable;
     }
 
     public boolean hasMore() {
@@ -55,13 +56,13 @@ public final class BatchReader implements ClockSets.Roots {
             for (int word = 0; word < words; word++) {
                 into.markings[into.size * words + word] = in.readWord();
             }
-            int change = in.readInt();
+            int change = ofTable ? 0 : in.readInt();
             lastLabel += change >>> 1 ^ -(change & 1);
             if (labels != null) {
                 labels[into.size] = lastLabel;
             }
             visited[into.size] = sets.readLabelled(in, readLayout);
-            into.sets[into.size] = sets.readLabelled(in, readLayout);
+            into.sets[into.size] = ofTable ? Sets.EMPTY : sets.readLabelled(in, readLayout);
         }
         diagrams.internAll(visited, into.size);
         diagrams.internAll(into.sets, into.size);

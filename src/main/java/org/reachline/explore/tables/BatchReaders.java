@@ -23,11 +23,12 @@ public final class BatchReaders implements ClockSets.Roots {
     public BatchReader open(byte[] batch) {
         NumberReader in = new NumberReader(batch);
         int sender = in.readInt() - 1;
-        BatchReader reader = in.readFlag() ? new BatchReader(sets, words) : requireNonNull(bySender.get(sender));
+        int kind = in.readInt();
+BatchReader reader = kind != BatchWriter.LATER ? new BatchReader(sets, words) : requireNonNull(bySender.get(sender));
         if (sender != BatchWriter.ALONE) {
             bySender.put(sender, reader);
         }
-        reader.open(in);
+        reader.open(in, kind == BatchWriter.OF_TABLE);
         return reader;
     }
 

@@ -12,11 +12,17 @@ import org.reachline.states.symbolic.SetGraph;
  * Writes batches for one {@link BatchReader}, which reads them in order. Each layout, set and node is spelled out once in
  * all of them, and later named by a number. It is of no use after a collection.
  *
- * <p>A batch begins with its sender plus 1, or 0 if it stands alone, and whether it is its writer's first. Then come, for
+ * <p>A batch begins with its sender plus 1, or 0 if it stands alone, and its kind. Then come, for
  * each marking, its words, its label, its visited set and its pending set. A label is a number below 2^30 that means something to the caller. It takes a byte if it is close to the one before.
+ * A batch of a table has only the words and the visited set.
  */
 public final class BatchWriter {
     public static final int ALONE = -1;
+
+// The kinds of batches. One of a table stands alone.
+static final int LATER = 0;
+static final int FIRST = 1;
+static final int OF_TABLE = 2;
 
     private final ClockLayouts layouts;
     private final SetWriter sets;
@@ -32,7 +38,7 @@ public final class BatchWriter {
         this.sender = sender;
         layouts = store.layouts();
         sets = store.diagrams().newWriter();
-        out = new NumberWriter().write(sender + 1).write(true);
+        out = new NumberWriter().write(sender + 1).write(FIRST);
     }
 
     /** Returns a writer whose batch stands alone. */
@@ -46,16 +52,27 @@ public final class BatchWriter {
     }
 
     void add(int[] markings, int at, int visited, int pending, int label) {
-        for (int word = 0; word < words; word++) {
-            out.writeWord(markings[at + word]);
-        }
+        out.writeWords(markings, at, words);
         out.write(label >= lastLabel ? 2 * (label - lastLabel) : 2 * (lastLabel - label) - 1);
         lastLabel = label;
         sets.writeLabelled(visited, out, writeLayout);
         sets.writeLabelled(pending, out, writeLayout);
     }
 
-    /** Returns the bytes of the present batch so far. */
+    /** Forgets all that it has written, and begins a batch of a table at the end of some other bytes. */
+public void beginTable(NumberWriter into) {
+sets.forget();
+layoutNumbers.clear();
+out = into.write(ALONE + 1).write(OF_TABLE);
+}
+
+/** Adds a marking to a batch of a table. */
+public void addVisited(int[] markings, int at, int visited) {
+out.writeWords(markings, at, words);
+sets.writeLabelled(visited, out, writeLayout);
+}
+
+/** Returns the bytes of the present batch so far. */
     public int length() {
         return out.length();
     }
@@ -68,7 +85,7 @@ public final class BatchWriter {
     /** Ends a batch, and begins the next. */
     public byte[] finish() {
         byte[] batch = out.toBytes();
-        out = new NumberWriter().write(sender + 1).write(false);
+        out = new NumberWriter().write(sender + 1).write(LATER);
         return batch;
     }
 

@@ -50,15 +50,7 @@ final class CheckpointReader implements StateReader {
         if (arrived == null) {
             return false;
         }
-        byte[] states;
-        try {
-            states = Compression.statesOf(Cbor.read(arrived.getValue(), Batch.class));
-        } catch (UncheckedIOException | ZstdException holdsNoBatch) {
-            lose(arrived.getKey());
-            return true;
-        }
-        ahead--;
-        shards.absorb(states);
+        BatchFile.batchIn(arrived.getValue()).ifPresentOrElse(batch -> { ahead--; shards.absorb(batch); }, () -> lose(arrived.getKey()));
         return true;
     }
 

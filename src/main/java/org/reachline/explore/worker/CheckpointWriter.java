@@ -17,7 +17,7 @@ final class CheckpointWriter {
     private final int checkpoint;
     private final FileSeries log;
     private final FileSeries snapshot;
-    private final Iterator<Batch> batches;
+    private final Iterator<byte[]> batches; private final int threads;
     private final List<SearchParty> owners;
     private final Consumer<Note> notes;
     private final LongSupplier clock;
@@ -28,7 +28,7 @@ final class CheckpointWriter {
             int checkpoint,
             FileSeries log,
             FileSeries snapshot,
-            Iterator<Batch> batches,
+            Iterator<byte[]> batches, int threads,
             List<SearchParty> owners,
             Consumer<Note> notes,
             LongSupplier clock) {
@@ -37,7 +37,7 @@ final class CheckpointWriter {
         this.checkpoint = checkpoint;
         this.log = log;
         this.snapshot = snapshot;
-        this.batches = batches;
+        this.batches = batches; this.threads = threads;
         this.owners = owners;
         this.notes = notes;
     }
@@ -49,7 +49,7 @@ final class CheckpointWriter {
 
     /** Does a bounded amount of work, and returns whether it could. */
     boolean advance() {
-        if (!holding || snapshot.congested()) {
+        if (!holding || snapshot.congested(threads)) {
             return false;
         }
         if (batches.hasNext()) {

@@ -3,7 +3,7 @@ package org.reachline.explore.worker;
 import com.github.luben.zstd.Zstd;
 import org.reachline.explore.message.Batch;
 
-/** Compresses batches for the network and for files. One thread uses an instance at a time. */
+/** Compresses batches for the network. One thread uses an instance at a time. */
 final class Compression {
     private static final int LEVEL = 1;
 
@@ -22,7 +22,7 @@ final class Compression {
         if (states.length < LEAST_BYTES || plainLeft-- > 0) {
             return plain(states);
         }
-        Batch batch = compressed(states);
+        Batch batch = new Batch(states.length, Zstd.compress(states, LEVEL));
         plainLeft = batch.content().length > LARGEST_USEFUL_RATIO * states.length ? PLAIN_AFTER_FAILURE : 0;
         return batch;
     }
@@ -31,9 +31,7 @@ final class Compression {
         return new Batch(0, states);
     }
 
-    static Batch compressed(byte[] states) {
-        return states.length < LEAST_BYTES ? plain(states) : new Batch(states.length, Zstd.compress(states, LEVEL));
-    }
+    
 
     static byte[] statesOf(Batch batch) {
         return batch.plainLength() == 0 ? batch.content() : Zstd.decompress(batch.content(), batch.plainLength());

@@ -55,18 +55,20 @@ final class FileSeries {
     }
 
     /** Whether the worker should wait before it makes another batch. It is woken when a write ends. */
-    boolean congested() {
-        return writing >= MOST_WRITES;
+    boolean congested() { return congested(1); }
+
+/** Does the same for a worker that makes so many batches at once. */
+boolean congested(int batches) { return writing >= MOST_WRITES + batches - 1;
     }
 
     boolean writing() {
         return writing > 0;
     }
 
-    void write(Batch batch) {
+    void write(byte[] content) {
         if (failure == null) {
             writing++;
-            worker.await(session.files().write(prefix + begun++, Cbor.write(batch)), _ -> writing--, cause -> {
+            worker.await(session.files().write(prefix + begun++, content), _ -> writing--, cause -> {
                 writing--;
                 failure = cause;
                 deleteUnsecured();

@@ -51,7 +51,7 @@ final class ShardOwner implements AutoCloseable {
     private List<Tally> tallies = List.of();
 
     private WaveOrder.Phase phase = WaveOrder.Phase.HOLD;
-    private boolean needsRounds;
+    private int threads = 1; private boolean hadTeam; private boolean needsRounds;
     private boolean owning;
     private boolean keepsParts;
     private boolean counted;
@@ -109,7 +109,7 @@ final class ShardOwner implements AutoCloseable {
                         notes::add);
             case WaveOrder.Poll poll -> {
                 enter(poll.phase());
-                shards.useThreads(poll.threads());
+                useThreads(poll.threads());
                 exchange.grant(poll.creditBytes());
                 starved = poll.starved();
                 scout.yieldMemoryIfShort();
@@ -168,7 +168,13 @@ final class ShardOwner implements AutoCloseable {
         return restNanos;
     }
 
-    private void enter(WaveOrder.Phase next) {
+    private void useThreads(int granted) {
+if (granted > 1 && !hadTeam) { hadTeam = true; BatchFile.prepare(); }
+threads = granted;
+shards.useThreads(threads);
+}
+
+private void enter(WaveOrder.Phase next) {
         phase = next;
         if (rounds != null) {
             rounds.obey(next != WaveOrder.Phase.EXPAND);
@@ -215,7 +221,7 @@ final class ShardOwner implements AutoCloseable {
         if (log.congested()) {
             return false;
         }
-        shards.takeLogged(false).ifPresent(batch -> log.write(Compression.plain(batch)));
+        shards.takeLogged(false).ifPresent(batch -> log.write(BatchFile.uncompressed(batch)));
         if (batches.deliver()) {
             return true;
         }
@@ -364,14 +370,14 @@ final class ShardOwner implements AutoCloseable {
             if (owners.stream().filter(session::isLocal).findFirst().equals(Optional.of(seat))) {
                 session.files().sweep(seat.node(), order.sweep());
             }
-            shards.takeLogged(true).ifPresent(batch -> log.write(Compression.plain(batch)));
+            shards.takeLogged(true).ifPresent(batch -> log.write(BatchFile.uncompressed(batch)));
             shards.weigh().ifPresent(weights -> notes.add(new Note.Weighed(weights)));
             String prefix = new CheckpointId(session.attempt(), checkpoint).snapshotPrefix(seat.number());
             writer = new CheckpointWriter(
                     checkpoint,
                     log,
                     new FileSeries(session, worker, prefix),
-                    shards.snapshot(Compression::compressed),
+                    shards.snapshot(BatchFile::of), threads,
                     owners,
                     notes::add,
                     session::nanoTime);

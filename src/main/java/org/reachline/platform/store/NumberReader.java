@@ -46,8 +46,9 @@ public final class NumberReader {
 
     /** Reads what {@link NumberWriter#writeBytes} wrote. */
     public byte[] readBytes() {
-        int length = readInt();
-        position += length;
+        return readBytes(readInt()); }
+
+public byte[] readBytes(int length) { position += length;
         return Arrays.copyOfRange(bytes, position - length, position);
     }
 

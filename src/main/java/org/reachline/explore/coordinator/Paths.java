@@ -1,5 +1,6 @@
 package org.reachline.explore.coordinator;
 
+import java.util.function.LongSupplier;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -23,17 +24,17 @@ import org.reachline.platform.memory.MemoryPool;
  */
 final class Paths implements AutoCloseable {
     private final Task task;
-    private final MemoryPool memory;
+    private final MemoryPool memory; private final LongSupplier clock;
     private final FoundPaths settled = new FoundPaths();
 
     /** The goals that have been given to a tracer. */
     private final Set<Goal> tried = new HashSet<>();
 
     private @Nullable PathSearch tracer;
-    private boolean searchEnded;
+    private boolean searchEnded; private long besideNanos;
     private @Nullable Function<List<Goal>, PathSearch> lastResort;
 
-    Paths(Task task, MemoryPool memory) {
+    Paths(Task task, MemoryPool memory, LongSupplier clock) { this.clock = clock;
         this.task = task;
         this.memory = memory;
     }
@@ -42,10 +43,14 @@ final class Paths implements AutoCloseable {
     boolean advanceBesideSearch(List<Sighting> sightings) {
         if (memory.usedBytes() > memory.limitBytes() / 2) {
             close();
-            return false;
-        }
-        return advance(sightings);
-    }
+            return false; }
+long startNanos = clock.getAsLong();
+boolean more = advance(sightings);
+besideNanos += clock.getAsLong() - startNanos;
+return more; }
+
+/** Returns for how long it has worked beside the search. */
+long besideNanos() { return besideNanos; }
 
     /** Lets the goals for which memory was lacking be tried again, unless a tracer is at work. Returns whether it has. */
     boolean retry() {

@@ -72,7 +72,7 @@ final class MarkingLister implements AutoCloseable {
     boolean listSome(List<SetGraph> graphs, Deque<TableStretch> stretches) {
         graphs.getFirst().sets().crew().run(member -> {
             ClockSets sets = graphs.get(member).sets().diagrams();
-            try (StretchCursor cursor = new StretchCursor(stretches);
+            try (StretchCursor cursor = new StretchCursor(stretches, graphs.get(member));
                     MarkingLister own = new MarkingLister(codec, mostBytes, memory)) {
                 Consumer<TableStretch> adder = next -> own.add(next.table.cells, next.slot, sets.size(next.visited()));
                 own.listSome(_ -> cursor.giveNext(adder));

@@ -30,7 +30,7 @@ final class TimedParts extends AbstractIterator<PackedPart> {
         Deque<TableStretch> stretches = new ConcurrentLinkedDeque<>(TableStretch.of(store, _ -> true, graphs.size()));
         int mostUnits = GraphPartCutter.unitsFor(tableBytes / graphs.size());
         cutters = graphs.stream()
-                .map(graph -> cutterOf(graph, new StretchCursor(stretches), mostUnits))
+                .map(graph -> cutterOf(graph, new StretchCursor(stretches, graph), mostUnits))
                 .toList();
     }
 

@@ -1,5 +1,7 @@
 package org.reachline.explore.tables;
 
+import org.reachline.states.symbolic.SetGraph;
+import org.reachline.states.clocks.ClockSets;
 import java.util.Deque;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -7,15 +9,15 @@ import org.jspecify.annotations.Nullable;
 /** One thread's way through stretches that several threads take from. Closing it gives back what it has not finished. */
 public final class StretchCursor implements AutoCloseable {
     private final Deque<TableStretch> stretches;
-    private @Nullable TableStretch current;
+    private final ClockSets diagrams; private @Nullable TableStretch current;
 
-    public StretchCursor(Deque<TableStretch> stretches) {
+    public StretchCursor(Deque<TableStretch> stretches, SetGraph graph) { diagrams = graph.sets().diagrams();
         this.stretches = stretches;
     }
 
     /** Shows a stretch that has advanced to a further marking, or returns false if there is none. */
     public boolean giveNext(Consumer<TableStretch> action) {
-        while (current == null || !current.advance()) {
+        while (current == null || !current.advance(diagrams)) {
             current = stretches.poll();
             if (current == null) {
                 return false;

@@ -150,7 +150,9 @@ final class AfterCount implements AutoCloseable {
         stage = Stage.FORWARD_PATHS;
         paths.retry();
         // The more nodes wait, the sooner they help.
-        backwardFromNanos = session.nanoTime() - paths.besideNanos() + session.environment().limits().forwardPathNanos() / (long) Math.sqrt(owners.nodes());
+        backwardFromNanos = session.nanoTime()
+                - paths.besideNanos()
+                + session.environment().limits().forwardPathNanos() / (long) Math.sqrt(owners.nodes());
         if (!owners.searchBackward() || paths.open(ledger.sightings()).isEmpty()) {
             end();
         }

@@ -1,10 +1,10 @@
 package org.reachline.explore.coordinator;
 
-import java.util.function.LongSupplier;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.function.LongSupplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -24,17 +24,20 @@ import org.reachline.platform.memory.MemoryPool;
  */
 final class Paths implements AutoCloseable {
     private final Task task;
-    private final MemoryPool memory; private final LongSupplier clock;
+    private final MemoryPool memory;
+    private final LongSupplier clock;
     private final FoundPaths settled = new FoundPaths();
 
     /** The goals that have been given to a tracer. */
     private final Set<Goal> tried = new HashSet<>();
 
     private @Nullable PathSearch tracer;
-    private boolean searchEnded; private long besideNanos;
+    private boolean searchEnded;
+    private long besideNanos;
     private @Nullable Function<List<Goal>, PathSearch> lastResort;
 
-    Paths(Task task, MemoryPool memory, LongSupplier clock) { this.clock = clock;
+    Paths(Task task, MemoryPool memory, LongSupplier clock) {
+        this.clock = clock;
         this.task = task;
         this.memory = memory;
     }
@@ -43,14 +46,18 @@ final class Paths implements AutoCloseable {
     boolean advanceBesideSearch(List<Sighting> sightings) {
         if (memory.usedBytes() > memory.limitBytes() / 2) {
             close();
-            return false; }
-long startNanos = clock.getAsLong();
-boolean more = advance(sightings);
-besideNanos += clock.getAsLong() - startNanos;
-return more; }
+            return false;
+        }
+        long startNanos = clock.getAsLong();
+        boolean more = advance(sightings);
+        besideNanos += clock.getAsLong() - startNanos;
+        return more;
+    }
 
-/** Returns for how long it has worked beside the search. */
-long besideNanos() { return besideNanos; }
+    /** Returns for how long it has worked beside the search. */
+    long besideNanos() {
+        return besideNanos;
+    }
 
     /** Lets the goals for which memory was lacking be tried again, unless a tracer is at work. Returns whether it has. */
     boolean retry() {

@@ -9,7 +9,6 @@ import java.util.List;
 import java.util.function.Function;
 import java.util.function.IntUnaryOperator;
 import org.reachline.explore.shard.Shards;
-import org.reachline.explore.tables.BatchWriter;
 import org.reachline.explore.tables.MarkingStore;
 import org.reachline.explore.tables.SetOutbox;
 import org.reachline.explore.tables.ShardFunction;
@@ -91,7 +90,9 @@ final class MarkingHandover implements ClockSets.Roots {
 
     /** Sends a few megabytes of whole tables, or else fills the outbox from the divided groups. */
     void drain(Shards.Outlet outlet) {
-        if (!leaving.isEmpty()) { sendPieces(outlet); }
+        if (!leaving.isEmpty()) {
+            sendPieces(outlet);
+        }
         for (int group; leaving.isEmpty() && !outbox.isLarge() && (group = divided.nextSetBit(0)) >= 0; ) {
             store.release(group, owners::isForeign, this::passOn);
             divided.clear(group);
@@ -99,16 +100,22 @@ final class MarkingHandover implements ClockSets.Roots {
     }
 
     private void sendPieces(Shards.Outlet outlet) {
-PieceWriter writer = new PieceWriter(graph, leavingKind);
-for (int bytes = pieceBytes(); bytes > 0 && !leaving.isEmpty(); ) {
-TableCutter cutter = leaving.getFirst();
-writer.add(cutter, pieceBytes(), (markings, at, visited) -> store.subtract(markings, at, cutter.group, visited));
-bytes -= writer.length();
-outlet.send(owners.firstOwner(cutter.group, cutter.shards), writer.finish());
-if (cutter.isDone()) { leaving.remove().tables.forEach(table -> memory.free(table.cells)); } }
-}
+        PieceWriter writer = new PieceWriter(graph, leavingKind);
+        for (int bytes = pieceBytes(); bytes > 0 && !leaving.isEmpty(); ) {
+            TableCutter cutter = leaving.getFirst();
+            writer.add(
+                    cutter,
+                    pieceBytes(),
+                    (markings, at, visited) -> store.subtract(markings, at, cutter.group, visited));
+            bytes -= writer.length();
+            outlet.send(owners.firstOwner(cutter.group, cutter.shards), writer.finish());
+            if (cutter.isDone()) {
+                leaving.remove().tables.forEach(table -> memory.free(table.cells));
+            }
+        }
+    }
 
-/** See {@link Shards#snapshot}. There is a graph for each thread of the crew. */
+    /** See {@link Shards#snapshot}. There is a graph for each thread of the crew. */
     <T> Iterator<T> snapshot(List<SetGraph> graphs, Function<ByteBuffer, T> pack) {
         List<TableCutter> tables = TableStretch.of(store, _ -> true, graphs.size()).stream()
                 .map(stretch -> cutterOf(stretch, owners.ownShards(stretch.group)))

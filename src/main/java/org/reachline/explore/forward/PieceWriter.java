@@ -1,51 +1,56 @@
 package org.reachline.explore.forward;
 
-import java.util.function.Function;
 import java.nio.ByteBuffer;
+import java.util.function.Function;
 import org.reachline.explore.tables.BatchWriter;
+import org.reachline.explore.tables.TableStretch;
 import org.reachline.platform.store.NumberWriter;
 import org.reachline.states.clocks.ClockSets;
 import org.reachline.states.symbolic.SetGraph;
-import org.reachline.explore.tables.TableStretch;
 
 /**
  * Writes batches of {@link TablePiece}s. It uses one buffer for all, since the garbage of a large checkpoint would cost more than the writing.
  * One thread uses it at a time.
  */
 final class PieceWriter {
-private final ClockSets diagrams;
-private final BatchWriter markings;
-private final int grouping;
-private final NumberWriter out;
+    private final ClockSets diagrams;
+    private final BatchWriter markings;
+    private final int grouping;
+    private final NumberWriter out;
 
-PieceWriter(SetGraph graph, int grouping) {
-this.grouping = grouping;
-diagrams = graph.sets().diagrams();
-markings = BatchWriter.alone(graph);
-out = TablePiece.beginBatch(new NumberWriter(), grouping);
-}
+    PieceWriter(SetGraph graph, int grouping) {
+        this.grouping = grouping;
+        diagrams = graph.sets().diagrams();
+        markings = BatchWriter.alone(graph);
+        out = TablePiece.beginBatch(new NumberWriter(), grouping);
+    }
 
-/** Returns the bytes of the present batch so far. */
-int length() { return out.length(); }
+    /** Returns the bytes of the present batch so far. */
+    int length() {
+        return out.length();
+    }
 
-/** Adds a cutter's next piece, of about so many bytes or fewer. */
-void add(TableCutter cutter, int bytes, TableCutter.Listener listener) {
-cutter.writeHead(out);
-int start = out.writeWord(0).length();
-markings.beginTable(out);
-for (TableStretch stretch = cutter.stretch; out.length() - start < bytes && stretch.advance(diagrams); ) {
-markings.addVisited(stretch.table.cells, stretch.slot, stretch.visited());
-listener.written(stretch.table.cells, stretch.slot, stretch.visited());
-}
-out.rewriteWord(start - Integer.BYTES, out.length() - start);
-}
+    /** Adds a cutter's next piece, of about so many bytes or fewer. */
+    void add(TableCutter cutter, int bytes, TableCutter.Listener listener) {
+        cutter.writeHead(out);
+        int start = out.writeWord(0).length();
+        markings.beginTable(out);
+        for (TableStretch stretch = cutter.stretch; out.length() - start < bytes && stretch.advance(diagrams); ) {
+            markings.addVisited(stretch.table.cells, stretch.slot, stretch.visited());
+            listener.written(stretch.table.cells, stretch.slot, stretch.visited());
+        }
+        out.rewriteWord(start - Integer.BYTES, out.length() - start);
+    }
 
-/** Ends a batch, and begins the next. */
-byte[] finish() { return finish(_ -> out.toBytes()); }
+    /** Ends a batch, and begins the next. */
+    byte[] finish() {
+        return finish(_ -> out.toBytes());
+    }
 
-/** Does the same, and returns what a function makes of the batch. */
-<T> T finish(Function<ByteBuffer, T> pack) { T batch = pack.apply(out.view());
-TablePiece.beginBatch(out.clear(), grouping);
-return batch;
-}
+    /** Does the same, and returns what a function makes of the batch. */
+    <T> T finish(Function<ByteBuffer, T> pack) {
+        T batch = pack.apply(out.view());
+        TablePiece.beginBatch(out.clear(), grouping);
+        return batch;
+    }
 }

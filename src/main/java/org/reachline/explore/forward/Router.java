@@ -1,8 +1,8 @@
 package org.reachline.explore.forward;
 
-import java.nio.ByteBuffer;
 import static org.reachline.states.clocks.Sets.EMPTY;
 
+import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.Iterator;
@@ -205,9 +205,7 @@ final class Router implements ClockSets.Roots {
 
     void drain(Shards.Outlet outlet) {
         for (TablePiece piece; (piece = foreignPieces.poll()) != null; ) {
-            outlet.send(
-                    owners.soleOwner(piece.group(), piece.shards()),
-                    piece.toBatch( store.grouping.kind()));
+            outlet.send(owners.soleOwner(piece.group(), piece.shards()), piece.toBatch(store.grouping.kind()));
         }
         handover.drain(outlet);
         outbox.drain(outlet);

@@ -1,8 +1,7 @@
 package org.reachline.explore.forward;
 
-import java.nio.ByteBuffer;
 import com.google.common.collect.AbstractIterator;
-import java.util.ArrayList;
+import java.nio.ByteBuffer;
 import java.util.Deque;
 import java.util.List;
 import java.util.Queue;
@@ -20,9 +19,9 @@ import org.reachline.states.symbolic.SetGraph;
  */
 final class Snapshot<T> extends AbstractIterator<T> {
     /** No piece begins in the last of so many parts, since each piece spells its sets out again. */
-private static final int PARTS_OF_BATCH = 3;
+    private static final int PARTS_OF_BATCH = 3;
 
-private final Deque<TableCutter> tables;
+    private final Deque<TableCutter> tables;
     private final Deque<StoreCursor> pending;
     private final List<SetGraph> graphs;
     private final List<PieceWriter> writers;
@@ -58,23 +57,28 @@ private final Deque<TableCutter> tables;
     }
 
     private void writeOne(int member) {
-PieceWriter writer = writers.get(member);
-StoreCursor cursor;
-if (cutSome(writer)) { written.add(writer.finish(pack)); }
-else if ((cursor = pending.poll()) != null) { written.add(pack.apply(ByteBuffer.wrap(writeSome(graphs.get(member), cursor)))); }
-}
+        PieceWriter writer = writers.get(member);
+        StoreCursor cursor;
+        if (cutSome(writer)) {
+            written.add(writer.finish(pack));
+        } else if ((cursor = pending.poll()) != null) {
+            written.add(pack.apply(ByteBuffer.wrap(writeSome(graphs.get(member), cursor))));
+        }
+    }
 
-/** Small tables share a batch, since each batch becomes a file. Batches of one size take the threads equally long. Tells if any table was left. */
-private boolean cutSome(PieceWriter writer) {
-int start = writer.length();
-TableCutter cutter;
-for (int left = pieceBytes; left > pieceBytes / PARTS_OF_BATCH && (cutter = tables.poll()) != null; ) {
-writer.add(cutter, left, (_, _, _) -> {});
-left = pieceBytes - (writer.length() - start);
-if (!cutter.isDone()) { tables.push(cutter); }
-}
-return writer.length() > start;
-}
+    /** Small tables share a batch, since each batch becomes a file. Batches of one size take the threads equally long. Tells if any table was left. */
+    private boolean cutSome(PieceWriter writer) {
+        int start = writer.length();
+        TableCutter cutter;
+        for (int left = pieceBytes; left > pieceBytes / PARTS_OF_BATCH && (cutter = tables.poll()) != null; ) {
+            writer.add(cutter, left, (_, _, _) -> {});
+            left = pieceBytes - (writer.length() - start);
+            if (!cutter.isDone()) {
+                tables.push(cutter);
+            }
+        }
+        return writer.length() > start;
+    }
 
     /** Writes the cursor's present marking, and some that follow. */
     private byte[] writeSome(SetGraph graph, StoreCursor cursor) {

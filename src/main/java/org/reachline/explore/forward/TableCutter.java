@@ -1,13 +1,10 @@
 package org.reachline.explore.forward;
 
-import org.reachline.platform.store.NumberWriter;
-import static org.reachline.states.clocks.Sets.EMPTY;
-
 import com.google.common.primitives.Ints;
 import java.util.List;
 import java.util.Map;
-import org.reachline.explore.tables.BatchWriter;
 import org.reachline.explore.tables.TableStretch;
+import org.reachline.platform.store.NumberWriter;
 import org.reachline.states.graph.Tally;
 import org.reachline.states.symbolic.KeyTable;
 
@@ -43,8 +40,8 @@ final class TableCutter {
     }
 
     /** Begins the next piece. */
-void writeHead(NumberWriter out) {
-TablePiece.writeHead(group, shards, Ints.saturatedCast(stretch.groupSize), counted, out);
-counted = Map.of();
-}
+    void writeHead(NumberWriter out) {
+        TablePiece.writeHead(group, shards, Ints.saturatedCast(stretch.groupSize), counted, out);
+        counted = Map.of();
+    }
 }

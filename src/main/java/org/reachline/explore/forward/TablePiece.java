@@ -34,10 +34,13 @@ record TablePiece(int group, int shards, int tableSize, Map<Integer, Tally> coun
 
     byte[] toBatch(int grouping) {
         NumberWriter out = beginBatch(new NumberWriter(), grouping);
-writeHead(group, shards, tableSize, counted, out);
-return Bytes.concat(out.writeWord(markings.length).toBytes(), markings); }
+        writeHead(group, shards, tableSize, counted, out);
+        return Bytes.concat(out.writeWord(markings.length).toBytes(), markings);
+    }
 
-static NumberWriter beginBatch(NumberWriter out, int grouping) { return out.write(0).write(0).write(grouping); }
+    static NumberWriter beginBatch(NumberWriter out, int grouping) {
+        return out.write(0).write(0).write(grouping);
+    }
 
     static List<TablePiece> readAll(byte[] batch) {
         NumberReader in = new NumberReader(batch);
@@ -46,20 +49,20 @@ static NumberWriter beginBatch(NumberWriter out, int grouping) { return out.writ
         in.readInt();
         List<TablePiece> pieces = new ArrayList<>();
         while (!in.atEnd()) {
-            pieces.add(new TablePiece(in.readInt(), in.readWord(), in.readInt(), readCounted(in), in.readBytes(in.readWord())));
+            pieces.add(new TablePiece(
+                    in.readInt(), in.readWord(), in.readInt(), readCounted(in), in.readBytes(in.readWord())));
         }
         return pieces;
     }
 
     /** The length of the markings follows as a word, and then those. */
-static void writeHead(int group, int shards, int tableSize, Map<Integer, Tally> counted, NumberWriter out) {
+    static void writeHead(int group, int shards, int tableSize, Map<Integer, Tally> counted, NumberWriter out) {
         out.write(group).writeWord(shards).write(tableSize).write(counted.size());
         counted.forEach((configuration, tally) -> out.write(configuration)
                 .write(tally.states())
                 .write(tally.edges())
                 .writeBytes(BitSet.valueOf(tally.fired()).toByteArray())
                 .write(tally.switchOnly()));
-        
     }
 
     private static Map<Integer, Tally> readCounted(NumberReader in) {

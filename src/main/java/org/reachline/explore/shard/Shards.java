@@ -1,7 +1,7 @@
 package org.reachline.explore.shard;
 
-import java.nio.ByteBuffer;
 import com.google.common.collect.Iterators;
+import java.nio.ByteBuffer;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;

@@ -1,6 +1,5 @@
 package org.reachline.explore.tables;
 
-import org.reachline.states.clocks.Sets;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.function.IntSupplier;
 import java.util.function.IntUnaryOperator;
@@ -8,6 +7,7 @@ import org.jspecify.annotations.Nullable;
 import org.reachline.platform.store.NumberReader;
 import org.reachline.states.clocks.ClockSets;
 import org.reachline.states.clocks.SetReader;
+import org.reachline.states.clocks.Sets;
 import org.reachline.states.symbolic.ClockLayouts;
 import org.reachline.states.symbolic.LabelledSets;
 import org.reachline.states.symbolic.StateSets;
@@ -24,7 +24,7 @@ public final class BatchReader implements ClockSets.Roots {
     private final IntArrayList knownLayouts = new IntArrayList();
     private final IntSupplier readLayout = this::readLayout;
     private int lastLabel;
-private boolean ofTable;
+    private boolean ofTable;
     private NumberReader in = new NumberReader(new byte[0]);
 
     BatchReader(LabelledSets store, int words) {
@@ -35,7 +35,9 @@ private boolean ofTable;
     }
 
     /** Turns to a batch whose beginning has been read. */
-    void open(NumberReader batch, boolean isOfTable) { in = batch; ofTable = isOfTable;
+    void open(NumberReader batch, boolean isOfTable) {
+        in = batch;
+        ofTable = isOfTable;
     }
 
     public boolean hasMore() {

@@ -24,7 +24,8 @@ public final class BatchReaders implements ClockSets.Roots {
         NumberReader in = new NumberReader(batch);
         int sender = in.readInt() - 1;
         int kind = in.readInt();
-BatchReader reader = kind != BatchWriter.LATER ? new BatchReader(sets, words) : requireNonNull(bySender.get(sender));
+        BatchReader reader =
+                kind != BatchWriter.LATER ? new BatchReader(sets, words) : requireNonNull(bySender.get(sender));
         if (sender != BatchWriter.ALONE) {
             bySender.put(sender, reader);
         }

@@ -19,10 +19,10 @@ import org.reachline.states.symbolic.SetGraph;
 public final class BatchWriter {
     public static final int ALONE = -1;
 
-// The kinds of batches. One of a table stands alone.
-static final int LATER = 0;
-static final int FIRST = 1;
-static final int OF_TABLE = 2;
+    // The kinds of batches. One of a table stands alone.
+    static final int LATER = 0;
+    static final int FIRST = 1;
+    static final int OF_TABLE = 2;
 
     private final ClockLayouts layouts;
     private final SetWriter sets;
@@ -60,19 +60,19 @@ static final int OF_TABLE = 2;
     }
 
     /** Forgets all that it has written, and begins a batch of a table at the end of some other bytes. */
-public void beginTable(NumberWriter into) {
-sets.forget();
-layoutNumbers.clear();
-out = into.write(ALONE + 1).write(OF_TABLE);
-}
+    public void beginTable(NumberWriter into) {
+        sets.forget();
+        layoutNumbers.clear();
+        out = into.write(ALONE + 1).write(OF_TABLE);
+    }
 
-/** Adds a marking to a batch of a table. */
-public void addVisited(int[] markings, int at, int visited) {
-out.writeWords(markings, at, words);
-sets.writeLabelled(visited, out, writeLayout);
-}
+    /** Adds a marking to a batch of a table. */
+    public void addVisited(int[] markings, int at, int visited) {
+        out.writeWords(markings, at, words);
+        sets.writeLabelled(visited, out, writeLayout);
+    }
 
-/** Returns the bytes of the present batch so far. */
+    /** Returns the bytes of the present batch so far. */
     public int length() {
         return out.length();
     }

@@ -1,17 +1,19 @@
 package org.reachline.explore.tables;
 
-import org.reachline.states.symbolic.SetGraph;
-import org.reachline.states.clocks.ClockSets;
 import java.util.Deque;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.reachline.states.clocks.ClockSets;
+import org.reachline.states.symbolic.SetGraph;
 
 /** One thread's way through stretches that several threads take from. Closing it gives back what it has not finished. */
 public final class StretchCursor implements AutoCloseable {
     private final Deque<TableStretch> stretches;
-    private final ClockSets diagrams; private @Nullable TableStretch current;
+    private final ClockSets diagrams;
+    private @Nullable TableStretch current;
 
-    public StretchCursor(Deque<TableStretch> stretches, SetGraph graph) { diagrams = graph.sets().diagrams();
+    public StretchCursor(Deque<TableStretch> stretches, SetGraph graph) {
+        diagrams = graph.sets().diagrams();
         this.stretches = stretches;
     }
 

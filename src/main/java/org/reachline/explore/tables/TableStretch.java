@@ -1,16 +1,16 @@
 package org.reachline.explore.tables;
 
-import org.reachline.states.clocks.ClockSets;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.IntPredicate;
+import org.reachline.states.clocks.ClockSets;
 import org.reachline.states.symbolic.KeyTable;
 
 /** The same part of each of a group's tables, which one thread can go through. The tables keep their keys meanwhile. */
 public final class TableStretch {
     private static final int STRETCHES_PER_THREAD = 8;
-private static final int SLOTS_AT_ONCE = 64;
+    private static final int SLOTS_AT_ONCE = 64;
 
     public final int group;
     public final List<KeyTable> tables;
@@ -29,11 +29,11 @@ private static final int SLOTS_AT_ONCE = 64;
     private int end;
     private int next;
 
-// The slots just before the next one that hold such markings, and how many of them it has passed.
-private final int[] slots = new int[SLOTS_AT_ONCE];
-private final int[] sets = new int[SLOTS_AT_ONCE];
-private int listed;
-private int position;
+    // The slots just before the next one that hold such markings, and how many of them it has passed.
+    private final int[] slots = new int[SLOTS_AT_ONCE];
+    private final int[] sets = new int[SLOTS_AT_ONCE];
+    private int listed;
+    private int position;
 
     /** Makes one of some equal parts of a group that has a table. */
     public TableStretch(MarkingStore store, int group, int part, int parts) {
@@ -66,24 +66,29 @@ private int position;
 
     /** Moves on to a marking that has no pending states, and returns false if there is none. */
     public boolean advance(ClockSets diagrams) {
-while (position == listed) {
-if (isDone()) { return false; }
-listMore(diagrams);
-}
-slot = slots[position++];
-return true; }
+        while (position == listed) {
+            if (isDone()) {
+                return false;
+            }
+            listMore(diagrams);
+        }
+        slot = slots[position++];
+        return true;
+    }
 
-/** It also fetches their sets, which the caller is about to read. */
-private void listMore(ClockSets diagrams) {
-if (next >= end) {
-table = tables.get(nextTable++); next = table.startOfPart(part, parts); end = table.startOfPart(part + 1, parts);
-}
-int limit = (int) Math.min(end, next + (long) SLOTS_AT_ONCE * table.cellsPerSlot());
-listed = table.listPositive(next, limit, slots, sets);
-position = 0;
-next = limit;
-diagrams.prefetch(sets, listed);
-}
+    /** It also fetches their sets, which the caller is about to read. */
+    private void listMore(ClockSets diagrams) {
+        if (next >= end) {
+            table = tables.get(nextTable++);
+            next = table.startOfPart(part, parts);
+            end = table.startOfPart(part + 1, parts);
+        }
+        int limit = (int) Math.min(end, next + (long) SLOTS_AT_ONCE * table.cellsPerSlot());
+        listed = table.listPositive(next, limit, slots, sets);
+        position = 0;
+        next = limit;
+        diagrams.prefetch(sets, listed);
+    }
 
     public boolean isDone() {
         return position == listed && next >= end && nextTable == tables.size();

@@ -8,47 +8,57 @@ import java.util.Optional;
 
 /** The content of a checkpoint's file: one batch, which is compressed just if that makes it shorter, and then the complement of its length. */
 final class BatchFile {
-private static final int LEVEL = 1;
-private static final int SAMPLE_BYTES = 16 << 10;
+    private static final int LEVEL = 1;
+    private static final int SAMPLE_BYTES = 16 << 10;
 
-/** A batch that keeps more of its size takes longer to compress than to write and copy, as do those of many markings with few sets. */
-private static final double LARGEST_USEFUL_RATIO = 0.45;
+    /** A batch that keeps more of its size takes longer to compress than to write and copy, as do those of many markings with few sets. */
+    private static final double LARGEST_USEFUL_RATIO = 0.45;
 
-private BatchFile() {}
+    private BatchFile() {}
 
-/** Links the compressor in the background. That takes a fifth of a second, for which a whole team would wait. */
-static void prepare() {
-Thread.ofPlatform().daemon().name("preload").start(() -> Zstd.compress(new byte[1], LEVEL));
-}
+    /** Links the compressor in the background. That takes a fifth of a second, for which a whole team would wait. */
+    static void prepare() {
+        Thread.ofPlatform().daemon().name("preload").start(() -> Zstd.compress(new byte[1], LEVEL));
+    }
 
-/** Compresses a batch if a sample of it shrinks enough. The batch lies at the start of the buffer's array. */
-static byte[] of(ByteBuffer batch) {
-int length = batch.limit();
-if (length >= 2 * SAMPLE_BYTES && compress(batch, length / 2, SAMPLE_BYTES).length < LARGEST_USEFUL_RATIO * SAMPLE_BYTES) {
-byte[] compressed = compress(batch, 0, length);
-if (compressed.length < length) { return withLength(ByteBuffer.wrap(compressed), length); }
-}
-return withLength(batch, length);
-}
+    /** Compresses a batch if a sample of it shrinks enough. The batch lies at the start of the buffer's array. */
+    static byte[] of(ByteBuffer batch) {
+        int length = batch.limit();
+        if (length >= 2 * SAMPLE_BYTES
+                && compress(batch, length / 2, SAMPLE_BYTES).length < LARGEST_USEFUL_RATIO * SAMPLE_BYTES) {
+            byte[] compressed = compress(batch, 0, length);
+            if (compressed.length < length) {
+                return withLength(ByteBuffer.wrap(compressed), length);
+            }
+        }
+        return withLength(batch, length);
+    }
 
-static byte[] uncompressed(byte[] batch) { return withLength(ByteBuffer.wrap(batch), batch.length); }
+    static byte[] uncompressed(byte[] batch) {
+        return withLength(ByteBuffer.wrap(batch), batch.length);
+    }
 
-/** Returns nothing if the content is not of this form. */
-static Optional<byte[]> batchIn(byte[] content) {
-int stored = content.length - Integer.BYTES;
-int length = stored < 0 ? -1 : ~ByteBuffer.wrap(content).getInt(stored);
-if (length < 0) { return Optional.empty(); }
-byte[] bytes = Arrays.copyOf(content, stored);
-try { return Optional.of(length == stored ? bytes : Zstd.decompress(bytes, length)); }
-catch (ZstdException _) { return Optional.empty(); }
-}
+    /** Returns nothing if the content is not of this form. */
+    static Optional<byte[]> batchIn(byte[] content) {
+        int stored = content.length - Integer.BYTES;
+        int length = stored < 0 ? -1 : ~ByteBuffer.wrap(content).getInt(stored);
+        if (length < 0) {
+            return Optional.empty();
+        }
+        byte[] bytes = Arrays.copyOf(content, stored);
+        try {
+            return Optional.of(length == stored ? bytes : Zstd.decompress(bytes, length));
+        } catch (ZstdException _) {
+            return Optional.empty();
+        }
+    }
 
-private static byte[] compress(ByteBuffer batch, int from, int length) {
-return Zstd.compress(Arrays.copyOfRange(batch.array(), from, from + length), LEVEL);
-}
+    private static byte[] compress(ByteBuffer batch, int from, int length) {
+        return Zstd.compress(Arrays.copyOfRange(batch.array(), from, from + length), LEVEL);
+    }
 
-private static byte[] withLength(ByteBuffer stored, int length) {
-byte[] content = Arrays.copyOf(stored.array(), stored.limit() + Integer.BYTES);
-return ByteBuffer.wrap(content).putInt(stored.limit(), ~length).array();
-}
+    private static byte[] withLength(ByteBuffer stored, int length) {
+        byte[] content = Arrays.copyOf(stored.array(), stored.limit() + Integer.BYTES);
+        return ByteBuffer.wrap(content).putInt(stored.limit(), ~length).array();
+    }
 }

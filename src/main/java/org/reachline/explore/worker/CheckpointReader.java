@@ -1,18 +1,14 @@
 package org.reachline.explore.worker;
 
-import com.github.luben.zstd.ZstdException;
-import java.io.UncheckedIOException;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import org.reachline.explore.group.FileFinder;
-import org.reachline.explore.message.Batch;
 import org.reachline.explore.message.Note;
 import org.reachline.explore.message.StoredFile;
 import org.reachline.explore.shard.Shards;
-import org.reachline.platform.store.Cbor;
 
 /** Reads some files of a checkpoint into one worker's shards, a few ahead. Used by that worker's thread. */
 final class CheckpointReader implements StateReader {
@@ -50,7 +46,13 @@ final class CheckpointReader implements StateReader {
         if (arrived == null) {
             return false;
         }
-        BatchFile.batchIn(arrived.getValue()).ifPresentOrElse(batch -> { ahead--; shards.absorb(batch); }, () -> lose(arrived.getKey()));
+        BatchFile.batchIn(arrived.getValue())
+                .ifPresentOrElse(
+                        batch -> {
+                            ahead--;
+                            shards.absorb(batch);
+                        },
+                        () -> lose(arrived.getKey()));
         return true;
     }
 

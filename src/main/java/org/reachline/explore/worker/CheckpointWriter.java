@@ -4,7 +4,6 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
-import org.reachline.explore.message.Batch;
 import org.reachline.explore.message.FileRange;
 import org.reachline.explore.message.Note;
 import org.reachline.explore.message.SearchParty;
@@ -17,7 +16,8 @@ final class CheckpointWriter {
     private final int checkpoint;
     private final FileSeries log;
     private final FileSeries snapshot;
-    private final Iterator<byte[]> batches; private final int threads;
+    private final Iterator<byte[]> batches;
+    private final int threads;
     private final List<SearchParty> owners;
     private final Consumer<Note> notes;
     private final LongSupplier clock;
@@ -28,7 +28,8 @@ final class CheckpointWriter {
             int checkpoint,
             FileSeries log,
             FileSeries snapshot,
-            Iterator<byte[]> batches, int threads,
+            Iterator<byte[]> batches,
+            int threads,
             List<SearchParty> owners,
             Consumer<Note> notes,
             LongSupplier clock) {
@@ -37,7 +38,8 @@ final class CheckpointWriter {
         this.checkpoint = checkpoint;
         this.log = log;
         this.snapshot = snapshot;
-        this.batches = batches; this.threads = threads;
+        this.batches = batches;
+        this.threads = threads;
         this.owners = owners;
         this.notes = notes;
     }

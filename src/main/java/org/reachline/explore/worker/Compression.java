@@ -31,8 +31,6 @@ final class Compression {
         return new Batch(0, states);
     }
 
-    
-
     static byte[] statesOf(Batch batch) {
         return batch.plainLength() == 0 ? batch.content() : Zstd.decompress(batch.content(), batch.plainLength());
     }

@@ -13,10 +13,8 @@ import org.jspecify.annotations.Nullable;
 import org.reachline.explore.group.Actor;
 import org.reachline.explore.group.CopyTargets;
 import org.reachline.explore.group.SearchSession;
-import org.reachline.explore.message.Batch;
 import org.reachline.explore.message.FileRange;
 import org.reachline.explore.message.SearchParty;
-import org.reachline.platform.store.Cbor;
 import org.reachline.platform.transport.Peer;
 
 /**
@@ -55,10 +53,13 @@ final class FileSeries {
     }
 
     /** Whether the worker should wait before it makes another batch. It is woken when a write ends. */
-    boolean congested() { return congested(1); }
+    boolean congested() {
+        return congested(1);
+    }
 
-/** Does the same for a worker that makes so many batches at once. */
-boolean congested(int batches) { return writing >= MOST_WRITES + batches - 1;
+    /** Does the same for a worker that makes so many batches at once. */
+    boolean congested(int batches) {
+        return writing >= MOST_WRITES + batches - 1;
     }
 
     boolean writing() {

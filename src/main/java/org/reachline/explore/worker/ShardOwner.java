@@ -51,7 +51,9 @@ final class ShardOwner implements AutoCloseable {
     private List<Tally> tallies = List.of();
 
     private WaveOrder.Phase phase = WaveOrder.Phase.HOLD;
-    private int threads = 1; private boolean hadTeam; private boolean needsRounds;
+    private int threads = 1;
+    private boolean hadTeam;
+    private boolean needsRounds;
     private boolean owning;
     private boolean keepsParts;
     private boolean counted;
@@ -169,12 +171,15 @@ final class ShardOwner implements AutoCloseable {
     }
 
     private void useThreads(int granted) {
-if (granted > 1 && !hadTeam) { hadTeam = true; BatchFile.prepare(); }
-threads = granted;
-shards.useThreads(threads);
-}
+        if (granted > 1 && !hadTeam) {
+            hadTeam = true;
+            BatchFile.prepare();
+        }
+        threads = granted;
+        shards.useThreads(threads);
+    }
 
-private void enter(WaveOrder.Phase next) {
+    private void enter(WaveOrder.Phase next) {
         phase = next;
         if (rounds != null) {
             rounds.obey(next != WaveOrder.Phase.EXPAND);
@@ -377,7 +382,8 @@ private void enter(WaveOrder.Phase next) {
                     checkpoint,
                     log,
                     new FileSeries(session, worker, prefix),
-                    shards.snapshot(BatchFile::of), threads,
+                    shards.snapshot(BatchFile::of),
+                    threads,
                     owners,
                     notes::add,
                     session::nanoTime);

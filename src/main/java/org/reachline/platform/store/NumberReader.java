@@ -46,9 +46,11 @@ public final class NumberReader {
 
     /** Reads what {@link NumberWriter#writeBytes} wrote. */
     public byte[] readBytes() {
-        return readBytes(readInt()); }
+        return readBytes(readInt());
+    }
 
-public byte[] readBytes(int length) { position += length;
+    public byte[] readBytes(int length) {
+        position += length;
         return Arrays.copyOfRange(bytes, position - length, position);
     }
 

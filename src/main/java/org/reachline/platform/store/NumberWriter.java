@@ -1,8 +1,8 @@
 package org.reachline.platform.store;
 
-import java.nio.ByteBuffer;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
+import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -21,23 +21,26 @@ public final class NumberWriter {
     public NumberWriter write(long number) {
         reserve(MAX_NUMBER_BYTES);
         if (number >>> 7 == 0) {
-bytes[length++] = (byte) number;
-} else if (number >>> 28 == 0) {
-writeUpToFourBytes((int) number);
-} else {
-long rest = number;
-for (; (rest & ~0x7FL) != 0; rest >>>= 7) { bytes[length++] = (byte) (rest | 0x80); }
-bytes[length++] = (byte) rest;
-}
-return this; }
+            bytes[length++] = (byte) number;
+        } else if (number >>> 28 == 0) {
+            writeUpToFourBytes((int) number);
+        } else {
+            long rest = number;
+            for (; (rest & ~0x7FL) != 0; rest >>>= 7) {
+                bytes[length++] = (byte) (rest | 0x80);
+            }
+            bytes[length++] = (byte) rest;
+        }
+        return this;
+    }
 
-/** It takes no branch, since the processor could not guess the length. */
-private void writeUpToFourBytes(int number) {
-int more = (Integer.SIZE - 1 - Integer.numberOfLeadingZeros(number)) / 7;
-int spread = (number & 0x7F) | (number << 1 & 0x7F00) | (number << 2 & 0x7F_0000) | (number << 3 & 0x7F00_0000);
-WORDS.set(bytes, length, spread | 0x80_8080 >>> Byte.SIZE * (3 - more));
-length += more + 1;
-}
+    /** It takes no branch, since the processor could not guess the length. */
+    private void writeUpToFourBytes(int number) {
+        int more = (Integer.SIZE - 1 - Integer.numberOfLeadingZeros(number)) / 7;
+        int spread = (number & 0x7F) | (number << 1 & 0x7F00) | (number << 2 & 0x7F_0000) | (number << 3 & 0x7F00_0000);
+        WORDS.set(bytes, length, spread | 0x80_8080 >>> Byte.SIZE * (3 - more));
+        length += more + 1;
+    }
 
     /** Writes all 32 bits in four bytes. */
     public NumberWriter writeWord(int word) {
@@ -48,17 +51,21 @@ length += more + 1;
     }
 
     public void writeWords(int[] words, int from, int count) {
-reserve(count * Integer.BYTES);
-byte[] target = bytes;
-int end = length;
-for (int index = from; index < from + count; index++, end += Integer.BYTES) { WORDS.set(target, end, words[index]); }
-length = end;
-}
+        reserve(count * Integer.BYTES);
+        byte[] target = bytes;
+        int end = length;
+        for (int index = from; index < from + count; index++, end += Integer.BYTES) {
+            WORDS.set(target, end, words[index]);
+        }
+        length = end;
+    }
 
-/** Replaces the word that was written at some {@link #length}. */
-public void rewriteWord(int at, int word) { WORDS.set(bytes, at, word); }
+    /** Replaces the word that was written at some {@link #length}. */
+    public void rewriteWord(int at, int word) {
+        WORDS.set(bytes, at, word);
+    }
 
-public NumberWriter write(boolean flag) {
+    public NumberWriter write(boolean flag) {
         return write(flag ? 1 : 0);
     }
 
@@ -108,12 +115,17 @@ public NumberWriter write(boolean flag) {
     }
 
     /** Returns its bytes without copying them. They last until it is used again. */
-public ByteBuffer view() { return ByteBuffer.wrap(bytes, 0, length); }
+    public ByteBuffer view() {
+        return ByteBuffer.wrap(bytes, 0, length);
+    }
 
-/** Begins anew, and keeps its room. */
-public NumberWriter clear() { length = 0; return this; }
+    /** Begins anew, and keeps its room. */
+    public NumberWriter clear() {
+        length = 0;
+        return this;
+    }
 
-private void reserve(int moreBytes) {
+    private void reserve(int moreBytes) {
         if (moreBytes > bytes.length - length) {
             bytes = Arrays.copyOf(bytes, 2 * (length + moreBytes));
         }

@@ -41,13 +41,13 @@ public final class SetWriter {
     }
 
     /** Begins anew, for another reader. It keeps room for about as many nodes. */
-public void forget() {
-int size = numbers.size();
-numbers.clear();
-numbers.trim(4 * size);
-}
+    public void forget() {
+        int size = numbers.size();
+        numbers.clear();
+        numbers.trim(4 * size);
+    }
 
-/** Writes the empty set or a {@link ClockSets#label labelled} one. Labels differ between stores, so the caller writes them. */
+    /** Writes the empty set or a {@link ClockSets#label labelled} one. Labels differ between stores, so the caller writes them. */
     public void writeLabelled(int set, NumberWriter out, IntConsumer writeLabel) {
         if (set == EMPTY) {
             write(set, out);

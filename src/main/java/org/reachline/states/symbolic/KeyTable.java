@@ -61,9 +61,11 @@ public final class KeyTable {
         cells = allocate(slots);
     }
 
-    public int cellsPerSlot() { return words + 1; }
+    public int cellsPerSlot() {
+        return words + 1;
+    }
 
-public int size() {
+    public int size() {
         return size;
     }
 
@@ -126,19 +128,19 @@ public int size() {
     }
 
     /** Lists the slots with positive values from one up to another, with no branch that depends on them. Returns how many there are. */
-public int listPositive(int from, int end, int[] listedSlots, int[] values) {
-int[] table = cells;
-int count = 0;
-for (int slot = from; slot < end; slot += words + 1) {
-int value = table[slot + words];
-listedSlots[count] = slot;
-values[count] = value;
-count += (-value & ~value) >>> 31;
-}
-return count;
-}
+    public int listPositive(int from, int end, int[] listedSlots, int[] values) {
+        int[] table = cells;
+        int count = 0;
+        for (int slot = from; slot < end; slot += words + 1) {
+            int value = table[slot + words];
+            listedSlots[count] = slot;
+            values[count] = value;
+            count += (-value & ~value) >>> 31;
+        }
+        return count;
+    }
 
-/** Returns the first slot of one of some equal parts, or the length of the cells for the part after the last. */
+    /** Returns the first slot of one of some equal parts, or the length of the cells for the part after the last. */
     public int startOfPart(int part, int parts) {
         return (int) ((long) slots * part / parts) * (words + 1);
     }

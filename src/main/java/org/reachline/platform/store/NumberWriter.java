@@ -38,7 +38,7 @@ public final class NumberWriter {
     private void writeUpToFourBytes(int number) {
         int more = (Integer.SIZE - 1 - Integer.numberOfLeadingZeros(number)) / 7;
         int spread = (number & 0x7F) | (number << 1 & 0x7F00) | (number << 2 & 0x7F_0000) | (number << 3 & 0x7F00_0000);
-        WORDS.set(bytes, length, spread | 0x80_8080 >>> Byte.SIZE * (3 - more));
+        WORDS.set(bytes, length, spread | (0x80_8080 >>> (Byte.SIZE * (3 - more))));
         length += more + 1;
     }
 

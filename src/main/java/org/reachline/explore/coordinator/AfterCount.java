@@ -151,7 +151,6 @@ final class AfterCount implements AutoCloseable {
         paths.retry();
         // The more nodes wait, the sooner they help.
         backwardFromNanos = session.nanoTime()
-                - paths.besideNanos()
                 + session.environment().limits().forwardPathNanos() / (long) Math.sqrt(owners.nodes());
         if (!owners.searchBackward() || paths.open(ledger.sightings()).isEmpty()) {
             end();

@@ -297,7 +297,7 @@ public final class Coordinator extends Actor {
 
     private Paths paths() {
         if (paths == null) {
-            paths = new Paths(session.space().task(), session.environment().memory(), session::nanoTime);
+            paths = new Paths(session.space().task(), session.environment().memory());
         }
         return paths;
     }

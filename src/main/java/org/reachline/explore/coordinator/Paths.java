@@ -25,7 +25,6 @@ import org.reachline.platform.memory.MemoryPool;
 final class Paths implements AutoCloseable {
     private final Task task;
     private final MemoryPool memory;
-    private final LongSupplier clock;
     private final FoundPaths settled = new FoundPaths();
 
     /** The goals that have been given to a tracer. */
@@ -33,11 +32,9 @@ final class Paths implements AutoCloseable {
 
     private @Nullable PathSearch tracer;
     private boolean searchEnded;
-    private long besideNanos;
     private @Nullable Function<List<Goal>, PathSearch> lastResort;
 
-    Paths(Task task, MemoryPool memory, LongSupplier clock) {
-        this.clock = clock;
+    Paths(Task task, MemoryPool memory) {
         this.task = task;
         this.memory = memory;
     }
@@ -48,15 +45,7 @@ final class Paths implements AutoCloseable {
             close();
             return false;
         }
-        long startNanos = clock.getAsLong();
-        boolean more = advance(sightings);
-        besideNanos += clock.getAsLong() - startNanos;
-        return more;
-    }
-
-    /** Returns for how long it has worked beside the search. */
-    long besideNanos() {
-        return besideNanos;
+        return advance(sightings);
     }
 
     /** Lets the goals for which memory was lacking be tried again, unless a tracer is at work. Returns whether it has. */

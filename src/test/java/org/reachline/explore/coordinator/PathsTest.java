@@ -25,7 +25,7 @@ final class PathsTest {
     private static final List<Sighting> BOTH = List.of(VIOLATION, DEADLOCK);
 
     private final MemoryPool memory = new MemoryPool(64 << 20);
-    private final Paths paths = new Paths(COUNTDOWN, memory, () -> 0);
+    private final Paths paths = new Paths(COUNTDOWN, memory);
 
     @Test
     void goalsThatAreSightedOneAfterTheOtherAreTracedBeforeTheSearchEnds() {

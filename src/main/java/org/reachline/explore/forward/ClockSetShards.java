@@ -288,7 +288,7 @@ final class ClockSetShards implements MemoryShards {
 
     @Override
     public Iterator<byte[]> snapshot() {
-        return snapshot(batch -> Arrays.copyOf(batch.array(), batch.limit()));
+        return snapshot(batch -> { byte[] copy = new byte[batch.limit()]; batch.get(copy); return copy; });
     }
 
     @Override

@@ -157,7 +157,7 @@ public interface Shards extends AutoCloseable {
      */
     Iterator<byte[]> snapshot();
 
-    /** Does the same, and passes each batch through a function, which any of its threads may call. The batch lies at the start of the buffer's array, and only during that call. */
+    /** Does the same, and passes each batch through a function, which any of its threads may call. The buffer holds the batch only during that call. */
     default <T> Iterator<T> snapshot(Function<ByteBuffer, T> pack) {
         return Iterators.transform(snapshot(), batch -> pack.apply(ByteBuffer.wrap(batch)));
     }

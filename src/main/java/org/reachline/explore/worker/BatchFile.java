@@ -21,7 +21,7 @@ final class BatchFile {
         Thread.ofPlatform().daemon().name("preload").start(() -> Zstd.compress(new byte[1], LEVEL));
     }
 
-    /** Compresses a batch if a sample of it shrinks enough. The batch lies at the start of the buffer's array. */
+    /** Compresses a batch if a sample of it shrinks enough.  */
     static byte[] of(ByteBuffer batch) {
         int length = batch.limit();
         if (length >= 2 * SAMPLE_BYTES
@@ -54,11 +54,9 @@ final class BatchFile {
     }
 
     private static byte[] compress(ByteBuffer batch, int from, int length) {
-        return Zstd.compress(Arrays.copyOfRange(batch.array(), from, from + length), LEVEL);
+        byte[] part = new byte[length]; batch.get(from, part); return Zstd.compress(part, LEVEL);
     }
 
     private static byte[] withLength(ByteBuffer stored, int length) {
-        byte[] content = Arrays.copyOf(stored.array(), stored.limit() + Integer.BYTES);
-        return ByteBuffer.wrap(content).putInt(stored.limit(), ~length).array();
-    }
+        return ByteBuffer.allocate(stored.limit() + Integer.BYTES).put(stored).putInt(~length).array(); }
 }

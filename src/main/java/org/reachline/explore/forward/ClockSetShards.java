@@ -1,7 +1,6 @@
 package org.reachline.explore.forward;
 
 import java.nio.ByteBuffer;
-import java.util.Arrays;
 import java.util.Deque;
 import java.util.Iterator;
 import java.util.List;
@@ -288,7 +287,11 @@ final class ClockSetShards implements MemoryShards {
 
     @Override
     public Iterator<byte[]> snapshot() {
-        return snapshot(batch -> { byte[] copy = new byte[batch.limit()]; batch.get(copy); return copy; });
+        return snapshot(batch -> {
+            byte[] copy = new byte[batch.limit()];
+            batch.get(copy);
+            return copy;
+        });
     }
 
     @Override

@@ -54,9 +54,15 @@ final class BatchFile {
     }
 
     private static byte[] compress(ByteBuffer batch, int from, int length) {
-        byte[] part = new byte[length]; batch.get(from, part); return Zstd.compress(part, LEVEL);
+        byte[] part = new byte[length];
+        batch.get(from, part);
+        return Zstd.compress(part, LEVEL);
     }
 
     private static byte[] withLength(ByteBuffer stored, int length) {
-        return ByteBuffer.allocate(stored.limit() + Integer.BYTES).put(stored).putInt(~length).array(); }
+        return ByteBuffer.allocate(stored.limit() + Integer.BYTES)
+                .put(stored)
+                .putInt(~length)
+                .array();
+    }
 }

@@ -2,9 +2,11 @@ package org.reachline.explore.backward;
 
 import java.util.List;
 import java.util.stream.IntStream;
+import org.reachline.explore.shard.BatchStore;
 import org.reachline.explore.shard.SetOrder;
 import org.reachline.explore.shard.ShardMap;
 import org.reachline.explore.shard.Shards;
+import org.reachline.explore.shard.SpillFiles;
 import org.reachline.explore.shard.WorkLimits;
 import org.reachline.explore.tables.MarkingStore;
 import org.reachline.platform.memory.MemoryAccount;
@@ -21,6 +23,7 @@ public final class BackwardClockSets extends CountedShards {
     /** It takes over the markings of the counted shards, and leaves their store empty. */
     public BackwardClockSets(
             Shards counted,
+            SpillFiles spillFiles,
             SetGraph graph,
             MarkingStore store,
             MemoryAccount memory,
@@ -28,16 +31,18 @@ public final class BackwardClockSets extends CountedShards {
             OwnerFinder finder,
             int self,
             WorkLimits portions) {
-        super(counted);
+        super(counted, new BatchStore(spillFiles, _ -> {}));
         this.portions = portions;
         sets = graph.sets();
-        OwnMarkings own = new OwnMarkings(graph.codec(), store, groupsOf(store).toArray(), memory);
+        Columns columns = new Columns(sets.diagrams(), memory, files);
+        OwnMarkings own =
+                new OwnMarkings(graph.codec(), store, groupsOf(store).toArray(), OwnMarkings.Filter.ALL, columns);
         store.freeTables();
         short[] owners = map.owners();
         long shards = IntStream.range(0, owners.length)
                 .filter(shard -> owners[shard] == self)
                 .count();
-        GraphPass.Ground ground = GraphPass.Ground.of(graph, own, (double) shards / owners.length, memory);
+        GraphPass.Ground ground = GraphPass.Ground.of(graph, own, (double) shards / owners.length, columns);
         post = new BatchPost(sets, self, portions.batchBytes(), memory);
         owner = new SetOwner(ground, new BackwardMail(ground.markings(), finder, self, post));
     }

@@ -12,6 +12,9 @@ import org.reachline.states.symbolic.MovePreimages;
  * MovePreimages#EVERYTHING}. One thread uses it at a time.
  */
 final class BackwardMail {
+    /** A sender and a group share one int. */
+    static final int MOST_OWNERS = Integer.MAX_VALUE / ShardFunction.GROUPS;
+
     private static final int PAIR = 2;
 
     private final MarkingGraph markings;
@@ -28,8 +31,13 @@ final class BackwardMail {
         this.self = self;
         this.post = post;
         words = markings.own.words;
-        record = new int[words + PAIR];
-        post.open(words + PAIR);
+        record = new int[namingInts(words)];
+        post.open(record.length);
+    }
+
+    /** Returns the length of a record that names a marking of so many words. */
+    static int namingInts(int words) {
+        return words + PAIR;
     }
 
     /** Turns to the news of another pass, at a consistent cut. */

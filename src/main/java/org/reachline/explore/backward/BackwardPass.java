@@ -6,7 +6,6 @@ import static org.reachline.states.symbolic.MovePreimages.EVERYTHING;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntPredicate;
-import java.util.function.IntUnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.reachline.property.MoveFilter;
 import org.reachline.states.clocks.BackwardSets;
@@ -24,8 +23,8 @@ abstract class BackwardPass extends GraphPass {
     final ClockSets diagrams;
     final BackwardSets backward;
     private final LabelledSets sets;
-    private final List<int[]> columns = new ArrayList<>();
-    private final int[] pending;
+    private final List<SetColumn> made = new ArrayList<>();
+    private final SetColumn pending;
 
     // The own markings, and the copies, that have pending states.
     private final Turns own;
@@ -43,14 +42,17 @@ abstract class BackwardPass extends GraphPass {
         backward = diagrams.backward();
 
         pending = newColumn();
-        own = passable == null ? new IntRing(markings.ownCount(), memory) : turnsOf(passable::has, ground.ownsAll());
-        copies = new IntRing(markings.count() - markings.ownCount(), memory);
+        own = passable == null ? new IntRing(markings.ownCount(), columns) : turnsOf(passable::has, ground);
+        copies = new IntRing(markings.count() - markings.ownCount(), columns);
     }
 
-    private Turns turnsOf(IntPredicate passable, boolean ownsAll) {
-        return ownsAll
-                ? new TargetsFirst(markings, passable, this::takes, memory)
-                : new PatientTurns(markings, passable, this::takes, memory);
+    private Turns turnsOf(IntPredicate passable, Ground ground) {
+        if (ground.keepsInStep()) {
+            return new PatientTurns(markings, passable, this::takes, columns);
+        }
+        return ground.share() < 1 && this instanceof StayPass
+                ? new ParkedTurns(markings, passable, this::takes, columns)
+                : new TargetsFirst(markings, passable, this::takes, columns);
     }
 
     @Override
@@ -77,9 +79,9 @@ abstract class BackwardPass extends GraphPass {
     }
 
     /** Returns an empty set for each marking and copy. They last through collections, and so must be interned. */
-    final int[] newColumn() {
-        columns.add(memory.newInts(markings.count()));
-        return columns.getLast();
+    final SetColumn newColumn() {
+        made.add(new SetColumn(markings.count(), columns));
+        return made.getLast();
     }
 
     /** Adds to the pending states of a marking or copy. They may be {@link MovePreimages#EVERYTHING} for a copy. */
@@ -87,17 +89,17 @@ abstract class BackwardPass extends GraphPass {
         if (states == EMPTY) {
             return;
         }
-        int known = pending[marking];
+        int known = pending.get(marking);
         if (known == EMPTY) {
             (marking < markings.ownCount() ? own : copies).add(marking);
-            pending[marking] = diagrams.intern(states);
+            pending.set(marking, diagrams.intern(states));
         } else {
-            pending[marking] = known == EVERYTHING || states == EVERYTHING ? EVERYTHING : sets.union(known, states);
+            pending.set(marking, known == EVERYTHING || states == EVERYTHING ? EVERYTHING : sets.union(known, states));
         }
     }
 
     final int pending(int marking) {
-        return pending[marking];
+        return pending.get(marking);
     }
 
     @Override
@@ -116,7 +118,12 @@ abstract class BackwardPass extends GraphPass {
 
     @Override
     final boolean canAdvance() {
-        return copies.size() > 0 || (own.size() > 0 && turnsLeft != 0);
+        return copies.size() > 0 || (own.size() > own.parked() && turnsLeft != 0);
+    }
+
+    @Override
+    final void losePatience() {
+        own.losePatience();
     }
 
     @Override
@@ -129,8 +136,8 @@ abstract class BackwardPass extends GraphPass {
             return 1;
         }
         own.hadTurn(marking);
-        int states = pending[marking];
-        pending[marking] = EMPTY;
+        int states = pending.get(marking);
+        pending.set(marking, EMPTY);
         int news = marking < markings.ownCount() ? accept(marking, states) : states;
         if (news == EMPTY) {
             return 1;
@@ -152,13 +159,8 @@ abstract class BackwardPass extends GraphPass {
     }
 
     @Override
-    public void update(IntUnaryOperator keep) {
-        columns.forEach(column -> IntColumn.update(column, keep));
-    }
-
-    @Override
     void free() {
-        columns.forEach(memory::free);
+        made.forEach(SetColumn::free);
         own.free();
         copies.free();
     }

@@ -5,9 +5,11 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.stream.Stream;
+import org.reachline.explore.shard.BatchStore;
 import org.reachline.explore.shard.SetOrder;
 import org.reachline.explore.shard.ShardMap;
 import org.reachline.explore.shard.Shards;
+import org.reachline.explore.shard.SpillFiles;
 import org.reachline.explore.shard.WorkLimits;
 import org.reachline.explore.tables.MarkingStore;
 import org.reachline.explore.tables.ShardFunction;
@@ -37,12 +39,17 @@ public final class BackwardTeam extends CountedShards {
 
     /** It takes over the markings of the counted shards, and leaves their store empty. There is a graph for each thread of their crew. */
     public BackwardTeam(
-            Shards counted, List<SetGraph> graphs, MarkingStore store, MemoryAccount memory, WorkLimits portions) {
-        super(counted);
+            Shards counted,
+            SpillFiles spillFiles,
+            List<SetGraph> graphs,
+            MarkingStore store,
+            MemoryAccount memory,
+            WorkLimits portions) {
+        super(counted, new BatchStore(spillFiles, _ -> {}));
         this.portions = portions;
         sets = graphs.getFirst().sets();
         members = new SetOwner[graphs.size()];
-        posts = Stream.generate(() -> new TeamPost(graphs.size(), memory))
+        posts = Stream.generate(() -> new TeamPost(graphs.size(), new Columns(sets.diagrams(), memory, files)))
                 .limit(graphs.size())
                 .toList();
         done = new long[members.length];
@@ -51,9 +58,11 @@ public final class BackwardTeam extends CountedShards {
             int[] groups = groupsOf(store)
                     .filter(group -> owners[group * ShardFunction.SHARDS_PER_GROUP] == member)
                     .toArray();
-            OwnMarkings own = new OwnMarkings(graphs.get(member).codec(), store, groups, memory);
+            Columns columns = new Columns(graphs.get(member).sets().diagrams(), memory, files);
+            OwnMarkings own =
+                    new OwnMarkings(graphs.get(member).codec(), store, groups, OwnMarkings.Filter.ALL, columns);
             GraphPass.Ground ground =
-                    GraphPass.Ground.of(graphs.get(member), own, (double) own.count / store.size(), memory);
+                    GraphPass.Ground.of(graphs.get(member), own, (double) own.count / store.size(), columns);
             members[member] = new SetOwner(
                     ground,
                     new BackwardMail(ground.markings(), (_, shard) -> owners[shard], member, posts.get(member)));

@@ -1,7 +1,5 @@
 package org.reachline.explore.backward;
 
-import org.reachline.platform.memory.MemoryAccount;
-
 /** Gives turns in the order of the markings' numbers, and goes round. So lists are read from front to back, which spares waits for memory. */
 final class CircularTurns implements Turns {
     private final MarkingBits waiting;
@@ -11,9 +9,9 @@ final class CircularTurns implements Turns {
     private int size;
     private int cursor;
 
-    CircularTurns(int markings, MemoryAccount memory) {
-        waiting = new MarkingBits(markings, memory);
-        words = new MarkingBits(waiting.words.length, memory);
+    CircularTurns(int markings, Columns columns) {
+        waiting = new MarkingBits(markings, columns);
+        words = new MarkingBits(waiting.words.size(), columns);
     }
 
     @Override
@@ -26,15 +24,15 @@ final class CircularTurns implements Turns {
     public void add(int marking) {
         size += waiting.get(marking) ? 0 : 1;
         waiting.set(marking);
-        words.set(marking / Long.SIZE);
+        words.set(marking / Integer.SIZE);
     }
 
     /** Adds the markings of some bits that lack another bit. None is waiting. */
     void addAll(MarkingBits wanted, MarkingBits unwanted) {
-        for (int word = 0; word < wanted.words.length; word++) {
-            waiting.words[word] = wanted.words[word] & ~unwanted.words[word];
-            size += Long.bitCount(waiting.words[word]);
-            if (waiting.words[word] != 0) {
+        for (int word = 0; word < wanted.words.size(); word++) {
+            waiting.words.set(word, wanted.words.get(word) & ~unwanted.words.get(word));
+            size += Integer.bitCount(waiting.words.get(word));
+            if (waiting.words.get(word) != 0) {
                 words.set(word);
             }
         }
@@ -42,15 +40,15 @@ final class CircularTurns implements Turns {
 
     @Override
     public int remove() {
-        int word = cursor / Long.SIZE;
-        if (waiting.words[word] >>> cursor == 0) {
+        int word = cursor / Integer.SIZE;
+        if (waiting.words.get(word) >>> cursor == 0) {
             word = words.nextFrom(word + 1);
-            word = word < waiting.words.length ? word : words.nextFrom(0);
-            cursor = word * Long.SIZE;
+            word = word < waiting.words.size() ? word : words.nextFrom(0);
+            cursor = word * Integer.SIZE;
         }
         int marking = waiting.nextFrom(cursor);
         waiting.clear(marking);
-        if (waiting.words[word] == 0) {
+        if (waiting.words.get(word) == 0) {
             words.clear(word);
         }
         size--;

@@ -1,6 +1,7 @@
 package org.reachline.explore.backward;
 
 import static org.reachline.states.clocks.Sets.EMPTY;
+import static org.reachline.states.symbolic.MovePreimages.EVERYTHING;
 
 import java.util.BitSet;
 import org.jspecify.annotations.Nullable;
@@ -57,6 +58,6 @@ final class ConePass extends MarkingPass {
 
     @Override
     int result(int marking) {
-        return found.get(marking) ? markings.all(marking) : EMPTY;
+        return found.get(marking) ? EVERYTHING : EMPTY;
     }
 }

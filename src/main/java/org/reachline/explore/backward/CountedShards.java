@@ -2,6 +2,7 @@ package org.reachline.explore.backward;
 
 import java.util.stream.IntStream;
 import org.reachline.explore.shard.BackwardShards;
+import org.reachline.explore.shard.BatchStore;
 import org.reachline.explore.shard.ShardMap;
 import org.reachline.explore.shard.Shards;
 import org.reachline.explore.tables.MarkingStore;
@@ -9,9 +10,11 @@ import org.reachline.explore.tables.ShardFunction;
 
 /** What a worker's shards still answer once their markings have gone to {@link SetOwner}s. Those charge their memory to them. */
 abstract class CountedShards implements BackwardShards {
+    final BatchStore files;
     private final Shards counted;
 
-    CountedShards(Shards counted) {
+    CountedShards(Shards counted, BatchStore files) {
+        this.files = files;
         this.counted = counted;
     }
 
@@ -29,7 +32,7 @@ abstract class CountedShards implements BackwardShards {
     }
 
     @Override
-    public final long memoryBytes() {
+    public long memoryBytes() {
         return counted.memoryBytes();
     }
 
@@ -39,7 +42,9 @@ abstract class CountedShards implements BackwardShards {
     }
 
     @Override
-    public final void close() {
-        counted.close();
+    public void close() {
+        try (files) {
+            counted.close();
+        }
     }
 }

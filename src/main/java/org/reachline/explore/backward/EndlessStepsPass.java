@@ -10,6 +10,6 @@ final class EndlessStepsPass extends EveryPathPass {
 
     @Override
     int result(int marking) {
-        return left[marking];
+        return left.get(marking);
     }
 }

@@ -2,7 +2,6 @@ package org.reachline.explore.backward;
 
 import static org.reachline.states.clocks.Sets.EMPTY;
 
-import java.util.Arrays;
 import java.util.function.IntUnaryOperator;
 import org.reachline.property.MoveFilter;
 import org.reachline.states.symbolic.MovePreimages;
@@ -13,7 +12,7 @@ import org.reachline.states.symbolic.MovePreimages;
  */
 class EveryPathPass extends SomePathPass {
     /** The states of each marking and copy that are not news, as far as this owner has heard. */
-    private final int[] doubtful = newColumn();
+    private final SetColumn doubtful = newColumn();
 
     private final boolean mayLackMoves;
 
@@ -25,7 +24,7 @@ class EveryPathPass extends SomePathPass {
     EveryPathPass(Ground ground, StateColumn through, IntUnaryOperator goal, MoveFilter moves, boolean mayLackMoves) {
         super(ground, through, goal, moves);
         this.mayLackMoves = mayLackMoves;
-        Arrays.fill(doubtful, MovePreimages.EVERYTHING);
+        doubtful.fillWithEverything();
     }
 
     /** No news would ever reach a state without moves, so each gets a first turn. */
@@ -33,38 +32,38 @@ class EveryPathPass extends SomePathPass {
     void begin(int marking) {
         super.begin(marking);
         if (mayLackMoves) {
-            offer(marking, left[marking]);
+            offer(marking, left.get(marking));
         }
     }
 
     @Override
     int accept(int marking, int states) {
-        int inGoal = backward.difference(states, left[marking]);
-        int sure = backward.intersection(states, left[marking]);
+        int inGoal = backward.difference(states, left.get(marking));
+        int sure = backward.intersection(states, left.get(marking));
         LinkLists leaving = markings.leaving();
         for (int at = leaving.first(marking); sure != EMPTY && at < leaving.limit(marking); at++) {
             if (takes(leaving.label(at))) {
                 sure = backward.difference(
-                        sure, sources(marking, sure, effectOf(leaving.label(at)), doubtful[leaving.end(at)]));
+                        sure, sources(marking, sure, effectOf(leaving.label(at)), doubtful.get(leaving.end(at))));
             }
         }
         int news = diagrams.intern(diagrams.union(inGoal, sure));
         if (news == EMPTY) {
             return EMPTY;
         }
-        int before = doubtful[marking] == MovePreimages.EVERYTHING ? markings.all(marking) : doubtful[marking];
-        doubtful[marking] = diagrams.intern(backward.difference(before, news));
+        int before = doubtful.get(marking) == MovePreimages.EVERYTHING ? markings.all(marking) : doubtful.get(marking);
+        doubtful.set(marking, diagrams.intern(backward.difference(before, news)));
         return super.accept(marking, news);
     }
 
     @Override
     void tell(BackwardMail mail, int owner, int copy, int marking, int news) {
-        mail.send(owner, copy, 0, doubtful[marking], news);
+        mail.send(owner, copy, 0, doubtful.get(marking), news);
     }
 
     @Override
     void receive(int copy, int layer, int summary, int news) {
-        doubtful[copy] = summary;
+        doubtful.set(copy, summary);
         offer(copy, news);
     }
 }

@@ -44,8 +44,8 @@ abstract class FrugalPass extends MarkingPass {
         if (changed && turns.size() == 0) {
             changed = false;
             turns.addAll(within.present, found);
-            pollsLeft -= (long) turns.size() + found.words.length;
-            steps += found.words.length;
+            pollsLeft -= (long) turns.size() + found.words.size() / 2;
+            steps += found.words.size() / 2;
         }
         return steps;
     }

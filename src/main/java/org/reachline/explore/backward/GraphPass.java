@@ -1,11 +1,8 @@
 package org.reachline.explore.backward;
 
 import java.util.BitSet;
-import java.util.function.IntUnaryOperator;
 import org.reachline.model.Model;
-import org.reachline.platform.memory.MemoryAccount;
 import org.reachline.property.MoveFilter;
-import org.reachline.states.clocks.ClockSets;
 import org.reachline.states.symbolic.MovePreimages;
 import org.reachline.states.symbolic.Moves;
 import org.reachline.states.symbolic.SetGraph;
@@ -14,14 +11,19 @@ import org.reachline.states.symbolic.SetGraph;
  * One owner's part of a search through the counted states. Markings wait for <i>turns</i>, and the pass is over when none waits anywhere.
  * Their order matters for speed only. One thread uses it at a time.
  */
-abstract class GraphPass implements ClockSets.Roots {
+abstract class GraphPass {
     final MarkingGraph markings;
     final MovePreimages preimages;
     final MoveLabels labels;
     final BitSet barred;
-    final MemoryAccount memory;
+    final Columns columns;
 
-    /** What all passes of an owner work on, who has some share of the shards. */
+    /**
+     * What all passes of an owner work on.
+     *
+     * @param share about which part of all markings it has
+     * @param keepsInStep whether it works side by side with other owners, and does not do all that it can before it hears from them
+     */
     record Ground(
             SetGraph graph,
             MarkingGraph markings,
@@ -29,21 +31,20 @@ abstract class GraphPass implements ClockSets.Roots {
             MoveLabels labels,
             Moves moves,
             double share,
-            MemoryAccount memory) {
-        static Ground of(SetGraph graph, OwnMarkings own, double share, MemoryAccount memory) {
+            boolean keepsInStep,
+            Columns columns) {
+        /** Is for an owner that has its graph to itself. */
+        static Ground of(SetGraph graph, OwnMarkings own, double share, Columns columns) {
             MovePreimages preimages = graph.newPreimages();
             return new Ground(
                     graph,
-                    new MarkingGraph(own, memory),
+                    new MarkingGraph(own, columns),
                     preimages,
-                    new MoveLabels(graph, preimages, memory),
+                    new MoveLabels(graph, preimages, columns.memory),
                     graph.newMoves(),
                     share,
-                    memory);
-        }
-
-        boolean ownsAll() {
-            return share == 1;
+                    share < 1,
+                    columns);
         }
 
         Model model() {
@@ -61,7 +62,7 @@ abstract class GraphPass implements ClockSets.Roots {
         barred = labels.barredBy(filter);
         markings = ground.markings();
         preimages = ground.preimages();
-        memory = ground.memory();
+        columns = ground.columns();
     }
 
     /** Does a small part of the work that comes before {@link #begin}, and returns whether more is left. */
@@ -85,10 +86,13 @@ abstract class GraphPass implements ClockSets.Roots {
         return pendingCount() > 0;
     }
 
+    /** Lets the markings that are {@link ParkedTurns parked} have their turns. */
+    void losePatience() {}
+
     /** Gives one turn or a few, and returns how many markings and moves it has looked at. */
     abstract int advance(BackwardMail mail);
 
-    /** Returns the set of an own marking, once the pass is over. */
+    /** Returns the set of an own marking, or {@link MovePreimages#EVERYTHING}, once the pass is over. */
     int result(int marking) {
         throw new UnsupportedOperationException("it makes no set");
     }
@@ -101,9 +105,6 @@ abstract class GraphPass implements ClockSets.Roots {
     final int effectOf(int label) {
         return labels.effectOf(label);
     }
-
-    @Override
-    public void update(IntUnaryOperator keep) {}
 
     abstract void free();
 }

@@ -1,17 +1,20 @@
 package org.reachline.explore.backward;
 
-import org.reachline.platform.memory.MemoryAccount;
-
-/** Ints, first in and first out, in an array that always has room for them. One thread uses it at a time. */
+/** Ints, first in and first out. One thread uses it at a time. */
 final class IntRing implements Turns {
-    private final MemoryAccount memory;
-    private final int[] cells;
+    private final int room;
+
+    /** Has only the cells that were used since it was last empty, so that no others are swapped out. */
+    private final IntColumn cells;
+
     private int head;
     private int size;
 
-    IntRing(int room, MemoryAccount memory) {
-        this.memory = memory;
-        cells = memory.newInts(room);
+    /** It never holds more than its room. */
+    IntRing(int room, Columns columns) {
+        this.room = room;
+        cells = new IntColumn(room, columns);
+        cells.truncate(0);
     }
 
     @Override
@@ -21,21 +24,28 @@ final class IntRing implements Turns {
 
     @Override
     public void add(int value) {
-        int room = cells.length - head;
-        cells[size < room ? head + size : size - room] = value;
+        int tail = size < room - head ? head + size : size - (room - head);
+        if (tail == cells.size()) {
+            cells.add(value);
+        } else {
+            cells.set(tail, value);
+        }
         size++;
     }
 
     @Override
     public void free() {
-        memory.free(cells);
+        cells.free();
     }
 
     @Override
     public int remove() {
-        int value = cells[head];
-        head = head + 1 == cells.length ? 0 : head + 1;
+        int value = cells.get(head);
         size--;
+        head = head + 1 == room || size == 0 ? 0 : head + 1;
+        if (size == 0) {
+            cells.truncate(0);
+        }
         return value;
     }
 }

@@ -1,15 +1,14 @@
 package org.reachline.explore.backward;
 
 import java.util.function.Consumer;
-import org.reachline.platform.memory.MemoryAccount;
 
 /**
  * A list of <i>links</i> for each marking. A link is a move, with the marking at its other end and its {@link MoveLabels label}. Or it is a
  * subscriber, with its number for its copy, and with the owner as its label. One thread uses it at a time.
  */
 final class LinkLists {
-    private final MemoryAccount memory;
-    private final int[] starts;
+    private final Columns columns;
+    private final IntColumn starts;
     private final NarrowColumn labels;
     private final NarrowColumn ends;
     private int size;
@@ -21,24 +20,25 @@ final class LinkLists {
     }
 
     /** Makes empty lists, which are then {@link #add}ed to in their order. */
-    LinkLists(int markings, MemoryAccount memory) {
-        this(memory.newInts(markings + 1L), 0, memory);
+    LinkLists(int markings, Columns columns) {
+        this(new IntColumn(markings + 1L, columns), 0, columns);
     }
 
-    private LinkLists(int[] starts, int size, MemoryAccount memory) {
-        this.memory = memory;
+    private LinkLists(IntColumn starts, int size, Columns columns) {
+        this.columns = columns;
         this.starts = starts;
         this.size = size;
-        ends = new NarrowColumn(size, memory);
-        labels = new NarrowColumn(size, memory);
+        ends = new NarrowColumn(size, columns);
+        labels = new NarrowColumn(size, columns);
     }
 
     /** Returns the lists of some links, which are given twice, in any order. */
-    static LinkLists of(int markings, Consumer<Sink> links, MemoryAccount memory) {
-        int[] starts = memory.newInts(markings + 1L);
+    static LinkLists of(int markings, Consumer<Sink> links, Columns columns) {
+        IntColumn column = new IntColumn(markings + 1L, columns);
+        int[] starts = column.cellsToChange();
         links.accept((marking, _, _) -> starts[marking]++);
         IntColumn.accumulate(starts);
-        LinkLists lists = new LinkLists(starts, starts[markings], memory);
+        LinkLists lists = new LinkLists(column, starts[markings], columns);
         links.accept((marking, end, label) -> lists.set(--starts[marking], end, label));
         return lists;
     }
@@ -48,13 +48,13 @@ final class LinkLists {
         return of(
                 markings,
                 sink -> {
-                    for (int marking = starts.length - 2; marking >= 0; marking--) {
+                    for (int marking = starts.size() - 2; marking >= 0; marking--) {
                         for (int link = first(marking); link < limit(marking); link++) {
                             sink.accept(end(link), marking, label(link));
                         }
                     }
                 },
-                memory);
+                columns);
     }
 
     int size() {
@@ -62,11 +62,11 @@ final class LinkLists {
     }
 
     int first(int marking) {
-        return starts[marking];
+        return starts.get(marking);
     }
 
     int limit(int marking) {
-        return starts[marking + 1];
+        return starts.get(marking + 1);
     }
 
     int countOf(int marking) {
@@ -88,7 +88,7 @@ final class LinkLists {
     }
 
     void close(int marking) {
-        starts[marking + 1] = size;
+        starts.set(marking + 1, size);
     }
 
     private void set(int link, int end, int label) {

@@ -1,40 +1,37 @@
 package org.reachline.explore.backward;
 
-import org.reachline.platform.memory.MemoryAccount;
-
-/** A bit for each marking, whose room is taken from an account. One thread uses it at a time. */
+/** A bit for each marking. One thread uses it at a time. */
 final class MarkingBits {
-    final long[] words;
-    private final MemoryAccount memory;
+    final IntColumn words;
 
-    MarkingBits(int markings, MemoryAccount memory) {
-        this.memory = memory;
-        words = memory.newLongs(markings / Long.SIZE + 1L);
+    MarkingBits(int markings, Columns columns) {
+        words = new IntColumn(markings / Integer.SIZE + 1L, columns);
     }
 
     boolean get(int marking) {
-        return (words[marking >> 6] >>> marking & 1) != 0;
+        return (words.get(marking >> 5) >>> marking & 1) != 0;
     }
 
     void set(int marking) {
-        words[marking >> 6] |= 1L << marking;
+        words.cellsToChange()[marking >> 5] |= 1 << marking;
     }
 
     void clear(int marking) {
-        words[marking >> 6] &= ~(1L << marking);
+        words.cellsToChange()[marking >> 5] &= ~(1 << marking);
     }
 
     /** Returns the first set bit from one on, or {@link Integer#MAX_VALUE}. */
     int nextFrom(int marking) {
-        int word = marking >> 6;
-        long bits = word < words.length ? words[word] & -1L << marking : 0;
-        while (bits == 0 && ++word < words.length) {
-            bits = words[word];
+        int[] cells = words.cells();
+        int word = marking >> 5;
+        int bits = word < cells.length ? cells[word] & -1 << marking : 0;
+        while (bits == 0 && ++word < cells.length) {
+            bits = cells[word];
         }
-        return bits == 0 ? Integer.MAX_VALUE : word * Long.SIZE + Long.numberOfTrailingZeros(bits);
+        return bits == 0 ? Integer.MAX_VALUE : word * Integer.SIZE + Integer.numberOfTrailingZeros(bits);
     }
 
     void free() {
-        memory.free(words);
+        words.free();
     }
 }

@@ -1,7 +1,6 @@
 package org.reachline.explore.backward;
 
 import org.jspecify.annotations.Nullable;
-import org.reachline.platform.memory.MemoryAccount;
 import org.reachline.states.symbolic.marking.PackedWords;
 
 /**
@@ -24,7 +23,7 @@ final class MarkingGraph {
     private final NarrowColumn shapes;
     private final LinkLists leaving;
     private final IntColumn subscriptions;
-    private final MemoryAccount memory;
+    private final Columns columns;
     private @Nullable LinkLists entering;
     private @Nullable LinkLists subscribers;
 
@@ -34,14 +33,14 @@ final class MarkingGraph {
         void accept(int owner, int copy);
     }
 
-    MarkingGraph(OwnMarkings own, MemoryAccount memory) {
+    MarkingGraph(OwnMarkings own, Columns columns) {
         this.own = own;
-        this.memory = memory;
-        copies = new IntColumn(memory);
-        shardsOfCopies = new IntColumn(memory);
-        shapes = new NarrowColumn(own.count, memory);
-        leaving = new LinkLists(own.count, memory);
-        subscriptions = new IntColumn(memory);
+        this.columns = columns;
+        copies = new IntColumn(0, columns);
+        shardsOfCopies = new IntColumn(0, columns);
+        shapes = new NarrowColumn(own.count, columns);
+        leaving = new LinkLists(own.count, columns);
+        subscriptions = new IntColumn(0, columns);
     }
 
     int ownCount() {
@@ -50,12 +49,12 @@ final class MarkingGraph {
 
     /** Includes the copies. */
     int count() {
-        return own.count + shardsOfCopies.size;
+        return own.count + shardsOfCopies.size();
     }
 
     /** Returns all the states of an own marking. */
     int all(int marking) {
-        return own.visited[marking];
+        return own.visited.get(marking);
     }
 
     /** Adds another owner's marking that it lacks, and returns its number. */
@@ -68,14 +67,14 @@ final class MarkingGraph {
     }
 
     int shardOf(int copy) {
-        return shardsOfCopies.cells[copy - own.count];
+        return shardsOfCopies.get(copy - own.count);
     }
 
     /** Writes the words of a marking or copy to the beginning of an array. */
     void spell(int marking, int[] target) {
         boolean isOwn = marking < own.count;
         PackedWords.copy(
-                isOwn ? own.cells : copies.cells,
+                isOwn ? own.cells() : copies.cells(),
                 (isOwn ? marking : marking - own.count) * own.words,
                 target,
                 0,
@@ -105,7 +104,7 @@ final class MarkingGraph {
     /** Whether the {@link #entering} moves are listed, or there is room to do so. */
     boolean canListEntering() {
         return entering != null
-                || memory.roomBytes() > (long) BYTES_TO_LIST * leaving.size() + (long) Long.BYTES * count();
+                || columns.memory.roomBytes() > (long) BYTES_TO_LIST * leaving.size() + (long) Long.BYTES * count();
     }
 
     /** All moves have been added. */
@@ -118,7 +117,7 @@ final class MarkingGraph {
 
     /** All subscribers have been added. */
     void forEachSubscriber(int marking, SubscriberAction action) {
-        if (subscriptions.size > 0) {
+        if (subscriptions.size() > 0) {
             listSubscribers();
         }
         LinkLists lists = subscribers;
@@ -130,15 +129,15 @@ final class MarkingGraph {
     }
 
     private void listSubscribers() {
-        int[] listed = subscriptions.cells;
+        int[] listed = subscriptions.cells();
         subscribers = LinkLists.of(
                 own.count,
                 sink -> {
-                    for (int at = 0; at < subscriptions.size; at += SUBSCRIPTION_INTS) {
+                    for (int at = 0; at < subscriptions.size(); at += SUBSCRIPTION_INTS) {
                         sink.accept(listed[at], listed[at + 1], listed[at + 2]);
                     }
                 },
-                memory);
-        subscriptions.free();
+                columns);
+        subscriptions.clear();
     }
 }

@@ -30,7 +30,7 @@ final class MarkingLinker {
     private int atOnce = 1;
 
     MarkingLinker(GraphPass.Ground ground, BackwardMail mail) {
-        memory = ground.memory();
+        memory = ground.columns().memory;
         copies = new KeyTable(ground.markings().own.words, 1, memory);
         this.mail = mail;
         graph = ground.graph();
@@ -46,7 +46,7 @@ final class MarkingLinker {
         int limit = Math.min(markings.ownCount(), first + atOnce);
         sources.size = 0;
         for (int marking = first; marking < limit; marking++) {
-            sources.add(markings.own.cells, marking * sources.words, markings.all(marking));
+            sources.add(markings.own.cells(), marking * sources.words, markings.all(marking));
         }
         graph.findMoves(sources, moves);
         graph.findImages(sources, moves);

@@ -17,8 +17,8 @@ abstract class MarkingPass extends GraphPass {
 
     MarkingPass(Ground ground, MoveFilter filter) {
         super(ground, filter);
-        found = new MarkingBits(markings.count(), memory);
-        turns = new CircularTurns(markings.count(), memory);
+        found = new MarkingBits(markings.count(), columns);
+        turns = new CircularTurns(markings.count(), columns);
     }
 
     /** The marking may be a copy. Returns how many moves it has looked at. */

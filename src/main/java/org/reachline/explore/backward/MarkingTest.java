@@ -1,5 +1,6 @@
 package org.reachline.explore.backward;
 
+import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.util.Arrays;
 import java.util.List;
 import org.reachline.model.Formula;
@@ -21,7 +22,6 @@ final class MarkingTest {
         this.markings = markings;
         conditions = new Condition[formulas.size()];
         Arrays.setAll(conditions, index -> Condition.of(formulas.get(index), codec.fields(index)));
-        block.markings = markings.cells;
     }
 
     /** Returns the test whether an urgent switch is open. */
@@ -35,16 +35,22 @@ final class MarkingTest {
     }
 
     boolean holdsIn(int marking) {
+        return (wordOf(marking) >>> marking & 1) != 0;
+    }
+
+    /** Returns the word of {@link MarkingBits} that has a marking's bit. */
+    int wordOf(int marking) {
         if (marking / Long.SIZE != testedWord) {
             testedWord = marking / Long.SIZE;
             holding = test(testedWord);
         }
-        return (holding >>> marking & 1) != 0;
+        return (int) (holding >>> (marking & Integer.SIZE));
     }
 
-    /** Returns a word of {@link MarkingBits}. */
-    long test(int word) {
+    /** Returns a bit for each of 64 markings, from so many times 64 on. */
+    private long test(int word) {
         long bits = 0;
+        block.markings = markings.cells();
         int limit = (int) Math.min(markings.count, (word + 1L) * Long.SIZE);
         for (int first = word * Long.SIZE; first < limit; first += block.size) {
             int configuration = markings.configurationOf(first);
@@ -54,6 +60,8 @@ final class MarkingTest {
             }
             bits |= conditions[configuration].holdsIn(block) << first;
         }
+        // The array may be swapped out.
+        block.markings = IntArrays.EMPTY_ARRAY;
         return bits;
     }
 }

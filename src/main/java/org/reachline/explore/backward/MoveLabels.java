@@ -1,6 +1,7 @@
 package org.reachline.explore.backward;
 
 import com.google.common.primitives.Ints;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.Long2IntMap;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import java.util.BitSet;
@@ -40,7 +41,7 @@ final class MoveLabels {
     private final SetGraph graph;
     private final MovePreimages preimages;
     private final MemoryAccount memory;
-    private final IntColumn labels;
+    private final IntArrayList labels = new IntArrayList();
     private final Long2IntMap chains = new Long2IntOpenHashMap();
     private final Map<List<?>, Integer> guards = new HashMap<>(Map.of(List.of(), NO_GUARD));
 
@@ -48,7 +49,7 @@ final class MoveLabels {
         this.graph = graph;
         this.preimages = preimages;
         this.memory = memory;
-        labels = new IntColumn(memory);
+
         chains.defaultReturnValue(NONE);
     }
 
@@ -60,8 +61,8 @@ final class MoveLabels {
                 return label;
             }
         }
-        memory.take(first == NONE ? BYTES_OF_A_KEY : 0);
-        int label = labels.size / LABEL_INTS;
+        memory.take(2L * LABEL_INTS * Integer.BYTES + (first == NONE ? BYTES_OF_A_KEY : 0));
+        int label = labels.size() / LABEL_INTS;
         labels.add(effect);
         labels.add(step);
         labels.add(configuration);
@@ -98,13 +99,13 @@ final class MoveLabels {
 
     /** Whether some state has a move that a filter takes, whatever its wait. */
     boolean anyTakenBy(MoveFilter filter) {
-        return barredBy(filter).cardinality() < labels.size / LABEL_INTS;
+        return barredBy(filter).cardinality() < labels.size() / LABEL_INTS;
     }
 
     /** Returns the labels of the moves that a filter does not take, whatever their waits. */
     BitSet barredBy(MoveFilter filter) {
         BitSet barred = new BitSet();
-        for (int label = 0; !filter.equals(MoveFilter.ALL) && label < labels.size / LABEL_INTS; label++) {
+        for (int label = 0; !filter.equals(MoveFilter.ALL) && label < labels.size() / LABEL_INTS; label++) {
             barred.set(label, !takes(filter, field(label, CONFIGURATION), field(label, STEP), effectOf(label)));
         }
         return barred;
@@ -117,6 +118,6 @@ final class MoveLabels {
     }
 
     private int field(int label, int field) {
-        return labels.cells[label * LABEL_INTS + field];
+        return labels.getInt(label * LABEL_INTS + field);
     }
 }

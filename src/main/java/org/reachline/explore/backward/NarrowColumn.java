@@ -12,13 +12,13 @@ final class NarrowColumn {
     private static final int PAGE_BITS = 18;
     private static final int PAGE_INTS = 1 << PAGE_BITS;
 
-    private final MemoryAccount memory;
-    private int[][] pages = {};
+    private final Columns columns;
+    private IntColumn[] pages = {};
     private int room;
     private boolean wide;
 
-    NarrowColumn(int room, MemoryAccount memory) {
-        this.memory = memory;
+    NarrowColumn(int room, Columns columns) {
+        this.columns = columns;
         grow(room);
     }
 
@@ -35,21 +35,21 @@ final class NarrowColumn {
             widen();
         }
         int at = wide ? index : index >> 1;
-        pages[at >> PAGE_BITS][at & PAGE_INTS - 1] |= wide ? value : value << (index * Character.SIZE);
+        pages[at >> PAGE_BITS].cellsToChange()[at & PAGE_INTS - 1] |= wide ? value : value << (index * Character.SIZE);
     }
 
     private int cell(int at) {
-        return pages[at >> PAGE_BITS][at & PAGE_INTS - 1];
+        return pages[at >> PAGE_BITS].get(at & PAGE_INTS - 1);
     }
 
     private void widen() {
-        NarrowColumn widened = new NarrowColumn(0, memory);
+        NarrowColumn widened = new NarrowColumn(0, columns);
         widened.wide = true;
         widened.grow(room);
         for (int index = 0; index < room; index++) {
             widened.set(index, get(index));
         }
-        Arrays.stream(pages).forEach(memory::free);
+        Arrays.stream(pages).forEach(IntColumn::free);
         pages = widened.pages;
         wide = true;
     }
@@ -64,8 +64,10 @@ final class NarrowColumn {
         pages = Arrays.copyOf(pages, Math.ceilDiv(cells, PAGE_INTS));
         for (int page = Math.max(0, known - 1); page < pages.length; page++) {
             int length = page == 0 ? Math.min(PAGE_INTS, cells) : PAGE_INTS;
-            if (page >= known || pages[page].length < length) {
-                pages[page] = memory.resize(page < known ? pages[page] : new int[0], length);
+            if (page >= known) {
+                pages[page] = new IntColumn(length, columns);
+            } else if (pages[page].size() < length) {
+                pages[page].extendTo(length);
             }
         }
     }

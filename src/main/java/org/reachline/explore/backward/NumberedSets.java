@@ -1,32 +1,27 @@
 package org.reachline.explore.backward;
 
-import com.google.common.collect.Iterables;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
-import java.util.ArrayDeque;
 import java.util.List;
-import java.util.Queue;
 import java.util.function.IntUnaryOperator;
 import org.reachline.model.Formula;
 import org.reachline.property.ReachableSets;
 import org.reachline.states.clocks.ClockSets;
 
 /** One owner's parts of the numbered sets, and the sweeps that make and release them. One thread uses it at a time. */
-final class NumberedSets implements ClockSets.Roots {
-    private static final int WORDS_PER_STEP = 8;
+final class NumberedSets {
+    private static final int WORDS_PER_STEP = 16;
 
     private final GraphPass.Ground ground;
     private final ClockSets diagrams;
     private final Sweeps sweeps;
     private final Int2ObjectMap<StateColumn> sets = new Int2ObjectOpenHashMap<>();
-    /** The sets that have lost their numbers, and that sweeps which were planned before may still use. */
-    private final Queue<StateColumn> released = new ArrayDeque<>();
 
     NumberedSets(GraphPass.Ground ground, Sweeps sweeps) {
         this.ground = ground;
         this.sweeps = sweeps;
         diagrams = ground.graph().sets().diagrams();
-        sets.put(ReachableSets.ALL, StateColumn.ofAll(ground.markings().own, ground.memory()));
+        sets.put(ReachableSets.ALL, StateColumn.ofAll(ground.markings().own, ground.columns()));
     }
 
     /** It has its states once the sweeps so far are done. */
@@ -36,8 +31,7 @@ final class NumberedSets implements ClockSets.Roots {
 
     /** The number is free at once, since the next order may use it again. */
     void release(int set) {
-        released.add(sets.remove(set));
-        sweeps.then(() -> released.remove().free());
+        sweeps.then(sets.remove(set)::free);
     }
 
     void fill(int set, IntUnaryOperator states) {
@@ -46,14 +40,14 @@ final class NumberedSets implements ClockSets.Roots {
     }
 
     void select(int set, List<Formula> formulas) {
-        long[] words = newSet(set).present.words;
+        IntColumn words = newSet(set).present.words;
         MarkingTest test = new MarkingTest(formulas, ground.graph().codec(), ground.markings().own);
         sweeps.inSteps(first -> {
-            int limit = Math.min(words.length, first / Long.SIZE + WORDS_PER_STEP);
-            for (int word = first / Long.SIZE; word < limit; word++) {
-                words[word] = test.test(word);
+            int limit = Math.min(words.size(), first / Integer.SIZE + WORDS_PER_STEP);
+            for (int word = first / Integer.SIZE; word < limit; word++) {
+                words.set(word, test.wordOf(word * Integer.SIZE));
             }
-            return limit * Long.SIZE;
+            return limit * Integer.SIZE;
         });
     }
 
@@ -70,12 +64,7 @@ final class NumberedSets implements ClockSets.Roots {
     }
 
     private StateColumn newSet(int set) {
-        sets.put(set, new StateColumn(ground.markings().own, ground.memory()));
+        sets.put(set, new StateColumn(ground.markings().own, ground.columns()));
         return get(set);
-    }
-
-    @Override
-    public void update(IntUnaryOperator keep) {
-        Iterables.concat(sets.values(), released).forEach(column -> column.update(keep));
     }
 }

@@ -7,7 +7,6 @@ import org.reachline.explore.tables.MarkingStore;
 import org.reachline.explore.tables.ShardFunction;
 import org.reachline.explore.tables.StoreCursor;
 import org.reachline.model.State;
-import org.reachline.platform.memory.MemoryAccount;
 import org.reachline.states.clocks.Prefetch;
 import org.reachline.states.symbolic.Moves;
 import org.reachline.states.symbolic.marking.MarkingCodec;
@@ -27,47 +26,63 @@ final class OwnMarkings {
 
     final int count;
     final int words;
-    /** Holds the words of each marking in turn. */
-    final int[] cells;
-
-    final int[] visited;
+    final SetColumn visited;
+    private final IntColumn spelled;
+    private final Filter filter;
     private final MarkingCodec codec;
     private final Grouping grouping;
     /** The first bucket of each section. */
-    private final int[] sections;
+    private final IntColumn sections;
     /** The first marking of each bucket. */
-    private final int[] buckets;
+    private final IntColumn buckets;
 
     private final Prefetch prefetch = new Prefetch();
 
-    OwnMarkings(MarkingCodec codec, MarkingStore store, int[] groups, MemoryAccount memory) {
+    /** Chooses among markings by their words, which begin at {@code at}. */
+    @FunctionalInterface
+    interface Filter {
+        Filter ALL = (_, _) -> true;
+
+        boolean takes(int[] markings, int at);
+    }
+
+    /** Takes the markings that are in some groups of a store and pass a filter. */
+    OwnMarkings(MarkingCodec codec, MarkingStore store, int[] groups, Filter filter, Columns columns) {
         this.codec = codec;
+        this.filter = filter;
         grouping = store.grouping;
         words = codec.words();
-        sections = memory.newInts((long) codec.nets().size() * ShardFunction.GROUPS + 1);
-        forEach(store, groups, (cursor, group) -> sections[sectionOf(cursor.markings, cursor.at, group) + 1]++);
-        count = Math.toIntExact(Arrays.stream(sections).asLongStream().sum());
-        Arrays.setAll(sections, section -> Math.ceilDiv(sections[section], MARKINGS_PER_BUCKET));
-        IntColumn.accumulate(sections);
-        buckets = memory.newInts(sections[sections.length - 1] + 2L);
-        forEach(store, groups, (cursor, group) -> buckets[bucketOf(cursor.markings, cursor.at, group)]++);
-        IntColumn.accumulate(buckets);
-        cells = memory.newInts((count + 1L) * words);
-        visited = memory.newInts(count);
+        sections = new IntColumn((long) codec.nets().size() * ShardFunction.GROUPS + 1, columns);
+        int[] firstBuckets = sections.cellsToChange();
+        forEach(store, groups, (cursor, group) -> firstBuckets[sectionOf(cursor.markings, cursor.at, group) + 1]++);
+        count = Math.toIntExact(Arrays.stream(firstBuckets).asLongStream().sum());
+        Arrays.setAll(firstBuckets, section -> Math.ceilDiv(firstBuckets[section], MARKINGS_PER_BUCKET));
+        IntColumn.accumulate(firstBuckets);
+        buckets = new IntColumn(firstBuckets[firstBuckets.length - 1] + 2L, columns);
+        int[] firstMarkings = buckets.cellsToChange();
+        forEach(store, groups, (cursor, group) -> firstMarkings[bucketOf(cursor.markings, cursor.at, group)]++);
+        IntColumn.accumulate(firstMarkings);
+        spelled = new IntColumn((count + 1L) * words, columns);
+        visited = new SetColumn(count, columns);
         forEach(store, groups, (cursor, group) -> {
-            int marking = --buckets[bucketOf(cursor.markings, cursor.at, group)];
-            PackedWords.copy(cursor.markings, cursor.at, cells, marking * words, words);
-            visited[marking] = cursor.visited;
+            int marking = --firstMarkings[bucketOf(cursor.markings, cursor.at, group)];
+            PackedWords.copy(cursor.markings, cursor.at, spelled.cellsToChange(), marking * words, words);
+            visited.set(marking, cursor.visited);
         });
     }
 
+    /** Returns the words of each marking in turn. See {@link IntColumn#cells}. */
+    int[] cells() {
+        return spelled.cells();
+    }
+
     int configurationOf(int marking) {
-        return codec.configurationOf(cells, marking * words);
+        return codec.configurationOf(cells(), marking * words);
     }
 
     /** Returns the number after those of a configuration's markings. */
     int limitOf(int configuration) {
-        return buckets[sections[(configuration + 1) * ShardFunction.GROUPS]];
+        return buckets.get(sections.get((configuration + 1) * ShardFunction.GROUPS));
     }
 
     /** Returns the number of the marking whose words begin at {@code at}, or {@link #ABSENT}. */
@@ -77,12 +92,16 @@ final class OwnMarkings {
 
     int numberOf(State state) {
         int[] marking = codec.pack(state.configuration(), state.marking());
-        return numberOf(marking, 0, ShardFunction.groupOfClocks(grouping.hashOf(marking)));
+        // The filter spares it the loading of its columns.
+        return !filter.takes(marking, 0)
+                ? ABSENT
+                : numberOf(marking, 0, ShardFunction.groupOfClocks(grouping.hashOf(marking)));
     }
 
     /** Does the same for the targets of all moves, so that their waits for memory overlap. */
     void findTargets(Moves moves, int[] numbers) {
         grouping.findHashes(moves);
+        int[] cells = cells();
         for (int first = 0; first < moves.size; first += Prefetch.AT_ONCE) {
             int limit = Math.min(moves.size, first + Prefetch.AT_ONCE);
             for (int move = first; move < limit; move++) {
@@ -91,7 +110,7 @@ final class OwnMarkings {
             }
             int read = 0;
             for (int move = first; move < limit; move++) {
-                read += cells[buckets[numbers[move]] * words];
+                read += cells[buckets.get(numbers[move]) * words];
             }
             prefetch.use(read);
             for (int move = first; move < limit; move++) {
@@ -101,7 +120,8 @@ final class OwnMarkings {
     }
 
     private int find(int[] source, int at, int bucket) {
-        for (int marking = buckets[bucket]; marking < buckets[bucket + 1]; marking++) {
+        int[] cells = cells();
+        for (int marking = buckets.get(bucket); marking < buckets.get(bucket + 1); marking++) {
             int own = marking * words;
             if (((cells[own] ^ source[at]) | (cells[own + 1] ^ source[at + 1])) == 0
                     && PackedWords.restEquals(cells, own, source, at, words)) {
@@ -119,13 +139,16 @@ final class OwnMarkings {
     private int bucketOf(int[] source, int at, int group) {
         int section = sectionOf(source, at, group);
         long hash = (codec.hash(source, at) * SEED) >>> Integer.SIZE;
-        return sections[section] + (int) ((hash * (sections[section + 1] - sections[section])) >>> Integer.SIZE);
+        return sections.get(section)
+                + (int) ((hash * (sections.get(section + 1) - sections.get(section))) >>> Integer.SIZE);
     }
 
-    private static void forEach(MarkingStore store, int[] groups, ObjIntConsumer<StoreCursor> action) {
+    private void forEach(MarkingStore store, int[] groups, ObjIntConsumer<StoreCursor> action) {
         for (int group : groups) {
             for (StoreCursor cursor = new StoreCursor(store, wanted -> wanted == group); cursor.advance(); ) {
-                action.accept(cursor, group);
+                if (filter.takes(cursor.markings, cursor.at)) {
+                    action.accept(cursor, group);
+                }
             }
         }
     }

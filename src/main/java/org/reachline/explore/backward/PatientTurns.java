@@ -1,8 +1,6 @@
 package org.reachline.explore.backward;
 
-import java.util.BitSet;
 import java.util.function.IntPredicate;
-import org.reachline.platform.memory.MemoryAccount;
 
 /**
  * Does for several owners some of what {@link TargetsFirst} does for one, with no message. Turns come in the order of arrival, but a
@@ -11,24 +9,15 @@ import org.reachline.platform.memory.MemoryAccount;
 final class PatientTurns implements Turns {
     private static final int MOST_PASSES = 8;
 
-    private final MarkingGraph markings;
-    private final IntPredicate passable;
-    private final IntPredicate takes;
-    private final MemoryAccount memory;
     private final IntRing ring;
-    private final int[] passes;
+    private final IntColumn passes;
 
-    /** The markings and copies that have had news. */
-    private final BitSet heard = new BitSet();
+    private final HeardTargets heard;
 
-    /** Only {@code passable} markings wait, and only for the moves with labels that it {@code takes}. */
-    PatientTurns(MarkingGraph markings, IntPredicate passable, IntPredicate takes, MemoryAccount memory) {
-        this.markings = markings;
-        this.passable = passable;
-        this.takes = takes;
-        this.memory = memory;
-        ring = new IntRing(markings.ownCount(), memory);
-        passes = memory.newInts(markings.ownCount());
+    PatientTurns(MarkingGraph markings, IntPredicate passable, IntPredicate takes, Columns columns) {
+        heard = new HeardTargets(markings, passable, takes, columns);
+        ring = new IntRing(markings.ownCount(), columns);
+        passes = new IntColumn(markings.ownCount(), columns);
     }
 
     @Override
@@ -44,35 +33,24 @@ final class PatientTurns implements Turns {
     @Override
     public int remove() {
         int marking = ring.remove();
-        if (passes[marking] < MOST_PASSES && lacksNews(marking)) {
-            passes[marking]++;
+        if (passes.get(marking) < MOST_PASSES && heard.lacksNews(marking)) {
+            passes.cellsToChange()[marking]++;
             ring.add(marking);
             return NONE;
         }
-        passes[marking] = MOST_PASSES;
+        passes.set(marking, MOST_PASSES);
         return marking;
     }
 
     @Override
     public void hadTurn(int marking) {
-        heard.set(marking);
-    }
-
-    private boolean lacksNews(int marking) {
-        LinkLists leaving = markings.leaving();
-        int limit = passable.test(marking) ? leaving.limit(marking) : 0;
-        for (int at = leaving.first(marking); at < limit; at++) {
-            int target = leaving.end(at);
-            if (!heard.get(target) && target != marking && takes.test(leaving.label(at))) {
-                return true;
-            }
-        }
-        return false;
+        heard.add(marking);
     }
 
     @Override
     public void free() {
         ring.free();
-        memory.free(passes);
+        passes.free();
+        heard.free();
     }
 }

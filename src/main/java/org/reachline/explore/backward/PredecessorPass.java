@@ -7,7 +7,7 @@ import org.reachline.states.symbolic.MovePreimages;
 final class PredecessorPass extends BackwardPass {
     private final StateColumn targets;
     private final MoveFilter.Delay delays;
-    private final int[] left = newColumn();
+    private final SetColumn left = newColumn();
 
     PredecessorPass(Ground ground, StateColumn targets, MoveFilter moves) {
         super(ground, moves, null);
@@ -17,7 +17,7 @@ final class PredecessorPass extends BackwardPass {
 
     @Override
     void begin(int marking) {
-        left[marking] = markings.all(marking);
+        left.set(marking, markings.all(marking));
         offer(marking, targets.get(marking));
     }
 
@@ -31,12 +31,12 @@ final class PredecessorPass extends BackwardPass {
         boolean mustWait = delays == MoveFilter.Delay.BEFORE_ALL
                 || (delays == MoveFilter.Delay.BEFORE_SWITCHES && preimages.isSwitch(effect));
         MovePreimages.Delay delay = mustWait ? MovePreimages.Delay.POSITIVE : MovePreimages.Delay.ANY;
-        int found = preimages.sources(left[source], markings.shapeOf(source), effect, news, delay);
-        left[source] = diagrams.intern(backward.difference(left[source], found));
+        int found = preimages.sources(left.get(source), markings.shapeOf(source), effect, news, delay);
+        left.set(source, diagrams.intern(backward.difference(left.get(source), found)));
     }
 
     @Override
     int result(int marking) {
-        return backward.difference(markings.all(marking), left[marking]);
+        return backward.difference(markings.all(marking), left.get(marking));
     }
 }

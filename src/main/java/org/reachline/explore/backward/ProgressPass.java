@@ -2,7 +2,6 @@ package org.reachline.explore.backward;
 
 import static org.reachline.states.clocks.Sets.EMPTY;
 
-import java.util.Arrays;
 import java.util.BitSet;
 import org.reachline.property.MoveFilter;
 import org.reachline.states.symbolic.MovePreimages;
@@ -18,7 +17,7 @@ import org.reachline.states.symbolic.MovePreimages;
 final class ProgressPass extends BackwardPass {
     private final StateColumn within;
     private final StateColumn ends;
-    private final int[][] layers;
+    private final SetColumn[] layers;
     /** The layers that have shrunk in the turn at hand. */
     private final BitSet shrunk = new BitSet();
 
@@ -27,17 +26,17 @@ final class ProgressPass extends BackwardPass {
         super(ground, moves, within);
         this.within = within;
         this.ends = ends;
-        layers = new int[row + 1][];
+        layers = new SetColumn[row + 1];
         for (int layer = 0; layer <= row; layer++) {
             layers[layer] = newColumn();
-            Arrays.fill(layers[layer], MovePreimages.EVERYTHING);
+            layers[layer].fillWithEverything();
         }
     }
 
     @Override
     void begin(int marking) {
-        for (int[] layer : layers) {
-            layer[marking] = markings.all(marking);
+        for (SetColumn layer : layers) {
+            layer.set(marking, markings.all(marking));
         }
         offer(marking, markings.all(marking));
     }
@@ -50,9 +49,9 @@ final class ProgressPass extends BackwardPass {
         int unsupported = backward.difference(backward.difference(states, outside), ends.get(marking));
         for (int layer = 0; layer < layers.length; layer++) {
             unsupported = withoutSupport(marking, unsupported, layer);
-            int lost = backward.intersection(diagrams.union(outside, unsupported), layers[layer][marking]);
+            int lost = backward.intersection(diagrams.union(outside, unsupported), layers[layer].get(marking));
             if (lost != EMPTY) {
-                layers[layer][marking] = diagrams.intern(backward.difference(layers[layer][marking], lost));
+                layers[layer].set(marking, diagrams.intern(backward.difference(layers[layer].get(marking), lost)));
                 news = diagrams.union(news, lost);
                 shrunk.set(layer);
             }
@@ -63,7 +62,7 @@ final class ProgressPass extends BackwardPass {
     /** Takes out of some states, none of which belongs in the layer before, those that have a move that puts them in a layer. */
     private int withoutSupport(int marking, int states, int layer) {
         LinkLists leaving = markings.leaving();
-        int[] targets = layers[layer == 0 ? layers.length - 1 : layer - 1];
+        SetColumn targets = layers[layer == 0 ? layers.length - 1 : layer - 1];
         int left = states;
         for (int at = leaving.first(marking); left != EMPTY && at < leaving.limit(marking); at++) {
             int effect = effectOf(leaving.label(at));
@@ -73,7 +72,8 @@ final class ProgressPass extends BackwardPass {
                         layer == 0 && isSwitch ? MovePreimages.Delay.POSITIVE : MovePreimages.Delay.ANY;
                 left = backward.difference(
                         left,
-                        preimages.sources(left, markings.shapeOf(marking), effect, targets[leaving.end(at)], delay));
+                        preimages.sources(
+                                left, markings.shapeOf(marking), effect, targets.get(leaving.end(at)), delay));
             }
         }
         return left;
@@ -86,17 +86,17 @@ final class ProgressPass extends BackwardPass {
 
     @Override
     void tell(BackwardMail mail, int owner, int copy, int marking, int news) {
-        shrunk.stream().forEach(layer -> mail.send(owner, copy, layer, layers[layer][marking], news));
+        shrunk.stream().forEach(layer -> mail.send(owner, copy, layer, layers[layer].get(marking), news));
     }
 
     @Override
     void receive(int copy, int layer, int summary, int news) {
-        layers[layer][copy] = summary;
+        layers[layer].set(copy, summary);
         offer(copy, news);
     }
 
     @Override
     int result(int marking) {
-        return layers[layers.length - 1][marking];
+        return layers[layers.length - 1].get(marking);
     }
 }

@@ -15,11 +15,11 @@ enum SetCombination {
         if (left.hasParts() || right.hasParts()) {
             return false;
         }
-        for (int word = 0; word < result.present.words.length; word++) {
-            long one = left.present.words[word];
-            long other = right.present.words[word];
-            result.present.words[word] =
-                    this == INTERSECTION ? one & other : this == UNION ? one | other : one & ~other;
+        for (int word = 0; word < result.present.words.size(); word++) {
+            int one = left.present.words.get(word);
+            int other = right.present.words.get(word);
+            result.present.words.set(
+                    word, this == INTERSECTION ? one & other : this == UNION ? one | other : one & ~other);
         }
         return true;
     }

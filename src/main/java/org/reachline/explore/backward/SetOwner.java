@@ -2,10 +2,8 @@ package org.reachline.explore.backward;
 
 import static java.util.Objects.requireNonNull;
 
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Queue;
 import java.util.function.IntUnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.reachline.explore.shard.SetOrder;
@@ -38,8 +36,6 @@ final class SetOwner implements ClockSets.Roots {
     private final SetQuestions questions;
     private final BackwardMail mail;
     private final List<SetOrder.Answer> answers = new ArrayList<>();
-    /** The earlier passes whose results are yet to be made. Another owner may end a search for a path at any time. */
-    private final Queue<GraphPass> ending = new ArrayDeque<>();
 
     private @Nullable GraphPass pass;
     private int passSet;
@@ -150,14 +146,14 @@ final class SetOwner implements ClockSets.Roots {
     private void endPass() {
         GraphPass last = pass;
         if (last != null) {
-            ending.add(last);
+
             if (last instanceof InnerStepsPass inner) {
                 sweeps.forEach(inner::collect);
                 sweeps.then(() -> answers.addAll(inner.answers()));
             } else if (!(last instanceof PathPass)) {
                 sets.fill(passSet, last::result);
             }
-            sweeps.then(() -> ending.remove().free());
+            sweeps.then(last::free);
             pass = null;
         }
     }
@@ -222,6 +218,11 @@ final class SetOwner implements ClockSets.Roots {
         return steps;
     }
 
+    /** Is called when it has markings pending, but neither it nor any other slice has work. */
+    void losePatience() {
+        sweeps.then(requireNonNull(pass)::losePatience);
+    }
+
     void beginRound() {
         inRounds = true;
         if (pass != null) {
@@ -244,11 +245,6 @@ final class SetOwner implements ClockSets.Roots {
     @Override
     public void update(IntUnaryOperator keep) {
         ground.preimages().forgetSets();
-        IntColumn.update(ground.markings().own.visited, keep);
-        sets.update(keep);
-        ending.forEach(earlier -> earlier.update(keep));
-        if (pass != null) {
-            pass.update(keep);
-        }
+        ground.columns().update(keep);
     }
 }

@@ -9,7 +9,7 @@ import org.reachline.states.symbolic.MovePreimages;
 /** Finds the states from which some path leads through a set into a goal. */
 class SomePathPass extends BackwardPass {
     /** The states that a path may pass, and that are not yet news. */
-    final int[] left = newColumn();
+    final SetColumn left = newColumn();
 
     private final StateColumn through;
     private final IntUnaryOperator goal;
@@ -28,28 +28,28 @@ class SomePathPass extends BackwardPass {
     @Override
     void begin(int marking) {
         int arrived = goal.applyAsInt(marking);
-        left[marking] = diagrams.intern(backward.difference(through.get(marking), arrived));
+        left.set(marking, diagrams.intern(backward.difference(through.get(marking), arrived)));
         offer(marking, arrived);
     }
 
     @Override
     int accept(int marking, int states) {
-        left[marking] = diagrams.intern(backward.difference(left[marking], states));
+        left.set(marking, diagrams.intern(backward.difference(left.get(marking), states)));
         int all = markings.all(marking);
-        return states == all || (left[marking] == EMPTY && through.get(marking) == all)
+        return states == all || (left.get(marking) == EMPTY && through.get(marking) == all)
                 ? MovePreimages.EVERYTHING
                 : states;
     }
 
     @Override
     void follow(int source, int effect, int target, int news) {
-        if (left[source] != EMPTY && left[source] != pending(source)) {
-            offer(source, sources(source, left[source], effect, news));
+        if (left.get(source) != EMPTY && left.get(source) != pending(source)) {
+            offer(source, sources(source, left.get(source), effect, news));
         }
     }
 
     @Override
     int result(int marking) {
-        return diagrams.union(goal.applyAsInt(marking), backward.difference(through.get(marking), left[marking]));
+        return diagrams.union(goal.applyAsInt(marking), backward.difference(through.get(marking), left.get(marking)));
     }
 }

@@ -1,43 +1,41 @@
 package org.reachline.explore.backward;
 
 import static org.reachline.states.clocks.Sets.EMPTY;
+import static org.reachline.states.symbolic.MovePreimages.EVERYTHING;
 
 import java.util.Arrays;
-import java.util.function.IntUnaryOperator;
-import org.reachline.platform.memory.MemoryAccount;
-import org.reachline.states.clocks.ClockSets;
 
 /**
  * One owner's part of a set of states: for each own marking, a part of its visited set. Most sets have all or none of each
  * marking's states, and then take only a bit for it. One thread uses it at a time.
  */
-final class StateColumn implements ClockSets.Roots {
+final class StateColumn {
     /** The markings of which it has some states. */
     final MarkingBits present;
 
     private final OwnMarkings markings;
-    private final MemoryAccount memory;
+
     /** The states of those that it has only in part. It is empty until there is one. */
-    private int[] parts = {};
+    private final SetColumn parts;
 
     /** It begins empty. */
-    StateColumn(OwnMarkings markings, MemoryAccount memory) {
+    StateColumn(OwnMarkings markings, Columns columns) {
         this.markings = markings;
-        this.memory = memory;
-        present = new MarkingBits(markings.count, memory);
+        parts = new SetColumn(0, columns);
+        present = new MarkingBits(markings.count, columns);
     }
 
-    static StateColumn ofAll(OwnMarkings markings, MemoryAccount memory) {
-        StateColumn all = new StateColumn(markings, memory);
-        Arrays.fill(all.present.words, -1);
-        all.present.words[markings.count / Long.SIZE] = (1L << markings.count) - 1;
+    static StateColumn ofAll(OwnMarkings markings, Columns columns) {
+        StateColumn all = new StateColumn(markings, columns);
+        Arrays.fill(all.present.words.cellsToChange(), -1);
+        all.present.words.set(markings.count / Integer.SIZE, (1 << markings.count) - 1);
         return all;
     }
 
     int get(int marking) {
         return !has(marking)
                 ? EMPTY
-                : hasParts() && parts[marking] != EMPTY ? parts[marking] : markings.visited[marking];
+                : hasParts() && !parts.isEmpty(marking) ? parts.get(marking) : markings.visited.get(marking);
     }
 
     boolean has(int marking) {
@@ -45,36 +43,33 @@ final class StateColumn implements ClockSets.Roots {
     }
 
     boolean hasAllOf(int marking) {
-        return has(marking) && (!hasParts() || parts[marking] == EMPTY);
+        return has(marking) && (!hasParts() || parts.isEmpty(marking));
     }
 
     /** Whether it has some marking only in part. */
     boolean hasParts() {
-        return parts.length > 0;
+        return parts.size() > 0;
     }
 
     boolean isEmpty() {
         return present.nextFrom(0) >= markings.count;
     }
 
-    /** Gives a marking its states, which are interned. */
+    /** Gives a marking its states, which are interned, or {@link org.reachline.states.symbolic.MovePreimages#EVERYTHING}. */
     void put(int marking, int states) {
         if (states != EMPTY) {
             present.set(marking);
-            if (states != markings.visited[marking]) {
-                parts = hasParts() ? parts : memory.newInts(markings.count);
-                parts[marking] = states;
+            if (states != EVERYTHING && states != markings.visited.get(marking)) {
+                if (!hasParts()) {
+                    parts.extendTo(markings.count);
+                }
+                parts.set(marking, states);
             }
         }
     }
 
-    @Override
-    public void update(IntUnaryOperator keep) {
-        IntColumn.update(parts, keep);
-    }
-
     void free() {
         present.free();
-        memory.free(parts);
+        parts.free();
     }
 }

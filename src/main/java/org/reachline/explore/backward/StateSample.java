@@ -39,7 +39,7 @@ final class StateSample {
         List<State> states = new ArrayList<>();
         for (int marking : drawn) {
             source.size = 0;
-            source.add(markings.own.cells, marking * source.words, set.get(marking));
+            source.add(markings.own.cells(), marking * source.words, set.get(marking));
             states.add(ground.graph().pick(source, 0, source.sets[0], _ -> true));
             if (states.size() == states.getLast().mostAtOnce(most)) {
                 break;

@@ -31,7 +31,7 @@ final class StayPass extends BackwardPass {
     /** The time of a stay that has ended. */
     private final long ended;
 
-    private final int[] stays = newColumn();
+    private final SetColumn stays = newColumn();
 
     private long turnsAllowed = SPARE_TURNS;
     private boolean givenUp;
@@ -72,12 +72,12 @@ final class StayPass extends BackwardPass {
         if (givenUp) {
             return EMPTY;
         }
-        if (stays[marking] == EMPTY) {
-            stays[marking] = states;
+        if (stays.get(marking) == EMPTY) {
+            stays.set(marking, states);
             return states;
         }
-        long added = diagrams.addNew(stays[marking], states);
-        stays[marking] = ClockSets.unionOf(added);
+        long added = diagrams.addNew(stays.get(marking), states);
+        stays.set(marking, ClockSets.unionOf(added));
         return diagrams.intern(backward.intersection(states, preimages.lasting(ClockSets.newOf(added), 0)));
     }
 
@@ -88,6 +88,6 @@ final class StayPass extends BackwardPass {
 
     @Override
     int result(int marking) {
-        return givenUp ? EMPTY : stays[marking];
+        return givenUp ? EMPTY : stays.get(marking);
     }
 }

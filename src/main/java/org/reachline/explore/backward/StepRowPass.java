@@ -23,8 +23,8 @@ final class StepRowPass extends FrugalPass {
 
     /** The labels of the switches that do not count. */
     private final BitSet idle;
-    /** One more than the steps from each marking and copy, as far as is known, or 0 outside the set. */
-    private final byte[] rows;
+    /** One more than the steps from each marking and copy, as far as is known, or 0 outside the set. Each takes a byte. */
+    private final IntColumn rows;
 
     private long turnsAllowed;
 
@@ -34,8 +34,7 @@ final class StepRowPass extends FrugalPass {
         Model model = ground.model();
         idle = labels.barredBy(
                 MoveFilter.stepsAnd(model, index -> model.switches().get(index).urgent()));
-        memory.take(markings.count());
-        rows = new byte[markings.count()];
+        rows = new IntColumn(markings.count() / Integer.BYTES + 1L, columns);
     }
 
     @Override
@@ -53,16 +52,24 @@ final class StepRowPass extends FrugalPass {
         }
         int moves = markings.leaving().countOf(marking);
         int row = rowOf(marking);
-        if (row == Byte.toUnsignedInt(rows[marking])) {
+        if (row == knownRow(marking)) {
             return moves;
         }
         turnsAllowed = row > LONGEST_ROW ? -1 : turnsAllowed - 1;
         if (turnsAllowed < 0) {
             return moves;
         }
-        rows[marking] = (byte) row;
+        setRow(marking, row);
         markings.forEachSubscriber(marking, (owner, copy) -> mail.send(owner, copy, row, EMPTY, EMPTY));
         return moves + wakeSources(marking);
+    }
+
+    private int knownRow(int marking) {
+        return rows.get(marking >> 2) >>> (marking * Byte.SIZE) & 0xFF;
+    }
+
+    private void setRow(int marking, int row) {
+        rows.cellsToChange()[marking >> 2] ^= (knownRow(marking) ^ row) << (marking * Byte.SIZE);
     }
 
     private int rowOf(int marking) {
@@ -71,7 +78,7 @@ final class StepRowPass extends FrugalPass {
         for (int move = leaving.first(marking); move < leaving.limit(marking); move++) {
             int label = leaving.label(move);
             if (takes(label)) {
-                row = Math.max(row, Byte.toUnsignedInt(rows[leaving.end(move)]) + (idle.get(label) ? 0 : 1));
+                row = Math.max(row, knownRow(leaving.end(move)) + (idle.get(label) ? 0 : 1));
             }
         }
         return row;
@@ -79,7 +86,7 @@ final class StepRowPass extends FrugalPass {
 
     @Override
     void receive(int copy, int layer, int summary, int news) {
-        rows[copy] = (byte) Math.max(layer, Byte.toUnsignedInt(rows[copy]));
+        setRow(copy, Math.max(layer, knownRow(copy)));
         turns.add(copy);
     }
 
@@ -91,6 +98,6 @@ final class StepRowPass extends FrugalPass {
     @Override
     void free() {
         super.free();
-        memory.giveBack(rows.length);
+        rows.free();
     }
 }

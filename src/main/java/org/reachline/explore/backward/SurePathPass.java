@@ -1,6 +1,7 @@
 package org.reachline.explore.backward;
 
 import static org.reachline.states.clocks.Sets.EMPTY;
+import static org.reachline.states.symbolic.MovePreimages.EVERYTHING;
 
 import java.util.BitSet;
 import org.reachline.model.Transition;
@@ -33,9 +34,9 @@ final class SurePathPass extends FrugalPass {
 
         this.goal = goal;
         urgency = MarkingTest.ofUrgency(ground);
-        hurried = new MarkingBits(markings.ownCount(), memory);
+        hurried = new MarkingBits(markings.ownCount(), columns);
         neverDue = labels.barredBy(ground.steps().avoiding(ground.model(), Transition::anytime));
-        served = memory.newLongs(labels.guardCount());
+        served = columns.memory.newLongs(labels.guardCount());
     }
 
     @Override
@@ -77,18 +78,20 @@ final class SurePathPass extends FrugalPass {
                 return false;
             }
         }
-        return !hurried.get(marking) && preimages.atRest(markings.all(marking), markings.shapeOf(marking)) == EMPTY;
+        int shape = markings.shapeOf(marking);
+        return !hurried.get(marking)
+                && (!preimages.mayRest(shape) || preimages.atRest(markings.all(marking), shape) == EMPTY);
     }
 
     @Override
     int result(int marking) {
-        return found.get(marking) ? markings.all(marking) : goal.get(marking);
+        return found.get(marking) ? EVERYTHING : goal.get(marking);
     }
 
     @Override
     void free() {
         super.free();
         hurried.free();
-        memory.free(served);
+        columns.memory.free(served);
     }
 }

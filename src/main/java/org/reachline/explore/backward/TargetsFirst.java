@@ -1,12 +1,11 @@
 package org.reachline.explore.backward;
 
 import java.util.function.IntPredicate;
-import org.reachline.platform.memory.MemoryAccount;
 
 /**
  * Gives markings their turns after those that they lead to, except along cycles, and goes round in that order. A marking then hears
- * from all its targets at once, where in the order of arrival it would have a turn for each length of path. It needs all moves, so it
- * suits only an owner of all markings.
+ * from all its targets at once, where in the order of arrival it would have a turn for each length of path. It knows only
+ * the moves between own markings, so it suits an owner of all, or of a slice that few moves leave.
  */
 final class TargetsFirst implements Turns {
     private static final int MOVES_AT_ONCE = 64;
@@ -15,13 +14,12 @@ final class TargetsFirst implements Turns {
     private final LinkLists leaving;
     private final IntPredicate passable;
     private final IntPredicate takes;
-    private final MemoryAccount memory;
 
     /** The markings in the order in which a depth-first search has left them. */
-    private final int[] order;
+    private final IntColumn order;
 
     /** One more than each marking's index in the order, or 0 if the search has not met it. */
-    private final int[] ranks;
+    private final IntColumn ranks;
 
     /** Holds indexes in the order. */
     private final CircularTurns waiting;
@@ -33,26 +31,26 @@ final class TargetsFirst implements Turns {
     private int nextRoot;
 
     /** Only the moves from {@code passable} markings count, and only those with labels that it {@code takes}. */
-    TargetsFirst(MarkingGraph markings, IntPredicate passable, IntPredicate takes, MemoryAccount memory) {
+    TargetsFirst(MarkingGraph markings, IntPredicate passable, IntPredicate takes, Columns columns) {
         this.passable = passable;
         this.takes = takes;
-        this.memory = memory;
+
         leaving = markings.leaving();
-        order = memory.newInts(markings.ownCount());
-        ranks = memory.newInts(markings.ownCount());
-        waiting = new CircularTurns(markings.ownCount(), memory);
-        path = new IntColumn(memory);
+        order = new IntColumn(markings.ownCount(), columns);
+        ranks = new IntColumn(markings.ownCount(), columns);
+        waiting = new CircularTurns(markings.ownCount(), columns);
+        path = new IntColumn(0, columns);
     }
 
     @Override
     public boolean prepare() {
         for (int step = 0; step < MOVES_AT_ONCE; step++) {
-            if (path.size > 0) {
+            if (path.size() > 0) {
                 followNextMove();
-            } else if (nextRoot == ranks.length) {
-                path.free();
+            } else if (nextRoot == ranks.size()) {
+                path.clear();
                 return false;
-            } else if (ranks[nextRoot] == 0 && passable.test(nextRoot)) {
+            } else if (ranks.get(nextRoot) == 0 && passable.test(nextRoot)) {
                 enter(nextRoot);
             } else {
                 nextRoot++;
@@ -62,16 +60,16 @@ final class TargetsFirst implements Turns {
     }
 
     private void followNextMove() {
-        int marking = path.cells[path.size - 2];
-        int at = path.cells[path.size - 1];
+        int marking = path.get(path.size() - 2);
+        int at = path.get(path.size() - 1);
         if (at == leaving.limit(marking)) {
-            path.size -= 2;
+            path.truncate(path.size() - 2);
             append(marking);
             return;
         }
-        path.cells[path.size - 1] = at + 1;
+        path.set(path.size() - 1, at + 1);
         int target = leaving.end(at);
-        if (ranks[target] == 0 && takes.test(leaving.label(at))) {
+        if (target < ranks.size() && ranks.get(target) == 0 && takes.test(leaving.label(at))) {
             if (passable.test(target)) {
                 enter(target);
             } else {
@@ -81,14 +79,14 @@ final class TargetsFirst implements Turns {
     }
 
     private void enter(int marking) {
-        ranks[marking] = OPEN;
+        ranks.set(marking, OPEN);
         path.add(marking);
         path.add(leaving.first(marking));
     }
 
     private void append(int marking) {
-        order[ordered++] = marking;
-        ranks[marking] = ordered;
+        order.set(ordered++, marking);
+        ranks.set(marking, ordered);
     }
 
     @Override
@@ -98,21 +96,21 @@ final class TargetsFirst implements Turns {
 
     @Override
     public void add(int marking) {
-        if (ranks[marking] == 0) {
+        if (ranks.get(marking) == 0) {
             append(marking);
         }
-        waiting.add(ranks[marking] - 1);
+        waiting.add(ranks.get(marking) - 1);
     }
 
     @Override
     public int remove() {
-        return order[waiting.remove()];
+        return order.get(waiting.remove());
     }
 
     @Override
     public void free() {
-        memory.free(order);
-        memory.free(ranks);
+        order.free();
+        ranks.free();
         waiting.free();
         path.free();
     }

@@ -4,7 +4,6 @@ import com.google.common.collect.Iterables;
 import java.util.List;
 import java.util.function.IntUnaryOperator;
 import java.util.stream.Stream;
-import org.reachline.platform.memory.MemoryAccount;
 
 /**
  * The post of one member of a {@link BackwardTeam}. They share their sets, so a letter only names those. What is sent in one round is
@@ -17,9 +16,10 @@ final class TeamPost implements Post {
     private List<IntColumn> sealed;
     private int letterInts;
 
-    TeamPost(int members, MemoryAccount memory) {
-        filling = Stream.generate(() -> new IntColumn(memory)).limit(members).toList();
-        sealed = Stream.generate(() -> new IntColumn(memory)).limit(members).toList();
+    TeamPost(int members, Columns columns) {
+        filling =
+                Stream.generate(() -> new IntColumn(0, columns)).limit(members).toList();
+        sealed = Stream.generate(() -> new IntColumn(0, columns)).limit(members).toList();
     }
 
     @Override
@@ -28,7 +28,7 @@ final class TeamPost implements Post {
     }
 
     void clear() {
-        Iterables.concat(filling, sealed).forEach(IntColumn::free);
+        Iterables.concat(filling, sealed).forEach(IntColumn::clear);
     }
 
     @Override
@@ -45,7 +45,7 @@ final class TeamPost implements Post {
     long size() {
         long ints = 0;
         for (IntColumn box : filling) {
-            ints += box.size;
+            ints += box.size();
         }
         return ints / letterInts;
     }
@@ -59,18 +59,18 @@ final class TeamPost implements Post {
 
     void deliver(int owner, Receiver receiver) {
         IntColumn box = sealed.get(owner);
-        for (int at = 0; at < box.size; at += letterInts) {
-            receiver.receive(box.cells, at + SETS, box.cells[at], box.cells[at + 1]);
+        for (int at = 0; at < box.size(); at += letterInts) {
+            receiver.receive(box.cells(), at + SETS, box.get(at), box.get(at + 1));
         }
-        box.size = 0;
+        box.truncate(0);
     }
 
     @Override
     public void update(IntUnaryOperator keep) {
         for (IntColumn box : filling) {
-            for (int at = 0; at < box.size; at += letterInts) {
-                box.cells[at] = keep.applyAsInt(box.cells[at]);
-                box.cells[at + 1] = keep.applyAsInt(box.cells[at + 1]);
+            for (int at = 0; at < box.size(); at += letterInts) {
+                box.set(at, keep.applyAsInt(box.get(at)));
+                box.set(at + 1, keep.applyAsInt(box.get(at + 1)));
             }
         }
     }

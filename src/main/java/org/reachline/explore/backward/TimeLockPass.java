@@ -11,6 +11,6 @@ final class TimeLockPass extends SomePathPass {
 
     @Override
     int result(int marking) {
-        return left[marking];
+        return left.get(marking);
     }
 }

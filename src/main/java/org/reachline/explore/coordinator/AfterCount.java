@@ -24,7 +24,8 @@ import org.reachline.semantics.warning.TimeLockProof;
  *
  * <p>It judges the task's claims, and then looks for time locks where the net's structure does not rule them out. The traces of both
  * follow, and last come the paths to what was sighted. The forward search for those is nearly always quick. If it is not, or runs out of memory, the owners
- * search backwards meanwhile, and the first path counts. They are let go sooner if their nodes are wanted elsewhere.
+ * search backwards meanwhile, and the first path counts. Owners on disk wait until it has run out, since they need the same memory.
+ * They are let go sooner if their nodes are wanted elsewhere.
  */
 final class AfterCount implements AutoCloseable {
     private final SearchSession session;
@@ -54,7 +55,7 @@ final class AfterCount implements AutoCloseable {
         CLAIMS,
         TIME_LOCKS,
         FORWARD_PATHS,
-        BOTH_PATHS
+        BACKWARD_PATHS
     }
 
     /**
@@ -146,7 +147,7 @@ final class AfterCount implements AutoCloseable {
 
     private void seekPaths(List<Witness> locks) {
         showInterim(locks);
-        sets.searchOnlyOnce();
+        sets.guessNoPaths();
         stage = Stage.FORWARD_PATHS;
         paths.retry();
         // The more nodes wait, the sooner they help.
@@ -166,16 +167,17 @@ final class AfterCount implements AutoCloseable {
             end();
             return true;
         }
-        if (stage == Stage.FORWARD_PATHS && session.nanoTime() - backwardFromNanos >= 0) {
-            stage = Stage.BOTH_PATHS;
-            searchBackward(paths.open(ledger.sightings()));
-            return true;
+        if (stage == Stage.BACKWARD_PATHS && owners.areOnDisk()) {
+            return false;
         }
-        boolean more = paths.advance(ledger.sightings());
+        boolean late =
+                stage == Stage.FORWARD_PATHS && !owners.areOnDisk() && session.nanoTime() - backwardFromNanos >= 0;
+        boolean more = !late && paths.advance(ledger.sightings());
         if (!more && paths.open(ledger.sightings()).isEmpty()) {
             end();
         } else if (!more && stage == Stage.FORWARD_PATHS) {
-            backwardFromNanos = session.nanoTime();
+            stage = Stage.BACKWARD_PATHS;
+            searchBackward(paths.open(ledger.sightings()));
             return true;
         }
         return more;
@@ -206,8 +208,8 @@ final class AfterCount implements AutoCloseable {
 
     /**
      * Ends with what it has if that is the best answer to a failure, and tells whether it has. A lack of memory leaves the
-     * verdicts that are known, the time locks perhaps unknown, and the paths to the coordinator. The claims' traces first get all the
-     * memory that can be had. Another attempt gets over a lost node or link, and is needed for the paths
+     * verdicts that are known, the time locks perhaps unknown, and the paths to the coordinator. Claims and time locks first get all the
+     * memory that can be had, and the disk. Another attempt gets over a lost node or link, and is needed for the paths
      * too, unless the coordinator could hold all states.
      */
     boolean endsAt(SearchMessage.Failure failure) {
@@ -216,19 +218,16 @@ final class AfterCount implements AutoCloseable {
                 !verdicts.isEmpty()
                         && !verdicts.contains(Verdict.UNDECIDED)
                         && failure.reason() == NoVerdictException.Reason.OUT_OF_MEMORY
-                        && owners.haveAllMemory();
-            case TIME_LOCKS -> failure.reason() == NoVerdictException.Reason.OUT_OF_MEMORY;
-            case FORWARD_PATHS, BOTH_PATHS ->
+                        && owners.haveAllRoom();
+            case TIME_LOCKS -> failure.reason() == NoVerdictException.Reason.OUT_OF_MEMORY && owners.haveAllRoom();
+            case FORWARD_PATHS, BACKWARD_PATHS ->
                 failure.reason() == null
                         ? !failure.defect()
                                 && owners.fitInto(session.environment().memory().limitBytes())
                         : failure.reason() != NoVerdictException.Reason.CANCELLED;
         };
         if (ends) {
-            if (stage == Stage.CLAIMS && !suspects.isEmpty()) {
-                // No path to them has been sought yet, which a task without these claims may still do.
-                timeLocks = null;
-            }
+
             end();
         }
         return ends;

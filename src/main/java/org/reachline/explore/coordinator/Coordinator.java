@@ -1,5 +1,6 @@
 package org.reachline.explore.coordinator;
 
+import org.reachline.check.Findings;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
@@ -326,7 +327,7 @@ public final class Coordinator extends Actor {
         List<Sighting> goals = complete
                 ? ledger.sightings()
                 : ledger.faults(options.passedOver()).subList(0, 1);
-        boolean ownersSeekPaths = complete && session.space().searchesBackward() && !spill.spilling();
+        boolean ownersSeekPaths = complete && session.space().searchesBackward();
         Optional<Crowding> roomier = roomOnOtherNodes();
         trace(goals, Long.MAX_VALUE, witnesses -> {
             Outcome outcome = outcome(shares, witnesses, found);
@@ -340,10 +341,10 @@ public final class Coordinator extends Actor {
         });
     }
 
-    /** Gives the owners more memory for the paths that are missing, in this attempt or the next. Returns whether there is more. */
+    /** Gives the owners more memory, or the disk, for the paths that are missing, in this attempt or the next. Returns whether there is more. */
     private boolean seeksPathsAgain(Outcome lacking, Optional<Crowding> roomier) {
-        if (roomier.isPresent()) {
-            crowding = roomier.orElseThrow();
+        if (roomier.isPresent() || spill.ranOutOfMemoryAfterCount()) {
+            crowding = roomier.orElse(crowding);
             searching = true;
             tracing = null;
             restartWith(() -> recovery.findNewest(this::startFrom));
@@ -435,7 +436,7 @@ public final class Coordinator extends Actor {
             crowding = roomier.orElseThrow();
             return true;
         }
-        return session.space().task().claims().isEmpty() && spill.ranOutOfMemory(handle.progress());
+        return afterCount == null ? spill.ranOutOfMemory(handle.progress()) : spill.ranOutOfMemoryAfterCount();
     }
 
     private Optional<Crowding> roomOnOtherNodes() {

@@ -54,13 +54,18 @@ final class CountedOwners {
         return SearchParty.nodesOf(assignment.owners()).size();
     }
 
-    boolean haveAllMemory() {
-        return parts.spill().hasAllMemory();
+    /** Whether neither more memory nor the disk could give them more room. */
+    boolean haveAllRoom() {
+        return parts.spill().isExhausted();
+    }
+
+    boolean areOnDisk() {
+        return parts.spill().spilling();
     }
 
     /** Whether this much memory could hold all their states. */
     boolean fitInto(long bytes) {
-        return countedBytes <= bytes;
+        return !areOnDisk() && countedBytes <= bytes;
     }
 
     /** Gives all the answers to some orders, once they are done. A search for a path is done with its first answer. */

@@ -37,8 +37,6 @@ import org.reachline.semantics.interpreter.Interpreter;
  * answer wait for the next one that does, and share its wave.
  */
 final class OwnedSets implements ExploredSets {
-    /** Owners that are short of memory find a path piece by piece, each with a search of its own. The verdict waits for them all. */
-    private static final int MOST_SEARCHES = 1_000;
 
     /** Among fewer states a search backwards is quick, and its paths are the shortest. */
     private static final long MANY_STATES = 1_000_000;
@@ -170,41 +168,37 @@ final class OwnedSets implements ExploredSets {
         Optional<List<Move>> guessed = !hasRival && through == ALL && filter.equals(MoveFilter.ALL)
                 ? forward.find(start, goal)
                 : Optional.empty();
-        return guessed.or(() -> pathBackwards(start, through, goal, filter));
+        return guessed.or(() -> Optional.of(pathBackwards(start, through, goal, filter)));
     }
 
-    private Optional<List<Move>> pathBackwards(State start, int through, int goal, MoveFilter filter) {
+    private List<Move> pathBackwards(State start, int through, int goal, MoveFilter filter) {
         List<Move> moves = new ArrayList<>();
         long firings = 0;
         State end = start;
-        for (int search = 0; search < (hasRival ? 1 : MOST_SEARCHES); search++) {
-            tell(new SetOrder.Seek(end, through, goal, filter));
-            for (List<State> further = statesAfter(end); !further.isEmpty(); further = statesAfter(end)) {
-                for (State next : further) {
-                    int configuration = end.configuration();
-                    moves.add(interpreter
-                            .moveBetween(end, next, move -> filter.takes(configuration, move))
-                            .orElseThrow());
-                    firings += moves.getLast().firings();
-                    end = next;
-                }
-                if (moves.size() > Witness.MAX_MOVES || firings > Witness.MAX_FIRINGS) {
-                    return Optional.of(moves);
-                }
+
+        tell(new SetOrder.Seek(end, through, goal, filter));
+        for (List<State> further = statesAfter(end); !further.isEmpty(); further = statesAfter(end)) {
+            for (State next : further) {
+                int configuration = end.configuration();
+                moves.add(interpreter
+                        .moveBetween(end, next, move -> filter.takes(configuration, move))
+                        .orElseThrow());
+                firings += moves.getLast().firings();
+                end = next;
             }
-            if (members(goal, List.of(end)).get(0)) {
-                return Optional.of(moves);
+            if (moves.size() > Witness.MAX_MOVES || firings > Witness.MAX_FIRINGS) {
+                break;
             }
         }
-        return Optional.empty();
+        return moves;
     }
 
     private List<State> statesAfter(State state) {
         return ask(new SetOrder.Walk(state)).getFirst().states();
     }
 
-    /** From now on, guesses no path, and gives up one of which the owners forget a part. It suits goals that are sought forwards too. */
-    void searchOnlyOnce() {
+    /** From now on, guesses no path. It suits goals that are sought forwards too. */
+    void guessNoPaths() {
         hasRival = true;
     }
 

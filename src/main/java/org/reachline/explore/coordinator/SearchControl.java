@@ -152,8 +152,10 @@ final class SearchControl implements Exploration {
         sightings = shown;
     }
 
+    /** Owners that judge anew with more room take no verdicts away meanwhile. */
     void showInterim(Outcome shown) {
-        interim = Optional.of(shown);
+        interim = interim.filter(known -> known.undecidedClaims() < shown.undecidedClaims())
+                .or(() -> Optional.of(shown));
     }
 
     void complete(Outcome answer, List<MarkingDiagram> lists, Optional<GraphManifest> kept) {

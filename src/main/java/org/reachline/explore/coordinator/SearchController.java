@@ -466,8 +466,7 @@ final class SearchController {
                                 parts,
                                 poller,
                                 balancer.current(),
-                                session.space().searchesBackward()
-                                        && !parts.spill().spilling()));
+                                session.space().searchesBackward()));
             } else {
                 poller.afterPause(this::count);
             }

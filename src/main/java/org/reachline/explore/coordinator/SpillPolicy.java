@@ -33,9 +33,15 @@ final class SpillPolicy {
     /** A move sorts all that is on disk again. Without any, one owner might come to hold most of the states. */
     private static final int GROWTH_PER_DIVISION = 4;
 
+    /** Slices are made so many times smaller whenever a search backwards has had no room for one. Its sets can be far larger than the count's. */
+    private static final int FINER = 6;
+
+    private static final int FINEST = FINER * FINER;
+
     private final SearchSession session;
     private final BooleanSupplier allowed;
     private boolean spilling;
+    private int fineness = 1;
     private long statesAtDivision;
 
     SpillPolicy(SearchSession session, BooleanSupplier allowed) {
@@ -67,6 +73,21 @@ final class SpillPolicy {
         return true;
     }
 
+    /** Does the same for a lack of memory after the count. */
+    boolean ranOutOfMemoryAfterCount() {
+        if (fineness == FINEST || !(spilling || hasAllMemory())) {
+            return false;
+        }
+        fineness *= spilling ? FINER : 1;
+        spilling = true;
+        return true;
+    }
+
+    /** Whether nothing is left that would give the searches backwards more room. */
+    boolean isExhausted() {
+        return fineness == FINEST && hasAllMemory();
+    }
+
     /** Begins with new workers. Returns their order, if they are to spill. */
     @Nullable
     Spill begin(List<Assignment.Member> members) {
@@ -75,7 +96,7 @@ final class SpillPolicy {
                 members.stream().mapToInt(Assignment.Member::threads).max().orElseThrow();
         int perNode = Math.clamp(
                 session.environment().memory().surelyGrantedBytes() / BYTES_PER_WORKER, 1, Math.max(1, threads));
-        return spilling ? new Spill(perNode) : null;
+        return spilling ? new Spill(perNode, fineness) : null;
     }
 
     /** Whether some owners should divide this many states anew. */

@@ -48,14 +48,10 @@ final class WidestRanges {
         }
         WidestRanges ranges = new WidestRanges(task);
         ranges.walk(task);
-        boolean staysInMemory = failure.reason() == NoVerdictException.Reason.OUT_OF_MEMORY
-                && !task.claims().isEmpty();
+
         return new FailureWithWitnesses(
                 failure.reason(),
-                failure.getMessage()
-                        + (staysInMemory ? "; the states of a model with properties never go to disk" : "")
-                        + widest("timers", ranges.timers)
-                        + widest("buffers", ranges.buffers),
+                failure.getMessage() + widest("timers", ranges.timers) + widest("buffers", ranges.buffers),
                 FailureWithWitnesses.witnessesOf(failure));
     }
 

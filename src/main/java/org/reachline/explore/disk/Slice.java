@@ -3,6 +3,7 @@ package org.reachline.explore.disk;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.reachline.explore.shard.BatchStore;
 import org.reachline.states.graph.Tally;
 
 /** Some of an owner's markings, which are in memory together or not at all. */

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.reachline.explore.shard.BatchStore;
 import org.reachline.explore.shard.MemoryShards;
 
 /**

@@ -8,9 +8,12 @@ import java.util.Comparator;
 import java.util.Deque;
 import java.util.List;
 import java.util.Optional;
+import org.reachline.explore.shard.BatchStore;
 import org.reachline.explore.shard.MemoryShards;
 import org.reachline.explore.shard.ShardMap;
+import org.reachline.explore.shard.Shards;
 import org.reachline.explore.shard.SliceTree;
+import org.reachline.explore.shard.StoredSlices;
 
 /**
  * One owner's slices, and where each of its batches on disk is bound for. One thread uses it.
@@ -86,6 +89,20 @@ final class Slices {
                 .filter(slice -> sorting || (expanding ? slice.waitingWork() > 0 : !slice.inbox.isEmpty()))
                 .max(Comparator.comparingDouble(
                         slice -> sorting && slice.saved.isEmpty() ? Double.MAX_VALUE : slice.urgency()));
+    }
+
+    /** Describes them, once they are counted, for a search backwards. */
+    StoredSlices counted(Shards shards, BatchStore store, SpillBudget budget) {
+        long allBytes = memoryBytes();
+        List<StoredSlices.Content> contents = slices.stream()
+                .map(slice -> new StoredSlices.Content(slice.saved, budget.piecesToJudge(slice.memoryBytes, allBytes)))
+                .toList();
+        return new StoredSlices(shards, contents, store, map, tree, groupSize, self, budget.memoryBytes());
+    }
+
+    /** Returns what the tables of all would take. */
+    long memoryBytes() {
+        return slices.stream().mapToLong(slice -> slice.memoryBytes).sum();
     }
 
     boolean maySplit() {

@@ -4,6 +4,7 @@ import com.google.common.base.Suppliers;
 import com.google.common.math.LongMath;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
+import org.reachline.explore.message.Spill;
 import org.reachline.model.State;
 import org.reachline.model.task.Task;
 import org.reachline.platform.failure.NoVerdictException;
@@ -40,7 +41,14 @@ public final class SpillBudget {
     /** However little others leave, a slice may take this part of the owner's memory. */
     private static final int LEAST_SLICE_FRACTION = 16;
 
+    /** A search backwards takes up to so many times the memory of the count's tables. */
+    private static final int JUDGING_PER_COUNT = 12;
+
+    /** States that fit the memory are on disk because a search backwards did not. */
+    private static final int FEWEST_PIECES = 8;
+
     private final MemoryPool pool;
+    private final int fineness;
     private final long memoryBytes;
     private final long diskBytes;
     private final double freeSwappingBytes;
@@ -52,7 +60,9 @@ public final class SpillBudget {
      *
      * @param freeSwaps how many times its memory may be loaded before anything is earned
      */
-    public SpillBudget(Task task, MemoryPool pool, int owners, int freeSwaps) {
+    public SpillBudget(Task task, MemoryPool pool, Spill spill, int freeSwaps) {
+        int owners = spill.workersPerNode();
+        fineness = spill.fineness();
         this.pool = pool;
         memoryBytes = pool.surelyGrantedBytes() / owners;
         diskBytes = Math.max(LongMath.saturatedMultiply(DISK_PER_MEMORY, pool.surelyGrantedBytes()), LEAST_DISK_BYTES)
@@ -60,6 +70,16 @@ public final class SpillBudget {
         freeSwappingBytes = (double) freeSwaps * Math.max(memoryBytes, LEAST_SWAP_BYTES);
         swappingBytesLeft = freeSwappingBytes;
         ceilings = Suppliers.memoize(() -> new Ceilings(new Nets(task)));
+    }
+
+    long memoryBytes() {
+        return memoryBytes;
+    }
+
+    /** Returns into how many pieces a counted slice should be divided for the searches backwards, given its tables and those of all. */
+    int piecesToJudge(long tableBytes, long allTableBytes) {
+        long pieceBytes = Math.min(memoryBytes / JUDGING_PER_COUNT, allTableBytes / FEWEST_PIECES) + 1;
+        return (int) (tableBytes / pieceBytes + 1) * fineness;
     }
 
     /** Returns the size at which a slice should be split now. Tables grow by copying, so they need as much again. */

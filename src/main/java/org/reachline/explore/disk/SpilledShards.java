@@ -9,7 +9,10 @@ import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Function;
 import java.util.function.Supplier;
+import org.reachline.explore.shard.BackwardShards;
+import org.reachline.explore.shard.BatchStore;
 import org.reachline.explore.shard.BitCensus;
 import org.reachline.explore.shard.MemoryShards;
 import org.reachline.explore.shard.Sample;
@@ -17,6 +20,7 @@ import org.reachline.explore.shard.ShardMap;
 import org.reachline.explore.shard.Shards;
 import org.reachline.explore.shard.Sighting;
 import org.reachline.explore.shard.SpillFiles;
+import org.reachline.explore.shard.StoredSlices;
 import org.reachline.states.graph.Tally;
 import org.reachline.states.part.PackedPart;
 
@@ -30,11 +34,20 @@ public final class SpilledShards implements Shards {
     private final BatchStore store;
     private final Slices slices = new Slices();
     private final Swapper swapper;
+    private final SpillBudget budget;
+    private final Function<StoredSlices, BackwardShards> backward;
     private int sightingsTaken;
 
-    public SpilledShards(int configurations, Supplier<MemoryShards> newTables, SpillFiles files, SpillBudget budget) {
+    public SpilledShards(
+            int configurations,
+            Supplier<MemoryShards> newTables,
+            Function<StoredSlices, BackwardShards> backward,
+            SpillFiles files,
+            SpillBudget budget) {
         this.configurations = configurations;
-        store = new BatchStore(files, budget);
+        this.backward = backward;
+        this.budget = budget;
+        store = new BatchStore(files, budget::requireRoomFor);
         swapper = new Swapper(newTables, budget, store, slices);
     }
 
@@ -111,6 +124,11 @@ public final class SpilledShards implements Shards {
                         .map(slice -> requireNonNull(slice.tallies))
                         .reduce((some, others) -> Streams.zip(some.stream(), others.stream(), Tally::plus)
                                 .toList());
+    }
+
+    @Override
+    public BackwardShards turnBackward(ShardMap map, int self, SpillFiles files) {
+        return backward.apply(slices.counted(this, store, budget));
     }
 
     @Override

@@ -8,6 +8,7 @@ import java.util.Optional;
 import java.util.function.Supplier;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
+import org.reachline.explore.shard.BatchStore;
 import org.reachline.explore.shard.BitCensus;
 import org.reachline.explore.shard.MemoryShards;
 import org.reachline.explore.shard.Sighting;
@@ -158,8 +159,7 @@ final class Swapper implements AutoCloseable {
         }
         endTurn();
         // Some unbounded models compress so well that they would take days to fill their files.
-        budget.requireRoomFor(
-                slices.all().stream().mapToLong(slice -> slice.memoryBytes).sum());
+        budget.requireRoomFor(slices.memoryBytes());
         split(current.slice);
     }
 

@@ -12,6 +12,7 @@ import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.reachline.explore.backward.BackwardClockSets;
+import org.reachline.explore.backward.BackwardSlices;
 import org.reachline.explore.backward.BackwardTeam;
 import org.reachline.explore.backward.OwnerFinder;
 import org.reachline.explore.shard.BackwardShards;
@@ -22,6 +23,8 @@ import org.reachline.explore.shard.Sample;
 import org.reachline.explore.shard.ShardMap;
 import org.reachline.explore.shard.Sighting;
 import org.reachline.explore.shard.SliceTree;
+import org.reachline.explore.shard.SpillFiles;
+import org.reachline.explore.shard.StoredSlices;
 import org.reachline.explore.shard.Stretches;
 import org.reachline.explore.shard.WorkLimits;
 import org.reachline.explore.tables.MarkingStore;
@@ -332,16 +335,23 @@ final class ClockSetShards implements MemoryShards {
     }
 
     @Override
-    public BackwardShards turnBackward(ShardMap map, int self) {
+    public BackwardShards turnBackward(ShardMap map, int self, SpillFiles files) {
 
         team.resize(BackwardTeam.hasRoom(graph, store, memory) ? countingThreads : 1);
         return team.hasHelpers()
-                ? new BackwardTeam(this, team.graphs(), store, memory, portions)
-                : turnBackward(map, self, (_, shard) -> map.owners()[shard]);
+                ? new BackwardTeam(this, files, team.graphs(), store, memory, portions)
+                : turnBackward(map, self, files, (_, shard) -> map.owners()[shard]);
     }
 
-    BackwardShards turnBackward(ShardMap map, int self, OwnerFinder finder) {
-        return new BackwardClockSets(this, graph, store, memory, map, finder, self, portions);
+    BackwardShards turnBackward(ShardMap map, int self, SpillFiles files, OwnerFinder finder) {
+        return new BackwardClockSets(this, files, graph, store, memory, map, finder, self, portions);
+    }
+
+    /** These tables are empty, and {@code load} fills them with the markings of one slice's batches. */
+    BackwardShards turnBackward(StoredSlices stored, Consumer<List<byte[]>> load, OwnerFinder finder) {
+        counting.giveUp();
+        return new BackwardSlices(
+                stored, new BackwardSlices.Loader(this, graph, store, memory, load), finder, portions);
     }
 
     @Override

@@ -2,9 +2,11 @@ package org.reachline.explore.forward;
 
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import org.reachline.explore.shard.BackwardShards;
 import org.reachline.explore.shard.Division;
 import org.reachline.explore.shard.EncodingTrial;
 import org.reachline.explore.shard.MemoryShards;
@@ -14,9 +16,11 @@ import org.reachline.explore.shard.Scout;
 import org.reachline.explore.shard.ShardMap;
 import org.reachline.explore.shard.SpillFiles;
 import org.reachline.explore.shard.StateSpace;
+import org.reachline.explore.shard.StoredSlices;
 import org.reachline.explore.shard.Stretches;
 import org.reachline.explore.shard.WorkLimits;
 import org.reachline.explore.tables.ShardFunction;
+import org.reachline.explore.words.HomeShards;
 import org.reachline.model.State;
 import org.reachline.model.task.Goal;
 import org.reachline.model.task.Task;
@@ -129,6 +133,32 @@ public final class ClockSetSpace implements StateSpace {
     public Optional<Stretches> stretches(byte[] encoding) {
         return Optional.ofNullable(SetEncoding.of(encoding).seeding())
                 .map(seeding -> new Stretches(ShardFunction.GROUPS, seeding.usefulOwners()));
+    }
+
+    @Override
+    public BackwardShards turnBackward(byte[] encoding, StoredSlices stored, MemoryPool pool) {
+        MarkingCodec codec = codecOf(SetEncoding.of(encoding));
+        ShardMap alone = ShardMap.even(new byte[0], 1);
+        short[] owners = stored.map().owners();
+        ClockSetShards sets = newTables(codec, List.of(), pool, 0);
+        try {
+            sets.assign(alone, 0);
+            if (!SetEncoding.of(encoding).ofWords()) {
+                return sets.turnBackward(stored, batches -> batches.forEach(sets::reload), (_, shard) -> owners[shard]);
+            }
+            HomeShards homes = new HomeShards(sets.graph, 1);
+            Consumer<List<byte[]>> load = batches -> {
+                try (WordShards words = newWords(codec, pool, 0)) {
+                    words.assign(alone, 0);
+                    batches.forEach(words::reload);
+                    words.giveAll(sets);
+                }
+            };
+            return sets.turnBackward(stored, load, (marking, _) -> owners[homes.shardOf(marking)]);
+        } catch (RuntimeException | Error failure) {
+            sets.close();
+            throw failure;
+        }
     }
 
     @Override

@@ -14,6 +14,7 @@ import org.reachline.explore.shard.Sample;
 import org.reachline.explore.shard.ShardMap;
 import org.reachline.explore.shard.Sighting;
 import org.reachline.explore.shard.SliceTree;
+import org.reachline.explore.shard.SpillFiles;
 import org.reachline.explore.shard.WorkLimits;
 import org.reachline.explore.words.HomeShards;
 import org.reachline.explore.words.WordCensus;
@@ -216,10 +217,10 @@ final class WordShards implements MemoryShards {
     }
 
     @Override
-    public BackwardShards turnBackward(ShardMap map, int self) {
+    public BackwardShards turnBackward(ShardMap map, int self, SpillFiles files) {
         HomeShards ofSets = new HomeShards(asSets().graph, 1);
         BackwardShards backward =
-                asSets().turnBackward(map, self, (marking, _) -> map.owners()[ofSets.shardOf(marking)]);
+                asSets().turnBackward(map, self, files, (marking, _) -> map.owners()[ofSets.shardOf(marking)]);
         sets = null;
         close();
         return backward;
@@ -234,10 +235,14 @@ final class WordShards implements MemoryShards {
     private ClockSetShards asSets() {
         if (sets == null) {
             sets = newSets.get();
-            survey.giveAll(sets);
+            giveAll(sets);
             store.close();
         }
         return sets;
+    }
+
+    void giveAll(ClockSetShards tables) {
+        survey.giveAll(tables);
     }
 
     long markings() {

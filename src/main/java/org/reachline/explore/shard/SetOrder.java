@@ -84,7 +84,7 @@ public sealed interface SetOrder {
      */
     record Seek(State start, int through, int goal, MoveFilter moves) implements SetOrder {}
 
-    /** Asks the owner of a state for the next few on its path. It answers with none at the goal, and where it has forgotten the way. */
+    /** Asks the owner of a state for the next few on its path. It answers with none at the goal. */
     record Walk(State from) implements SetOrder {}
 
     /** An order that changes no set, and that every owner answers. */

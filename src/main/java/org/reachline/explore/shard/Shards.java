@@ -170,9 +170,9 @@ public interface Shards extends AutoCloseable {
 
     /**
      * Returns the shards that take the place of these once all owners have counted, under the same map. It looks at every
-     * marking. See {@link StateSpace#searchesBackward}.
+     * marking. The files are the owner's, for what does not fit its memory. See {@link StateSpace#searchesBackward}.
      */
-    default BackwardShards turnBackward(ShardMap map, int self) {
+    default BackwardShards turnBackward(ShardMap map, int self, SpillFiles files) {
         throw new UnsupportedOperationException("these shards are searched only forwards");
     }
 

@@ -115,6 +115,11 @@ public interface StateSpace {
         return false;
     }
 
+    /** Does as {@link Shards#turnBackward} for an owner whose states are on disk. They were counted under this encoding. */
+    default BackwardShards turnBackward(byte[] encoding, StoredSlices stored, MemoryPool memory) {
+        throw new UnsupportedOperationException("these shards are searched only forwards");
+    }
+
     /**
      * Returns a search for paths that is slow, but keeps its states in files and needs little memory. The task has been
      * counted under this encoding. Throws {@link org.reachline.platform.failure.NoVerdictException} if it cannot even begin.

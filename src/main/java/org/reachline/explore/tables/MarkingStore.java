@@ -98,10 +98,10 @@ public final class MarkingStore implements ClockSets.DividedRoots {
         return tablesOf(group).stream().mapToLong(KeyTable::size).sum();
     }
 
-    /** Gives back the room of all markings. Only their {@link #states} may be asked for afterwards. */
+    /** Gives back the room of all markings. It is empty afterwards, but for their {@link #states}. */
     public void freeTables() {
         tables.ofGroups(0, ShardFunction.GROUPS).forEach(table -> memory.free(table.cells));
-        IntStream.range(0, ShardFunction.GROUPS).forEach(tables::forget);
+        IntStream.range(0, ShardFunction.GROUPS).forEach(this::detach);
     }
 
     /** Adds to the pending sets of some markings. */

@@ -126,7 +126,7 @@ final class ShardOwner implements AutoCloseable {
                 scout.close();
                 shards = owning
                         ? shards.turnBackward(
-                                assignment.map(), assignment.owners().indexOf(seat))
+                                assignment.map(), assignment.owners().indexOf(seat), Tables.filesOf(session, seat))
                         : shards;
                 needsRounds = setsNeedRounds;
                 assign(assignment);

@@ -12,11 +12,16 @@ import org.reachline.explore.message.Spill;
 import org.reachline.explore.message.WaveOrder;
 import org.reachline.explore.shard.MemoryShards;
 import org.reachline.explore.shard.Shards;
+import org.reachline.explore.shard.SpillFiles;
 import org.reachline.platform.memory.MemoryPool;
 
 /** Opens a worker's shards, in memory or on disk. */
 final class Tables {
     private Tables() {}
+
+    static SpillFiles filesOf(SearchSession session, SearchParty seat) {
+        return session.files().spillFiles(CheckpointId.spillPrefix(session.attempt(), seat.number()));
+    }
 
     static Shards open(SearchSession session, SearchParty seat, WaveOrder.Join join) {
         MemoryPool pool = session.environment().memory();
@@ -30,11 +35,12 @@ final class Tables {
         return new SpilledShards(
                 session.space().task().model().configurations().size(),
                 inMemory,
-                session.files().spillFiles(CheckpointId.spillPrefix(session.attempt(), seat.number())),
+                stored -> session.space().turnBackward(join.encoding(), stored, pool),
+                filesOf(session, seat),
                 new SpillBudget(
                         session.space().task(),
                         pool,
-                        spill.workersPerNode(),
+                        spill,
                         session.environment().limits().freeSwaps()));
     }
 }

@@ -15,6 +15,12 @@ public final class NumberReader {
         this.bytes = bytes;
     }
 
+    /** Begins within the bytes. */
+    public NumberReader(byte[] bytes, int position) {
+        this(bytes);
+        this.position = position;
+    }
+
     public int position() {
         return position;
     }

@@ -154,6 +154,11 @@ public final class ClockSets {
                 id -> new Projection(id, kind, guard, cap, next));
     }
 
+    /** Lets go of the projections, rules and queries. Those that a caller holds stay valid. */
+    public void forgetInstructions() {
+        interner.clear();
+    }
+
     /** Returns the projection that keeps the members in a box, which is not empty. */
     public Projection restriction(Box box) {
         Projection projection = Projection.IDENTITY;
@@ -272,6 +277,16 @@ public final class ClockSets {
 
     public SetReader newReader() {
         return new SetReader(this, store, stack);
+    }
+
+    /** Returns the sets that {@link SetFreezer}s of this store have written. */
+    public FrozenSets frozenIn(byte[] bytes) {
+        return new FrozenSets(bytes, unique, stack, memory);
+    }
+
+    /** Returns a freezer whose bytes will follow so many earlier ones. */
+    public SetFreezer newFreezer(int earlierBytes) {
+        return new SetFreezer(store, stack, earlierBytes);
     }
 
     /** Returns a measure of all the work so far: the words of the nodes that were made, and some for each test. */

@@ -19,4 +19,9 @@ final class Interner {
         return type.cast(
                 known != null ? known : instances.computeIfAbsent(description, _ -> make.apply(lastId.addAndGet(2))));
     }
+
+    /** Later instances get new ids, so cached results stay right. */
+    void clear() {
+        instances.clear();
+    }
 }

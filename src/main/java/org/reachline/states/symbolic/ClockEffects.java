@@ -39,12 +39,13 @@ final class ClockEffects {
     private final ClockLayouts layouts;
     private final MarkingCodec codec;
     private final Effects effects;
+    private final MemoryAccount memory;
     private final Instances<Timing> timings;
     private final Instances<ClockAction> actions;
     private final InstanceKey description = new InstanceKey();
 
     /** The number of the action or timing for a layout, a shape and an effect. */
-    private final KeyTable numbers;
+    private KeyTable numbers;
 
     private final int[] key = new int[KEY_WORDS];
     private final int[] found = new int[Prefetch.AT_ONCE];
@@ -65,9 +66,18 @@ final class ClockEffects {
         this.layouts = layouts;
         this.codec = codec;
         this.effects = effects;
+        this.memory = memory;
         numbers = new KeyTable(KEY_WORDS, 1, memory);
         timings = plans.timings();
         actions = plans.actions();
+    }
+
+    /** See {@link LabelledSets#forgetPlans}. */
+    void forgetPlans() {
+        timings.clear();
+        actions.clear();
+        memory.free(numbers.cells);
+        numbers = new KeyTable(KEY_WORDS, 1, memory);
     }
 
     Timing timing(int layout, TimingShape shape) {

@@ -90,6 +90,13 @@ public final class ClockLayouts {
         return known;
     }
 
+    /** See {@link LabelledSets#forgetPlans}. */
+    void forgetConversions() {
+        plans.conversions().clear();
+        memory.giveBack(BYTES_PER_ENTRY * conversions.size());
+        conversions.clear();
+    }
+
     /** Fetches the conversions for some pairs of layouts, each in the halves of a long. See {@link Prefetch}. */
     void prefetchJoins(long[] pairs, int count) {
         for (int index = 0; index < count; index++) {

@@ -3,6 +3,7 @@ package org.reachline.states.symbolic;
 import java.util.Arrays;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.IntFunction;
 import org.reachline.platform.memory.MemoryAccount;
 
@@ -14,6 +15,7 @@ final class Instances<T> {
     private final MemoryAccount memory;
     private final ConcurrentHashMap<InstanceKey, Integer> ids = new ConcurrentHashMap<>();
     private final AtomicInteger lastId = new AtomicInteger();
+    private final AtomicLong heldBytes = new AtomicLong();
     private volatile Object[] byId = new Object[16];
 
     Instances(MemoryAccount memory) {
@@ -31,11 +33,25 @@ final class Instances<T> {
         return known != null
                 ? known
                 : ids.computeIfAbsent(key.copy(), _ -> {
-                    memory.take(BYTES_EACH + (long) Integer.BYTES * key.length());
+                    long bytes = BYTES_EACH + (long) Integer.BYTES * key.length();
+                    memory.take(bytes);
+                    heldBytes.addAndGet(bytes);
                     int id = lastId.incrementAndGet();
                     put(id, make.apply(id));
                     return id;
                 });
+    }
+
+    long heldBytes() {
+        return heldBytes.get();
+    }
+
+    /** Forgets all, and gives their numbers to others. No other thread uses it meanwhile. */
+    void clear() {
+        ids.clear();
+        lastId.set(0);
+        Arrays.fill(byId, null);
+        memory.giveBack(heldBytes.getAndSet(0));
     }
 
     private synchronized void put(int id, T instance) {

@@ -239,6 +239,21 @@ public final class LabelledSets {
         crew().run(member -> siblings.get(member).afterCollection());
     }
 
+    /** Returns what {@link #forgetPlans} would free. */
+    public long planBytes() {
+        ClockPlans plans = family.plans();
+        return plans.conversions().heldBytes()
+                + plans.timings().heldBytes()
+                + plans.actions().heldBytes();
+    }
+
+    /** Forgets what has been worked out for the layouts, which is done again on demand. It has no sibling. */
+    public void forgetPlans() {
+        actions.forgetPlans();
+        layouts.forgetConversions();
+        sets.forgetInstructions();
+    }
+
     private void beforeCollection() {
         if (memosCrowdMemory()) {
             images.shrink();

@@ -177,9 +177,14 @@ public final class MovePreimages {
         return sets.label(backward.preimage(reaching, timing.addZeros), sets.labelOf(set));
     }
 
+    /** Is false if no state of a shape is {@link #atRest}. */
+    public boolean mayRest(int shape) {
+        return shapes.get(shape - 1).mayRest;
+    }
+
     /** Returns the states of a set, which is not empty, in which time passes and nothing ever falls due. */
     public int atRest(int set, int shape) {
-        if (!shapes.get(shape - 1).mayRest) {
+        if (!mayRest(shape)) {
             return EMPTY;
         }
         Timing timing = timingOf(set, shape);

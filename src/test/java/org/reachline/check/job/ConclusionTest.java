@@ -243,9 +243,6 @@ final class ConclusionTest {
     }
 
     @Test
-    @KnownIssue(
-            because = "a backward search needs all states in memory",
-            failsWith = "ends is undecided: configuration C: out of memory")
     void aNestedPropertyIsJudgedOnDisk() {
         assertThat(checkInLittleMemory().undecided()).isEmpty();
     }

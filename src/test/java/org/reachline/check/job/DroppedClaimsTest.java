@@ -32,7 +32,6 @@ import org.reachline.model.task.Progress;
 import org.reachline.model.task.Task;
 import org.reachline.model.task.Witness;
 import org.reachline.platform.failure.NoVerdictException;
-import org.reachline.testing.KnownIssue;
 import org.reachline.testing.Models;
 import org.reachline.testing.PlainExplorer;
 
@@ -141,7 +140,6 @@ final class DroppedClaimsTest {
     }
 
     @Test
-    @KnownIssue(because = "its trace is sought only backwards, along lists of moves", failsWith = "the trace of mixed")
     void anotherPropertyHasItsTraceThoughTheMovesDoNotFit() {
         assertThat(traceOf("mixed", checkWithoutRoomForMoves(MIXED)))
                 .as("the trace of mixed")

@@ -8,13 +8,18 @@ import com.google.common.collect.Multiset;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.reachline.explore.backward.BackwardTeam;
+import org.reachline.explore.disk.SpillBudget;
+import org.reachline.explore.disk.SpilledShards;
 import org.reachline.explore.forward.ClockSetSpace;
+import org.reachline.explore.message.Spill;
 import org.reachline.explore.shard.BackwardShards;
+import org.reachline.explore.shard.MemoryShards;
 import org.reachline.explore.shard.SetOrder;
 import org.reachline.explore.shard.ShardMap;
 import org.reachline.explore.shard.Shards;
@@ -48,10 +53,12 @@ import org.reachline.semantics.warning.InstantCycles;
 import org.reachline.states.symbolic.marking.MarkingCodec;
 import org.reachline.testing.CyclingLines;
 import org.reachline.testing.DenseModels;
+import org.reachline.testing.MemoryFiles;
 import org.reachline.testing.Models;
 import org.reachline.testing.Outcomes;
 import org.reachline.testing.PlainExplorer;
 import org.reachline.testing.RandomModels;
+import org.reachline.testing.TinySlices;
 import org.reachline.testing.WatchedStations;
 
 /** Drives real owners without the protocol, which the simulation covers. */
@@ -275,7 +282,7 @@ class OwnedSetsTest {
 
     @ParameterizedTest
     @ValueSource(ints = {1, 3})
-    void ownersWithNoRoomForTheLogOfASearchFindItsPathPieceByPiece(int count) {
+    void ownersWithNoRoomForTheLogOfASearchMoveItToDisk(int count) {
         ParsedModel parsed = ModelReader.parse(Models.sources("""
                 module Order { place todo = 24, done  anytime transition make : todo -> done }
                 configuration A { instance a : Order  instance b : Order  instance c : Order }
@@ -338,6 +345,7 @@ class OwnedSetsTest {
         final OwnedSets sets;
         final List<SetOrder> given = new ArrayList<>();
         private final List<BackwardShards> owners = new ArrayList<>();
+        final List<MemoryFiles> files = new ArrayList<>();
         private final List<MemoryPool> pools = new ArrayList<>();
 
         /** The most memory that is left to each owner once a search for a path has its columns. */
@@ -345,29 +353,46 @@ class OwnedSetsTest {
         /** The same before a search without clocks. */
         long roomOnMarkingsBytes = Long.MAX_VALUE;
 
-        /** Up to three owners, or one with a team of three threads. */
+        /** Up to three owners, in memory or on disk, or one with a team of three threads. */
         static Owners drawn(Task task, long seed) {
-            return seed % 5 == 4 ? new Owners(task, 1, 3) : new Owners(task, 1 + (int) (seed % 3));
+            return seed % 5 == 4
+                    ? new Owners(task, 1, 3, 0)
+                    : new Owners(task, 1 + (int) (seed % 3), 1, seed % 11 < 3 ? 2 + (int) (seed % 11) : 0);
         }
 
         Owners(Task task, int count) {
-            this(task, count, 1);
+            this(task, count, 1, 0);
         }
 
-        Owners(Task task, int count, int threads) {
+        /** With any {@code slices}, each owner is on disk, and has so many. With three, it counts words. */
+        Owners(Task task, int count, int threads, int slices) {
             ClockSetSpace space = new ClockSetSpace(task, new WorkLimits(16, 1 << 10));
+            byte[] ofSets = new byte[MarkingCodec.WIDEST];
+            byte[] encoding = slices == 3 ? space.withWords(ofSets) : ofSets;
             ShardMap map = ShardMap.even(new byte[0], count);
             List<Shards> forward = new ArrayList<>();
             for (int self = 0; self < count; self++) {
                 pools.add(new MemoryPool(1 << 28));
-                forward.add(space.newShards(new byte[MarkingCodec.WIDEST], pools.getLast(), self + 1));
+                MemoryPool pool = pools.getLast();
+                long seed = self + 1;
+                Supplier<MemoryShards> tables = () -> space.newShards(encoding, pool, seed);
+                files.add(new MemoryFiles());
+                forward.add(
+                        slices == 0
+                                ? tables.get()
+                                : new SpilledShards(
+                                        task.model().configurations().size(),
+                                        tables,
+                                        stored -> space.turnBackward(encoding, TinySlices.of(stored, slices), pool),
+                                        files.getLast(),
+                                        new SpillBudget(task, pool, new Spill(1, 1), 1_000)));
                 forward.getLast().assign(map, self);
             }
             forward.getFirst().addEntries();
             while (deliver(forward) || forward.stream().anyMatch(Shards::expand)) {}
             forward.getFirst().useThreads(threads);
             while (threads > 1 && forward.getFirst().countSome().isEmpty()) {}
-            forward.forEach(shards -> owners.add(shards.turnBackward(map, owners.size())));
+            forward.forEach(shards -> owners.add(shards.turnBackward(map, owners.size(), files.get(owners.size()))));
             owners.getFirst().useThreads(threads);
             assertThat(owners.getFirst() instanceof BackwardTeam).isEqualTo(threads > 1);
             sets = new OwnedSets(task, 0, pools.getFirst(), this::run);
@@ -410,6 +435,7 @@ class OwnedSetsTest {
         @Override
         public void close() {
             owners.forEach(Shards::close);
+            assertThat(files).allMatch(left -> left.contents.isEmpty());
         }
     }
 }

@@ -19,6 +19,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.reachline.explore.forward.ClockSetSpace;
 import org.reachline.explore.group.SearchLimits;
+import org.reachline.explore.message.Spill;
 import org.reachline.explore.shard.MemoryShards;
 import org.reachline.explore.shard.Scout;
 import org.reachline.explore.shard.ShardMap;
@@ -111,8 +112,9 @@ class SpilledShardsTest {
         try (SpilledShards shards = new SpilledShards(
                 1,
                 () -> fullAfter(3, space.newShards(encoding, pool, 0)),
+                stored -> space.turnBackward(space.chooseEncoding(), stored, pool),
                 files,
-                new SpillBudget(space.task(), pool, 1, freeSwaps))) {
+                new SpillBudget(space.task(), pool, new Spill(1, 1), freeSwaps))) {
             shards.assign(ShardMap.even(new byte[0], 1), 0);
             IntStream.range(0, 20).forEach(_ -> entries.forEach(shards::absorb));
             while (shards.expand()) {
@@ -232,8 +234,12 @@ class SpilledShardsTest {
             beforeTurn.accept(turns);
             return space.newShards(encoding, pool, turns++);
         };
-        try (SpilledShards shards =
-                new SpilledShards(1, newTables, files, new SpillBudget(space.task(), pool, 1, freeSwaps))) {
+        try (SpilledShards shards = new SpilledShards(
+                1,
+                newTables,
+                stored -> space.turnBackward(space.chooseEncoding(), stored, pool),
+                files,
+                new SpillBudget(space.task(), pool, new Spill(1, 1), freeSwaps))) {
             shards.assign(ShardMap.even(new byte[0], 1), 0);
             shards.addEntries();
             while (shards.expand()) {

@@ -100,7 +100,7 @@ class LocalExplorerTest {
         Interpreter interpreter = new Interpreter(task.model());
         List<Verdict> expected = ClaimJudge.judge(task, new InterpretedSets(interpreter, interpreter.initial()));
         int refusals = 0;
-        for (long limit = 1 << 20, answers = 0; answers < 2; limit += limit / 4) {
+        for (long limit = 1 << 14, answers = 0; answers < 2; limit = Math.max(6 << 20, limit + limit / 4)) {
             try (LocalExplorer explorer = explorer(new MemoryPool(limit))) {
                 Outcome outcome = explorer.start(bytes, Grids.options(threads, Long.MAX_VALUE, 5_000), threads)
                         .outcome()
@@ -110,7 +110,7 @@ class LocalExplorerTest {
                         .isEqualTo(expected);
                 answers++;
             } catch (CompletionException refusal) {
-                assertThat(refusal).hasMessageContainingAll("out of memory", "properties never go to disk");
+                assertThat(refusal).hasMessageContaining("out of memory");
                 refusals++;
             }
         }

@@ -62,6 +62,9 @@ final class Coverage {
         SAVED_SPILLED_SHARDS,
         JUDGED_ON_SEVERAL_NODES,
         JUDGED_AGAIN,
+        JUDGED_ON_DISK,
+        JUDGED_ON_SEVERAL_DISKS,
+        WALKED_ON_DISK,
         SOUGHT_TIME_LOCKS,
         WALKED_A_PATH,
         FOLLOWED_IDLE_SWITCHES_AT_ONCE,
@@ -192,11 +195,18 @@ final class Coverage {
                     Feature.JUDGED_ON_SEVERAL_NODES,
                     SearchParty.nodesOf(counted.owners()).size() > 1);
             note(Feature.JUDGED_AGAIN, judging.size() > 1);
+            note(Feature.JUDGED_ON_DISK, spilling.contains(envelope.attempt()));
+            note(
+                    Feature.JUDGED_ON_SEVERAL_DISKS,
+                    spilling.contains(envelope.attempt()) && counted.owners().size() > 1);
         } else if (order instanceof WaveOrder.OnSets(List<SetOrder> orders)) {
             note(
                     Feature.STAYED_IN_A_CONE_ON_SEVERAL_NODES,
                     reached.contains(Feature.JUDGED_ON_SEVERAL_NODES)
                             && orders.getLast() instanceof SetOrder.Uncovered);
+            note(
+                    Feature.WALKED_ON_DISK,
+                    spilling.contains(envelope.attempt()) && orders.getLast() instanceof SetOrder.Walk);
             note(Feature.WALKED_A_PATH, orders.getLast() instanceof SetOrder.Walk);
             note(Feature.FOLLOWED_IDLE_SWITCHES_AT_ONCE, orders.getLast() instanceof SetOrder.Progressing);
             note(

@@ -171,25 +171,26 @@ class SimulationTest {
                 .isEmpty();
     }
 
-    /** The owners run out of memory while they search or judge. That may cost verdicts, but none is wrong. */
+    /** The owners run out of memory while they search or judge. */
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    void noVerdictIsWrongWhenMemoryIsShort(boolean free) {
-        List<SearchSimulation> runs = LongStream.range(FIRST_SEED, FIRST_SEED + SEEDS / 16)
-                .parallel()
-                .mapToObj(seed -> {
-                    Task task = withClaims(4 * seed);
-                    return simulate(seed, task, bytesPerState(task, 1) / (1 + seed % 2), free);
-                })
-                .toList();
-        for (SearchSimulation run : runs) {
-            run.answers.forEach(answer -> Outcomes.assertRight(run.space.task(), answer));
-            // An attempt that still runs when another has given up is aborted.
-            assertThat(run.breaches).allMatch(breach -> breach.contains("out of memory") || breach.endsWith("aborted"));
-            assertThat(!run.answers.isEmpty() || run.breaches.getFirst().contains("out of memory"))
-                    .isTrue();
-        }
-        assertThat(runs).filteredOn(run -> run.answers.isEmpty()).hasSizeBetween(runs.size() / 8, runs.size() * 3 / 4);
+    void everyVerdictIsRightWhenMemoryIsShort(boolean free) {
+        Multiset<Coverage.Feature> reached = ConcurrentHashMultiset.create();
+        int seeds = SEEDS / 16;
+        assertThat(LongStream.range(FIRST_SEED, FIRST_SEED + seeds)
+                        .parallel()
+                        .mapToObj(seed -> {
+                            Task task = withClaims(4 * seed);
+                            return failureOf(
+                                    seed, () -> simulate(seed, task, bytesPerState(task, 1 + seed % 7), free), reached);
+                        })
+                        .flatMap(Optional::stream))
+                .isEmpty();
+        assertThat(List.of(
+                        Coverage.Feature.JUDGED_ON_DISK,
+                        Coverage.Feature.JUDGED_ON_SEVERAL_DISKS,
+                        Coverage.Feature.WALKED_ON_DISK))
+                .allMatch(feature -> reached.count(feature) >= seeds / 40, reached.toString());
     }
 
     @Test

@@ -7,6 +7,7 @@ import java.util.SplittableRandom;
 import java.util.function.BiFunction;
 import java.util.function.Function;
 import org.reachline.explore.forward.ClockSetSpace;
+import org.reachline.explore.shard.BackwardShards;
 import org.reachline.explore.shard.Division;
 import org.reachline.explore.shard.EncodingTrial;
 import org.reachline.explore.shard.MemoryShards;
@@ -15,6 +16,7 @@ import org.reachline.explore.shard.Sample;
 import org.reachline.explore.shard.Scout;
 import org.reachline.explore.shard.SpillFiles;
 import org.reachline.explore.shard.StateSpace;
+import org.reachline.explore.shard.StoredSlices;
 import org.reachline.explore.shard.Stretches;
 import org.reachline.explore.shard.WorkLimits;
 import org.reachline.explore.untimed.PackedSpace;
@@ -25,6 +27,7 @@ import org.reachline.platform.memory.MemoryPool;
 import org.reachline.platform.store.Store;
 import org.reachline.states.encoding.PackedGraphs;
 import org.reachline.testing.PlainExplorer;
+import org.reachline.testing.TinySlices;
 
 /** The real ways to hold states, in portions so small that a small model takes many steps and keeps many owners busy. */
 record SmallSpace(
@@ -184,6 +187,12 @@ record SmallSpace(
     @Override
     public boolean searchesBackward() {
         return real.searchesBackward();
+    }
+
+    /** Most owners swap at every turn, and put all their letters into files. */
+    @Override
+    public BackwardShards turnBackward(byte[] encoding, StoredSlices stored, MemoryPool memory) {
+        return real.turnBackward(encoding, markingsPerOwner == 1 ? stored : TinySlices.of(stored, 1), memory);
     }
 
     @Override

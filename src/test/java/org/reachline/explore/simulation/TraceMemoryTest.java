@@ -17,7 +17,7 @@ import org.reachline.model.task.Outcome;
 import org.reachline.model.task.Progress;
 import org.reachline.model.task.Task;
 import org.reachline.model.task.Verdict;
-import org.reachline.platform.memory.MemoryPool;
+import org.reachline.platform.memory.MemoryAccount;
 import org.reachline.testing.Models;
 import org.reachline.testing.Outcomes;
 import org.reachline.testing.PlainExplorer;
@@ -40,11 +40,11 @@ class TraceMemoryTest {
     }
 
     @Test
-    void theVerdictStandsWithoutThePathIfThereIsNoMoreMemory() {
+    void thePathIsFoundOnDiskIfThereIsNoMoreMemory() {
         Outcome outcome = outcome(true, true).getNow(null);
 
-        assertThat(outcome.complete()).isTrue();
-        assertThat(outcome.missingPaths()).isOne();
+        assertThat(outcome.missingPaths()).isZero();
+        Outcomes.assertRight(task, outcome);
     }
 
     @Test
@@ -131,15 +131,18 @@ class TraceMemoryTest {
         SearchSimulation world = new SearchSimulation(3, task, SimulatedSearchNode.MEMORY_BYTES * 3 / 4 / states, 1);
         world.lastResort = lastResort;
         Exploration exploration = world.startCalmly(world.peers, List.of());
-        MemoryPool memory = world.node(world.peers.getFirst()).memory();
+        MemoryAccount ballast =
+                new MemoryAccount(world.node(world.peers.getFirst()).memory());
         world.timeline.runUntil(
                 () -> {
                     if (coordinatorFull && exploration.progress().phase() == Progress.Phase.TRACING) {
-                        memory.reserve(memory.limitBytes() - memory.usedBytes());
+                        ballast.take(ballast.roomBytes());
+                    } else {
+                        ballast.close();
                     }
                     return exploration.outcome().isDone();
                 },
-                Duration.ofHours(1));
+                Duration.ofDays(1));
         return exploration.outcome();
     }
 }

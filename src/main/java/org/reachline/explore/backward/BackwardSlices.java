@@ -30,9 +30,9 @@ public final class BackwardSlices extends CountedShards {
     private static final int MEMORY_PER_ROOM_TO_GO_ON = 4;
 
     /** Swapping waits until it would add this part to the room. */
-private static final int ROOM_PER_GAIN = 3;
+    private static final int ROOM_PER_GAIN = 3;
 
-/** The smallest columns, such as the bits of most sets, may keep this part of the memory between them. */
+    /** The smallest columns, such as the bits of most sets, may keep this part of the memory between them. */
     private static final int MEMORY_PER_KEPT_BYTE = 16;
 
     /** What has been worked out for the clocks of all slices may keep this part. */
@@ -54,8 +54,8 @@ private static final int ROOM_PER_GAIN = 3;
     private int loadedSlices;
     private int turn;
 
-/** What it held when all slices were last swapped out. */
-private long unswappableBytes;
+    /** What it held when all slices were last swapped out. */
+    private long unswappableBytes;
 
     /** The slice at work does not freeze its own sets until more than this is held. */
     private long freezingAtBytes;
@@ -157,7 +157,7 @@ private long unswappableBytes;
             columns.swapOut(0);
         }
         store.freeTables();
-sets.forgetPlans();
+        sets.forgetPlans();
         collect();
     }
 
@@ -238,19 +238,19 @@ sets.forgetPlans();
         }
         if (!hasRoom(memoryPerRoom) && sets.planBytes() > stored.memoryBytes() / MEMORY_PER_PLAN_BYTE) {
             sets.forgetPlans();
-}
-if (members.stream().noneMatch(member -> member.inMemory)) {
-unswappableBytes = loader.memory().heldBytes();
-}
-}
+        }
+        if (members.stream().noneMatch(member -> member.inMemory)) {
+            unswappableBytes = loader.memory().heldBytes();
+        }
+    }
 
     private boolean hasRoom(int memoryPerRoom) {
         return roomBytes() >= stored.memoryBytes() / memoryPerRoom;
-}
+    }
 
-private long roomBytes() {
-MemoryAccount memory = loader.memory();
-return Math.min(memory.roomBytes(), stored.memoryBytes() - memory.heldBytes());
+    private long roomBytes() {
+        MemoryAccount memory = loader.memory();
+        return Math.min(memory.roomBytes(), stored.memoryBytes() - memory.heldBytes());
     }
 
     private void collect() {

@@ -67,10 +67,11 @@ final class MoveLabels {
         labels.add(step);
         labels.add(configuration);
         labels.add(first);
-        labels.add(guards.computeIfAbsent(preimages.guardOf(effect), _ -> {
+        int guard = guards.computeIfAbsent(preimages.guardOf(effect), _ -> {
             memory.take(BYTES_OF_A_GUARD);
             return guards.size();
-        }));
+});
+labels.add(guard);
         chains.put(key, label);
         return label;
     }

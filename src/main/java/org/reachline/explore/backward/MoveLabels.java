@@ -70,8 +70,8 @@ final class MoveLabels {
         int guard = guards.computeIfAbsent(preimages.guardOf(effect), _ -> {
             memory.take(BYTES_OF_A_GUARD);
             return guards.size();
-});
-labels.add(guard);
+        });
+        labels.add(guard);
         chains.put(key, label);
         return label;
     }

@@ -374,7 +374,7 @@ class OwnedSetsTest {
             for (int self = 0; self < count; self++) {
                 pools.add(new MemoryPool(1 << 28));
                 MemoryPool pool = pools.getLast();
-                long seed = self + 1;
+                long seed = self + 1L;
                 Supplier<MemoryShards> tables = () -> space.newShards(encoding, pool, seed);
                 files.add(new MemoryFiles());
                 forward.add(

@@ -13,8 +13,8 @@ import java.util.function.Predicate;
  * taken to be until one of its owner's jobs shows otherwise; see {@link JobOwner#expressJob}.
  *
  * <p>A task in the lane is a <em>guest</em>: it shares a core and holds none, and to the allocator it still waits. It goes on if
- * its turn comes during its trial. If it outstays that, it is stopped, and keeps its place in the queue. An owner has one guest at a time, and one failed trial
- * closes the lane to all jobs that the owner has then. So a backlog loses at most one trial for each owner.
+ * its turn comes during its trial. If it outstays that, it is stopped, and keeps its place in the queue. An owner has one job in the lane, and one failed trial
+ * closes it to all jobs that the owner has then. So a backlog loses about one trial for each owner.
  */
 final class ExpressLane {
     /** Longer than a second, since a node's first task of a kind also loads and compiles code. */
@@ -28,7 +28,12 @@ final class ExpressLane {
     /** A job lets the guests of newer jobs have this part of the cores, and then waits. */
     private static final int CORES_PER_GUEST = 4;
 
-    private final Fleet fleet;
+    /** A job that has been driven for longer is no short one, however short its tasks are. */
+private static final long HURRY_MILLIS = 3_000;
+
+private static final int MOST_GUESTS_OF_A_JOB = 8;
+
+private final Fleet fleet;
     private final Attempts attempts;
 
     ExpressLane(Fleet fleet, Attempts attempts) {
@@ -51,12 +56,21 @@ final class ExpressLane {
         for (ScheduledJob job : jobs) {
             if (runsOf(job).stream().anyMatch(run -> run.task.confirmed && isLong(run))) {
                 job.owner.closeExpressLane();
-            } else if (runsOf(job).stream().anyMatch(run -> run.attempt != null && run.attempt.guest)) {
-                ahead++;
-            } else if (ahead < Math.ceilDiv(cores, CORES_PER_GUEST) && startOne(job, mayStart, usable, nowMillis)) {
-                ahead++;
+                continue;
             }
+            long own = runsOf(job).stream().filter(run -> run.attempt != null && run.attempt.guest).count();
+            while (ahead < Math.ceilDiv(cores, CORES_PER_GUEST)
+                    && (own == 0 || (own < guestsEarned(job, nowMillis) && guests().size() < cores))
+                    && startOne(job, mayStart, usable, nowMillis)) {
+                own++;
+            }
+            ahead += own > 0 ? 1 : 0;
         }
+    }
+
+    /** Many tiny tasks in a row would each wait for a round trip and for a busy core. So each answer lets the job have one more at once. */
+    private static int guestsEarned(ScheduledJob job, long nowMillis) {
+        return nowMillis - job.drivenAtMillis < HURRY_MILLIS ? Math.min(MOST_GUESTS_OF_A_JOB, 1 + job.endedTasks) : 1;
     }
 
     /** Ends the trials that are over. */
@@ -86,7 +100,7 @@ final class ExpressLane {
         return false;
     }
 
-    /** The lane holds a guest for each core and one more. When it is full, that of the oldest job gives way to a newer job. */
+    /** The lane holds a guest for each core, and one more that is some job's first. When it is full, that of the oldest job gives way to a newer job. */
     private boolean makeRoomFor(ScheduledJob job, int cores, long nowMillis) {
         List<Attempt> guests = guests();
         if (guests.size() <= cores) {

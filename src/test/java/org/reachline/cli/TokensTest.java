@@ -91,23 +91,23 @@ class TokensTest {
     @Test
     void aRevocationWinsWhenALaterDiskIsMergedIntoARestoredCatalog() throws Exception {
         int port = ReservedPorts.take(4);
-        Run.clusterUp(folder, 1, port).expect(0);
+        CommandRun.clusterUp(folder, 1, port).expect(0);
         run("token", "create", "ada", "-o", "./ada.json", OPERATOR).expect(0);
         run("token", "create", "bob", "-o", "./bob.json", OPERATOR).expect(0);
         stop();
-        Run.launch(folder, "cp", "-a", "cluster/node-1/catalog", "backup").expect(0);
-        Run.clusterUp(folder, 1, port).expect(0);
+        CommandRun.launch(folder, "cp", "-a", "cluster/node-1/catalog", "backup").expect(0);
+        CommandRun.clusterUp(folder, 1, port).expect(0);
         run("token", "revoke", "ada", OPERATOR).expect(0);
         stop();
 
         Path catalog = folder.resolve("cluster/node-1/catalog");
         Path later = Files.move(catalog, folder.resolve("later"));
         Files.move(folder.resolve("backup"), catalog);
-        Run.clusterUp(folder, 1, port).expect(0);
+        CommandRun.clusterUp(folder, 1, port).expect(0);
         run("status", ADA).expect(0);
 
         Files.move(later, Files.createDirectory(folder.resolve("cluster/node-2")).resolve("catalog"));
-        Run.clusterUp(folder, 2, port).expect(0);
+        CommandRun.clusterUp(folder, 2, port).expect(0);
         while (run("status", ADA).exitCode() == 0) {
             Thread.sleep(200);
         }

@@ -1,5 +1,6 @@
 package org.reachline.cluster.engine;
 
+import org.reachline.cluster.protocol.NodeSpeed;
 import com.google.common.base.Ticker;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -110,7 +111,7 @@ public final class CheckingEngine implements Engine, AutoCloseable {
     }
 
     @Override
-    public double speed() {
+    public NodeSpeed speed() {
         return speed.speed();
     }
 

@@ -1,5 +1,6 @@
 package org.reachline.cluster.engine;
 
+import org.reachline.cluster.protocol.NodeSpeed;
 import com.google.common.collect.EvictingQueue;
 import com.google.common.math.Quantiles;
 import com.sun.management.OperatingSystemMXBean;
@@ -47,7 +48,7 @@ final class SpeedMeter implements AutoCloseable {
     private final BooleanSupplier sharesMachine;
     private final Queue<Double> rates = EvictingQueue.create(SAMPLES);
     private final Queue<Double> parts = EvictingQueue.create(SAMPLES);
-    private volatile double speed;
+    private volatile NodeSpeed speed = NodeSpeed.UNKNOWN;
     private volatile boolean closed;
     private long sum = 1;
 
@@ -63,8 +64,8 @@ final class SpeedMeter implements AutoCloseable {
         return meter;
     }
 
-    /** Returns 0 in the first seconds. */
-    double speed() {
+    /** It is unknown in the first seconds. */
+    NodeSpeed speed() {
         return speed;
     }
 
@@ -74,7 +75,8 @@ final class SpeedMeter implements AutoCloseable {
     }
 
     private void run() {
-        while (!closed) {
+        MemoryProbe memory = new MemoryProbe();
+while (!closed) {
             boolean ailing = parts.stream().anyMatch(part -> part < HEALTHY_PART);
             long startNanos = System.nanoTime();
             double moving = ailing || !idle.getAsBoolean() ? closeSample(ailing) : movingPart(SAMPLE_NANOS / 10, 0);
@@ -82,7 +84,7 @@ final class SpeedMeter implements AutoCloseable {
             parts.addAll(Collections.nCopies(System.nanoTime() - startNanos > 3 * SAMPLE_NANOS / 2 ? 2 : 1, moving));
             rates.add(rate());
             if (rates.size() > SAMPLES / 2) {
-                speed = Collections.max(rates) * Quantiles.median().compute(parts);
+                speed = new NodeSpeed(Collections.max(rates) * Quantiles.median().compute(parts), memory.measure());
             }
         }
     }

@@ -1,5 +1,6 @@
 package org.reachline.cluster.local;
 
+import org.reachline.cluster.protocol.NodeSpeed;
 import static java.util.Objects.requireNonNull;
 
 import io.micrometer.core.instrument.composite.CompositeMeterRegistry;
@@ -188,7 +189,7 @@ final class OneNodeCluster implements ClusterEnvironment, AutoCloseable {
             while (!orders.isEmpty()) {
                 work.obey((LeaderOrder.OnWork) orders.remove());
             }
-            scheduler.hear(NODE, new Vitals(engine.usedMemoryBytes(), Long.MAX_VALUE, false, 0, progress), reports);
+            scheduler.hear(NODE, new Vitals(engine.usedMemoryBytes(), Long.MAX_VALUE, false, NodeSpeed.UNKNOWN, progress), reports);
             reports.clear();
         } while (!orders.isEmpty());
     }

@@ -54,12 +54,12 @@ final class Evacuation {
     /** Nodes are compared with the median one, or with the faster of two, so at most half of them are ever slow. */
     private void compareSpeeds(long nowMillis) {
         double[] speeds = fleet.all().stream()
-                .mapToDouble(host -> host.vitals.speed())
+                .mapToDouble(host -> host.vitals.speed().cores())
                 .filter(speed -> speed > 0)
                 .sorted()
                 .toArray();
         for (WorkerHost host : fleet.all()) {
-            host.relativeSpeed = host.vitals.speed() > 0 ? host.vitals.speed() / speeds[speeds.length / 2] : 1;
+            host.relativeSpeed = host.vitals.speed().cores() > 0 ? host.vitals.speed().cores() / speeds[speeds.length / 2] : 1;
             boolean slow = host.relativeSpeed < (host.slow ? WELL_FROM : SLOW_BELOW);
             if (slow && !host.slow) {
                 host.slowSinceMillis = nowMillis;

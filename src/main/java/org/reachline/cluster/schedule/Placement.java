@@ -21,14 +21,14 @@ final class Placement {
 
     /**
      * Nodes of about one speed come together, the faster first. Among them the catalog's members come last, and before those the
-     * nodes that read models, since those are slow at times.
+     * nodes that read models, since those are slow at times. Between the rest, the quicker memory decides.
      */
     static final Comparator<WorkerHost> BEST_FIRST = Comparator.<WorkerHost>comparingInt(
                     host -> host.heldCores - host.cores())
             .thenComparing(WorkerHost::mostlyFull)
             .thenComparingLong(host -> -Math.round(Math.log(host.relativeSpeed) / Math.log(LIKE_SPEEDS)))
             .thenComparing(host -> host.catalogMember)
-            .thenComparingInt(host -> host.driven.size());
+            .thenComparingInt(host -> host.driven.size()).thenComparingDouble(host -> host.vitals.speed().readNanos());
 
     private Placement() {}
 

@@ -1,5 +1,6 @@
 package org.reachline.cluster.schedule;
 
+import org.reachline.cluster.protocol.NodeSpeed;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -29,7 +30,7 @@ final class WorkerHost {
     /** Those of them that are here as express jobs beyond the usual limit, and so take no seat from others. */
     final Set<ScheduledJob> onExtraSeats = new LinkedHashSet<>();
 
-    Vitals vitals = new Vitals(0, Long.MAX_VALUE, false, 0, Map.of());
+    Vitals vitals = new Vitals(0, Long.MAX_VALUE, false, NodeSpeed.UNKNOWN, Map.of());
     long heardMillis;
 
     /** The cores that attempts hold, which may be more than it has. */

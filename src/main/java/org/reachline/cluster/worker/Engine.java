@@ -1,5 +1,6 @@
 package org.reachline.cluster.worker;
 
+import org.reachline.cluster.protocol.NodeSpeed;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -26,8 +27,7 @@ public interface Engine extends TaskEngine {
     /** Returns what {@link org.reachline.cluster.protocol.Vitals} calls so. */
     long freeDiskBytes();
 
-    /** Returns what {@link org.reachline.cluster.protocol.Vitals} calls so. */
-    double speed();
+    NodeSpeed speed();
 
     /** Tells whether this node has a part in any search, whoever coordinates it. Any thread may ask. */
     boolean explores();

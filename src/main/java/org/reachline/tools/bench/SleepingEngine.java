@@ -1,5 +1,6 @@
 package org.reachline.tools.bench;
 
+import org.reachline.cluster.protocol.NodeSpeed;
 import com.google.common.base.Stopwatch;
 import com.google.common.hash.Hashing;
 import java.time.Duration;
@@ -115,8 +116,7 @@ final class SleepingEngine implements Engine {
     }
 
     @Override
-    public double speed() {
-        return 0;
+    public NodeSpeed speed() { return NodeSpeed.UNKNOWN;
     }
 
     @Override

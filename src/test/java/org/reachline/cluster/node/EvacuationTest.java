@@ -32,7 +32,24 @@ class EvacuationTest {
     }
 
     @Test
-    void aMemberThatBarelyRunsIsNotWaitedFor() {
+    void aTaskGoesToTheFreeNodeWithTheQuickestMemory() {
+        SimulatedNode usual = nodeOfAComposition(0);
+        usual.readNanos = 190;
+        SimulatedNode next = nodeOfAComposition(1);
+        assertThat(next).isNotSameAs(usual);
+
+        usual.readNanos = 120;
+        assertThat(nodeOfAComposition(2)).isSameAs(usual);
+    }
+
+    private SimulatedNode nodeOfAComposition(int id) {
+        cluster.time.pass(2_000);
+        cluster.submit("bob", options(0), List.of(SimulatedTask.composition(id, 10)));
+        cluster.finish(HOUR_MILLIS);
+        return cluster.node(cluster.attempts.getLast().spec.members().getFirst().peer());
+    }
+
+    @Test void aMemberThatBarelyRunsIsNotWaitedFor() {
         SimulatedAttempt attempt = start(0, SimulatedTask.of(0, 1e9));
         SimulatedNode slow = memberBeside(attempt);
         setSpeed(slow, 0.05);

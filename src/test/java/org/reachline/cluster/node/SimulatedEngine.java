@@ -1,5 +1,6 @@
 package org.reachline.cluster.node;
 
+import org.reachline.cluster.protocol.NodeSpeed;
 import java.math.BigInteger;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -92,8 +93,8 @@ final class SimulatedEngine implements Engine {
     }
 
     @Override
-    public double speed() {
-        return life.node().measuredSpeed;
+    public NodeSpeed speed() {
+        return new NodeSpeed(life.node().measuredSpeed, life.node().readNanos);
     }
 
     @Override

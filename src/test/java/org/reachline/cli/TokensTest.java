@@ -95,7 +95,8 @@ class TokensTest {
         run("token", "create", "ada", "-o", "./ada.json", OPERATOR).expect(0);
         run("token", "create", "bob", "-o", "./bob.json", OPERATOR).expect(0);
         stop();
-        CommandRun.launch(folder, "cp", "-a", "cluster/node-1/catalog", "backup").expect(0);
+        CommandRun.launch(folder, "cp", "-a", "cluster/node-1/catalog", "backup")
+                .expect(0);
         CommandRun.clusterUp(folder, 1, port).expect(0);
         run("token", "revoke", "ada", OPERATOR).expect(0);
         stop();
@@ -106,7 +107,8 @@ class TokensTest {
         CommandRun.clusterUp(folder, 1, port).expect(0);
         run("status", ADA).expect(0);
 
-        Files.move(later, Files.createDirectory(folder.resolve("cluster/node-2")).resolve("catalog"));
+        Files.move(
+                later, Files.createDirectory(folder.resolve("cluster/node-2")).resolve("catalog"));
         CommandRun.clusterUp(folder, 2, port).expect(0);
         while (run("status", ADA).exitCode() == 0) {
             Thread.sleep(200);

@@ -1,6 +1,5 @@
 package org.reachline.cluster.engine;
 
-import org.reachline.cluster.protocol.NodeSpeed;
 import com.google.common.base.Ticker;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -11,6 +10,7 @@ import org.reachline.check.plan.Planner;
 import org.reachline.check.plan.WholeGraphs;
 import org.reachline.cluster.protocol.AttemptSpec;
 import org.reachline.cluster.protocol.JobSpec;
+import org.reachline.cluster.protocol.NodeSpeed;
 import org.reachline.cluster.worker.Engine;
 import org.reachline.explore.CheckpointLog;
 import org.reachline.explore.coordinator.Coordinator;

@@ -19,18 +19,20 @@ final class MemoryProbe {
 
     private final Queue<Double> samples = EvictingQueue.create(SAMPLES);
     private final SplittableRandom starts = new SplittableRandom();
-private int position;
+    private int position;
 
     /** The first samples only have the loop compiled. */
-MemoryProbe() {
-    for (int sample = 0; sample < 10 * SAMPLES; sample++) { measure(); }
-}
+    MemoryProbe() {
+        for (int sample = 0; sample < 10 * SAMPLES; sample++) {
+            measure();
+        }
+    }
 
-/** Takes a third of a millisecond, and returns the recent median of the nanoseconds for one read. */
+    /** Takes a third of a millisecond, and returns the recent median of the nanoseconds for one read. */
     double measure() {
         long startNanos = System.nanoTime();
         // Walks that began where the last had ended would soon repeat, and find their way in the cache.
-int next = position + starts.nextInt();
+        int next = position + starts.nextInt();
         for (int read = 0; read < READS; read++) {
             next = 31 * next + TABLE[next & (TABLE.length - 1)] + read;
         }

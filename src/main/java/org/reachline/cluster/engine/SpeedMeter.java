@@ -1,6 +1,5 @@
 package org.reachline.cluster.engine;
 
-import org.reachline.cluster.protocol.NodeSpeed;
 import com.google.common.collect.EvictingQueue;
 import com.google.common.math.Quantiles;
 import com.sun.management.OperatingSystemMXBean;
@@ -13,6 +12,7 @@ import java.util.Queue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
+import org.reachline.cluster.protocol.NodeSpeed;
 
 /**
  * Measures how fast this node's cores work for it, on a thread of its own. The figure means something only beside those of
@@ -76,7 +76,7 @@ final class SpeedMeter implements AutoCloseable {
 
     private void run() {
         MemoryProbe memory = new MemoryProbe();
-while (!closed) {
+        while (!closed) {
             boolean ailing = parts.stream().anyMatch(part -> part < HEALTHY_PART);
             long startNanos = System.nanoTime();
             double moving = ailing || !idle.getAsBoolean() ? closeSample(ailing) : movingPart(SAMPLE_NANOS / 10, 0);
@@ -84,7 +84,8 @@ while (!closed) {
             parts.addAll(Collections.nCopies(System.nanoTime() - startNanos > 3 * SAMPLE_NANOS / 2 ? 2 : 1, moving));
             rates.add(rate());
             if (rates.size() > SAMPLES / 2) {
-                speed = new NodeSpeed(Collections.max(rates) * Quantiles.median().compute(parts), memory.measure());
+                speed = new NodeSpeed(
+                        Collections.max(rates) * Quantiles.median().compute(parts), memory.measure());
             }
         }
     }

@@ -1,6 +1,5 @@
 package org.reachline.cluster.local;
 
-import org.reachline.cluster.protocol.NodeSpeed;
 import static java.util.Objects.requireNonNull;
 
 import io.micrometer.core.instrument.composite.CompositeMeterRegistry;
@@ -27,6 +26,7 @@ import org.reachline.cluster.jobs.LedgerLimits;
 import org.reachline.cluster.jobs.NodeLedger;
 import org.reachline.cluster.protocol.ClusterEnvironment;
 import org.reachline.cluster.protocol.LeaderOrder;
+import org.reachline.cluster.protocol.NodeSpeed;
 import org.reachline.cluster.protocol.Packet;
 import org.reachline.cluster.protocol.Report;
 import org.reachline.cluster.protocol.Vitals;
@@ -189,7 +189,10 @@ final class OneNodeCluster implements ClusterEnvironment, AutoCloseable {
             while (!orders.isEmpty()) {
                 work.obey((LeaderOrder.OnWork) orders.remove());
             }
-            scheduler.hear(NODE, new Vitals(engine.usedMemoryBytes(), Long.MAX_VALUE, false, NodeSpeed.UNKNOWN, progress), reports);
+            scheduler.hear(
+                    NODE,
+                    new Vitals(engine.usedMemoryBytes(), Long.MAX_VALUE, false, NodeSpeed.UNKNOWN, progress),
+                    reports);
             reports.clear();
         } while (!orders.isEmpty());
     }

@@ -59,7 +59,8 @@ final class Evacuation {
                 .sorted()
                 .toArray();
         for (WorkerHost host : fleet.all()) {
-            host.relativeSpeed = host.vitals.speed().cores() > 0 ? host.vitals.speed().cores() / speeds[speeds.length / 2] : 1;
+            host.relativeSpeed =
+                    host.vitals.speed().cores() > 0 ? host.vitals.speed().cores() / speeds[speeds.length / 2] : 1;
             boolean slow = host.relativeSpeed < (host.slow ? WELL_FROM : SLOW_BELOW);
             if (slow && !host.slow) {
                 host.slowSinceMillis = nowMillis;

@@ -29,11 +29,11 @@ final class ExpressLane {
     private static final int CORES_PER_GUEST = 4;
 
     /** A job that has been driven for longer is no short one, however short its tasks are. */
-private static final long HURRY_MILLIS = 3_000;
+    private static final long HURRY_MILLIS = 3_000;
 
-private static final int MOST_GUESTS_OF_A_JOB = 8;
+    private static final int MOST_GUESTS_OF_A_JOB = 8;
 
-private final Fleet fleet;
+    private final Fleet fleet;
     private final Attempts attempts;
 
     ExpressLane(Fleet fleet, Attempts attempts) {
@@ -58,7 +58,9 @@ private final Fleet fleet;
                 job.owner.closeExpressLane();
                 continue;
             }
-            long own = runsOf(job).stream().filter(run -> run.attempt != null && run.attempt.guest).count();
+            long own = runsOf(job).stream()
+                    .filter(run -> run.attempt != null && run.attempt.guest)
+                    .count();
             while (ahead < Math.ceilDiv(cores, CORES_PER_GUEST)
                     && (own == 0 || (own < guestsEarned(job, nowMillis) && guests().size() < cores))
                     && startOne(job, mayStart, usable, nowMillis)) {

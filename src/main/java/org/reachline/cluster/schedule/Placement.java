@@ -28,7 +28,8 @@ final class Placement {
             .thenComparing(WorkerHost::mostlyFull)
             .thenComparingLong(host -> -Math.round(Math.log(host.relativeSpeed) / Math.log(LIKE_SPEEDS)))
             .thenComparing(host -> host.catalogMember)
-            .thenComparingInt(host -> host.driven.size()).thenComparingDouble(host -> host.vitals.speed().readNanos());
+            .thenComparingInt(host -> host.driven.size())
+            .thenComparingDouble(host -> host.vitals.speed().readNanos());
 
     private Placement() {}
 

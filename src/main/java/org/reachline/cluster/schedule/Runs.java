@@ -87,7 +87,7 @@ final class Runs {
         for (ScheduledJob job : task.waiters) {
             job.awaited.remove(task);
             job.suspicion.progressed();
-job.endedTasks++;
+            job.endedTasks++;
             job.answeredStates = LongMath.saturatedAdd(
                     job.answeredStates, ending instanceof TaskEnding.Answered answered ? answered.states() : 0);
             LeaderOrder.Reply reply = new LeaderOrder.Reply(job.id(), task.name(), ending, !job.equals(credited));

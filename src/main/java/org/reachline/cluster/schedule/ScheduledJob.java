@@ -48,7 +48,7 @@ final class ScheduledJob {
     boolean hasNews;
 
     long answeredStates;
-int endedTasks;
+    int endedTasks;
 
     /** The runs that its present driver has asked for. */
     private final Set<String> asked = new HashSet<>();

@@ -1,6 +1,5 @@
 package org.reachline.cluster.schedule;
 
-import org.reachline.cluster.protocol.NodeSpeed;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -10,6 +9,7 @@ import java.util.Set;
 import java.util.function.Consumer;
 import org.reachline.cluster.ClusterStatus;
 import org.reachline.cluster.protocol.LeaderOrder;
+import org.reachline.cluster.protocol.NodeSpeed;
 import org.reachline.cluster.protocol.Packet;
 import org.reachline.cluster.protocol.Report;
 import org.reachline.cluster.protocol.Vitals;

@@ -1,6 +1,5 @@
 package org.reachline.cluster.worker;
 
-import org.reachline.cluster.protocol.NodeSpeed;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -9,6 +8,7 @@ import org.reachline.check.Answer;
 import org.reachline.cluster.protocol.JobEnding;
 import org.reachline.cluster.protocol.JobSpec;
 import org.reachline.cluster.protocol.LeaderOrder;
+import org.reachline.cluster.protocol.NodeSpeed;
 import org.reachline.cluster.protocol.Packed;
 import org.reachline.cluster.protocol.TaskEnding;
 import org.reachline.cluster.protocol.TaskSpec;

@@ -1,6 +1,5 @@
 package org.reachline.tools.bench;
 
-import org.reachline.cluster.protocol.NodeSpeed;
 import com.google.common.base.Stopwatch;
 import com.google.common.hash.Hashing;
 import java.time.Duration;
@@ -16,6 +15,7 @@ import org.reachline.check.Status;
 import org.reachline.cluster.protocol.AttemptSpec;
 import org.reachline.cluster.protocol.JobEnding;
 import org.reachline.cluster.protocol.JobSpec;
+import org.reachline.cluster.protocol.NodeSpeed;
 import org.reachline.cluster.protocol.Packed;
 import org.reachline.cluster.protocol.TaskEnding;
 import org.reachline.cluster.protocol.TaskSpec;
@@ -116,7 +116,8 @@ final class SleepingEngine implements Engine {
     }
 
     @Override
-    public NodeSpeed speed() { return NodeSpeed.UNKNOWN;
+    public NodeSpeed speed() {
+        return NodeSpeed.UNKNOWN;
     }
 
     @Override

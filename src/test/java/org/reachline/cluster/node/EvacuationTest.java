@@ -49,7 +49,8 @@ class EvacuationTest {
         return cluster.node(cluster.attempts.getLast().spec.members().getFirst().peer());
     }
 
-    @Test void aMemberThatBarelyRunsIsNotWaitedFor() {
+    @Test
+    void aMemberThatBarelyRunsIsNotWaitedFor() {
         SimulatedAttempt attempt = start(0, SimulatedTask.of(0, 1e9));
         SimulatedNode slow = memberBeside(attempt);
         setSpeed(slow, 0.05);

@@ -263,12 +263,18 @@ class SchedulingTest {
             cluster.submit("owner-" + job, NO_REUSE, List.of(SimulatedTask.composition(job, 1_000)));
         }
         cluster.time.pass(60_000);
-        List<SimulatedTask> tiny = IntStream.range(100, 140).mapToObj(id -> SimulatedTask.composition(id, 0.1)).toList();
+        List<SimulatedTask> tiny = IntStream.range(100, 140)
+                .mapToObj(id -> SimulatedTask.composition(id, 0.1))
+                .toList();
         SimulatedClient quick = cluster.submit("guest", NO_REUSE, tiny);
         assertThat(cluster.time.runUntil(quick::done, 60_000)).isTrue();
-        assertThat(quick.tookMillis()).as("less than in a row on a core of their own").isLessThan(40 * 100); }
+        assertThat(quick.tookMillis())
+                .as("less than in a row on a core of their own")
+                .isLessThan(40 * 100);
+    }
 
-@Test void oneOwnersHundredJobsDoNotHoldUpAnothersOne() {
+    @Test
+    void oneOwnersHundredJobsDoNotHoldUpAnothersOne() {
         Simulation cluster = Simulation.settled(4);
         IntStream.range(0, 100).forEach(_ -> cluster.submit("ann", NO_REUSE, tasks(0, 4, 3e6)));
         cluster.time.pass(5_000);

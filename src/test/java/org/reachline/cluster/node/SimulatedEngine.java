@@ -1,6 +1,5 @@
 package org.reachline.cluster.node;
 
-import org.reachline.cluster.protocol.NodeSpeed;
 import java.math.BigInteger;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -15,6 +14,7 @@ import org.reachline.cluster.protocol.AttemptSpec;
 import org.reachline.cluster.protocol.JobEnding;
 import org.reachline.cluster.protocol.JobSpec;
 import org.reachline.cluster.protocol.LeaderOrder;
+import org.reachline.cluster.protocol.NodeSpeed;
 import org.reachline.cluster.protocol.TaskEnding;
 import org.reachline.cluster.protocol.TaskSpec;
 import org.reachline.cluster.protocol.Vitals;

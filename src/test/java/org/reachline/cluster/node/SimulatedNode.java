@@ -33,7 +33,7 @@ final class SimulatedNode {
     /** What it tells the leader of its speed. */
     double measuredSpeed = 1;
 
-double readNanos = 150;
+    double readNanos = 150;
 
     /** The models that do not fit in its heap. */
     final Set<String> tooLarge = new HashSet<>();

@@ -379,7 +379,8 @@ class WebPageTest {
                         FakeJobs.NODE.name(),
                         "4 of 4",
                         "1.0 GiB of 4.0 GiB",
-                        "slow at 20%", "catalog, down",
+                        "slow at 20%",
+                        "catalog, down",
                         "killed",
                         "lost 1970",
                         "1.2+abc");

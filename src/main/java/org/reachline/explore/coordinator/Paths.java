@@ -19,7 +19,7 @@ import org.reachline.platform.memory.MemoryPool;
 
 /**
  * Finds the paths to a search's sightings, a slice at a time, beside the search and after it. Goals that are sighted
- * while one {@link Tracer} is at work wait for the next. Used by the coordinator's thread.
+ * while one {@link Tracer} is at work join it, or else wait for the next. Used by the coordinator's thread.
  */
 final class Paths implements AutoCloseable {
     private final Task task;
@@ -123,23 +123,22 @@ final class Paths implements AutoCloseable {
 
     /** Works with whatever memory is left. Returns whether more can be done now. */
     boolean advance(List<Sighting> sightings) {
-        if (tracer == null) {
-            List<Sighting> untried = sightings.stream()
-                    .filter(sighting -> !tried.contains(sighting.goal()))
-                    .toList();
-            if (untried.isEmpty()) {
-                return false;
-            }
-            untried.forEach(sighting -> tried.add(sighting.goal()));
-            tracer = new Tracer(task, untried, memory, Witness.MAX_MOVES);
-        }
+        if (tracer == null || sightings.size() > tried.size()) { takeOnUntried(sightings); }
+if (tracer == null) { return false; }
         if (!tracer.advance()) {
             close();
         }
         return true;
     }
 
-    private void keepFound() {
+    private void takeOnUntried(List<Sighting> sightings) {
+List<Sighting> untried = sightings.stream().filter(sighting -> !tried.contains(sighting.goal())).toList();
+if (untried.isEmpty() || (tracer != null && !tracer.join(untried))) { return; }
+untried.forEach(sighting -> tried.add(sighting.goal()));
+if (tracer == null) { tracer = new Tracer(task, untried, memory, Witness.MAX_MOVES); }
+}
+
+private void keepFound() {
         if (tracer != null) {
             tracer.witnesses().stream()
                     .filter(witness -> witness.path() != Witness.Path.NOT_FOUND)

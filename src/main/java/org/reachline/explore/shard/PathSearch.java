@@ -8,7 +8,10 @@ public interface PathSearch extends AutoCloseable {
     /** Does a bounded amount of work, and returns whether more is left. A lack of room ends it, and costs only paths. */
     boolean advance();
 
-    /** Returns a witness for each goal, with the paths that are found by now. */
+    /** Seeks further goals too, if it can do so now, and tells whether it does. */
+default boolean join(List<Sighting> sightings) { return false; }
+
+/** Returns a witness for each goal, with the paths that are found by now. */
     List<Witness> witnesses();
 
     /** Returns a measure of its effort so far. */

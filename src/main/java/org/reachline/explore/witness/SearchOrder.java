@@ -30,7 +30,7 @@ import org.reachline.states.symbolic.marking.MarkingField;
  *
  * <p>A search that mostly returns to known markings lacks clock values, not markings. It must then follow the clocks'
  * drift among the markings near the goal, which the other orders would keep flooding with new states. So the nearest
- * markings then get most turns.
+ * markings then get most turns. They share those with any markings that were never expanded, in case that guess is wrong.
  */
 final class SearchOrder {
     private static final int TURNS_BEFORE_GUIDANCE = 20_000;
@@ -42,7 +42,7 @@ final class SearchOrder {
     /** A search lacks clock values once it has had more turns than this for each marking that it knows. */
     private static final int MOST_TURNS_PER_MARKING = 2;
 
-    /** The orders then share one turn in so many, and the nearest markings have the rest. */
+    /** The orders then share one turn in so many, and the rest are extra turns. */
     private static final int TURNS_PER_SHARED_TURN = 8;
 
     /** Only the places that an invariant reads must become as in the sighted marking, so their tokens count more. */
@@ -97,13 +97,15 @@ final class SearchOrder {
 
     /** Returns a marking with pending states, or none if there is none. */
     int next(Sighting goal) {
-        int nearest = isExtraTurn(goal) ? dequeue(byDistance) : NONE;
-        if (nearest == NONE) {
-            return nextInTurn(goal);
-        }
-        extraTurns++;
-        return nearest;
-    }
+        int marking = isExtraTurn(goal) ? nextInExtraTurn() : NONE;
+if (marking == NONE) { return nextInTurn(goal); }
+extraTurns++;
+return marking; }
+
+private int nextInExtraTurn() {
+int unexpanded = extraTurns % 2 == 0 ? dequeue(byExpansions.headMap(0, true)) : NONE;
+return unexpanded != NONE ? unexpanded : dequeue(byDistance);
+}
 
     private boolean isExtraTurn(Sighting goal) {
         long allTurns = turns + extraTurns;

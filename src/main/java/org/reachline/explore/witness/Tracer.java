@@ -1,5 +1,6 @@
 package org.reachline.explore.witness;
 
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -27,7 +28,7 @@ public final class Tracer implements PathSearch {
     /** Each sighting is of a reachable state. The paths may have {@code mostMoves} between them. */
     public Tracer(Task task, List<Sighting> sightings, MemoryPool memory, int mostMoves) {
         this.task = task;
-        this.sightings = sightings;
+        this.sightings = new ArrayList<>(sightings);
         this.memory = memory;
         this.mostMoves = mostMoves;
         finished = sightings.isEmpty();
@@ -56,6 +57,13 @@ public final class Tracer implements PathSearch {
     }
 
     @Override
+public boolean join(List<Sighting> more) {
+boolean joins = !finished && search != null && search.join(more);
+if (joins) { sightings.addAll(more); }
+return joins;
+}
+
+@Override
     public long visits() {
         return search == null ? 0 : search.visits();
     }

@@ -40,7 +40,7 @@ final class WitnessSearch implements AutoCloseable {
     private final VisitLog log;
     private final SearchOrder order;
     private final PathBuilder paths;
-    private final MarkingExpansion expansion;
+    
     private final Map<Goal, Sighting> wanted = new LinkedHashMap<>();
     private final Set<Goal.Kind> kinds = EnumSet.noneOf(Goal.Kind.class);
     private final FoundPaths found;
@@ -48,7 +48,13 @@ final class WitnessSearch implements AutoCloseable {
     /** The goals that a visit has met, and whose paths are not yet begun. */
     private final Queue<Reached> reached = new ArrayDeque<>();
 
-    private PathBuilder.@Nullable Walk walk;
+    private MarkingExpansion expansion;
+private PathBuilder.@Nullable Walk walk;
+
+// How many visits have been looked through for all wanted goals, and how many there were when goals were last added.
+private int examined;
+private int visitsWhenJoined;
+
     // The end of the latest walk, and what it gave.
     private @Nullable Reached walked;
     private @Nullable Witness latest;
@@ -69,8 +75,7 @@ final class WitnessSearch implements AutoCloseable {
     WitnessSearch(Task task, List<Sighting> sightings, MemoryPool pool, int mostMoves) {
         found = new FoundPaths(mostMoves);
         deepest = mostMoves;
-        sightings.forEach(sighting -> kinds.add(sighting.goal().kind()));
-        sightings.forEach(sighting -> wanted.put(sighting.goal(), sighting));
+        sightings.forEach(this::want);
         memory = new MemoryAccount(pool);
         try {
             graph = new SetGraph(new MarkingCodec(new Nets(task), MarkingCodec.WIDEST), memory);
@@ -95,7 +100,20 @@ final class WitnessSearch implements AutoCloseable {
         return wanted.isEmpty() && reached.isEmpty() && walk == null;
     }
 
-    long visits() {
+    /** Seeks further goals too, unless it tells that it does not. Each time costs a look through all its visits. */
+boolean join(List<Sighting> sightings) {
+if (cutOff || log.size() <= visitsWhenJoined + visitsWhenJoined / 4) { return false; }
+visitsWhenJoined = log.size();
+sightings.forEach(this::want);
+limitDepth();
+expansion = new MarkingExpansion(graph, wanted::containsKey);
+examined = 0;
+return true;
+}
+
+private void want(Sighting sighting) { kinds.add(sighting.goal().kind()); wanted.put(sighting.goal(), sighting); }
+
+long visits() {
         return log.size();
     }
 
@@ -112,7 +130,7 @@ final class WitnessSearch implements AutoCloseable {
                 walk.stepBack(found.mostMoves(kind), found.mostFirings(kind)).ifPresent(this::endWalk);
             } else if (!reached.isEmpty()) {
                 beginWalk(reached.remove());
-            } else {
+            } else if (examined < log.size()) { examineNext(); } else {
                 visitNext();
             }
         }
@@ -139,14 +157,17 @@ final class WitnessSearch implements AutoCloseable {
         }
         int visit = log.add(new VisitLog.Visit(marking, fresh, arrival, depth));
         int[] key = markings.key(marking);
-        List<Goal> met = expansion.open(key, fresh).goalsMet();
-        expansion.expand((target, set) -> offer(visit, key, target, set));
-        for (Goal goal : met) {
-            if (wanted.remove(goal) != null) {
-                reached.add(new Reached(goal, visit));
-            }
-        }
-    }
+        examineNext();
+expansion.expand((target, set) -> offer(visit, key, target, set));
+}
+
+/** Opens a visit, and notes the goals that it meets. */
+private void examineNext() {
+VisitLog.Visit visit = log.visit(examined);
+for (Goal goal : expansion.open(markings.key(visit.marking()), visit.set()).goalsMet()) {
+if (wanted.remove(goal) != null) { reached.add(new Reached(goal, examined)); } }
+examined++;
+}
 
     private void beginWalk(Reached end) {
         int depth = log.visit(end.visit()).depth();
@@ -164,7 +185,9 @@ final class WitnessSearch implements AutoCloseable {
         walk = null;
         latest = witness;
         found.add(witness);
-        deepest = kinds.stream().mapToLong(found::mostMoves).max().orElseThrow();
+        limitDepth(); }
+
+private void limitDepth() { deepest = kinds.stream().mapToLong(found::mostMoves).max().orElseThrow();
     }
 
     private void leaveOutTrace(Goal goal, long leastMoves) {

@@ -123,8 +123,12 @@ final class Paths implements AutoCloseable {
 
     /** Works with whatever memory is left. Returns whether more can be done now. */
     boolean advance(List<Sighting> sightings) {
-        if (tracer == null || sightings.size() > tried.size()) { takeOnUntried(sightings); }
-if (tracer == null) { return false; }
+        if (tracer == null || sightings.size() > tried.size()) {
+            takeOnUntried(sightings);
+        }
+        if (tracer == null) {
+            return false;
+        }
         if (!tracer.advance()) {
             close();
         }
@@ -132,13 +136,19 @@ if (tracer == null) { return false; }
     }
 
     private void takeOnUntried(List<Sighting> sightings) {
-List<Sighting> untried = sightings.stream().filter(sighting -> !tried.contains(sighting.goal())).toList();
-if (untried.isEmpty() || (tracer != null && !tracer.join(untried))) { return; }
-untried.forEach(sighting -> tried.add(sighting.goal()));
-if (tracer == null) { tracer = new Tracer(task, untried, memory, Witness.MAX_MOVES); }
-}
+        List<Sighting> untried = sightings.stream()
+                .filter(sighting -> !tried.contains(sighting.goal()))
+                .toList();
+        if (untried.isEmpty() || (tracer != null && !tracer.join(untried))) {
+            return;
+        }
+        untried.forEach(sighting -> tried.add(sighting.goal()));
+        if (tracer == null) {
+            tracer = new Tracer(task, untried, memory, Witness.MAX_MOVES);
+        }
+    }
 
-private void keepFound() {
+    private void keepFound() {
         if (tracer != null) {
             tracer.witnesses().stream()
                     .filter(witness -> witness.path() != Witness.Path.NOT_FOUND)

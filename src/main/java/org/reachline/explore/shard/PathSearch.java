@@ -9,9 +9,11 @@ public interface PathSearch extends AutoCloseable {
     boolean advance();
 
     /** Seeks further goals too, if it can do so now, and tells whether it does. */
-default boolean join(List<Sighting> sightings) { return false; }
+    default boolean join(List<Sighting> sightings) {
+        return false;
+    }
 
-/** Returns a witness for each goal, with the paths that are found by now. */
+    /** Returns a witness for each goal, with the paths that are found by now. */
     List<Witness> witnesses();
 
     /** Returns a measure of its effort so far. */

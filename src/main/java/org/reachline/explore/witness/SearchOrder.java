@@ -98,14 +98,17 @@ final class SearchOrder {
     /** Returns a marking with pending states, or none if there is none. */
     int next(Sighting goal) {
         int marking = isExtraTurn(goal) ? nextInExtraTurn() : NONE;
-if (marking == NONE) { return nextInTurn(goal); }
-extraTurns++;
-return marking; }
+        if (marking == NONE) {
+            return nextInTurn(goal);
+        }
+        extraTurns++;
+        return marking;
+    }
 
-private int nextInExtraTurn() {
-int unexpanded = extraTurns % 2 == 0 ? dequeue(byExpansions.headMap(0, true)) : NONE;
-return unexpanded != NONE ? unexpanded : dequeue(byDistance);
-}
+    private int nextInExtraTurn() {
+        int unexpanded = extraTurns % 2 == 0 ? dequeue(byExpansions.headMap(0, true)) : NONE;
+        return unexpanded != NONE ? unexpanded : dequeue(byDistance);
+    }
 
     private boolean isExtraTurn(Sighting goal) {
         long allTurns = turns + extraTurns;

@@ -57,13 +57,15 @@ public final class Tracer implements PathSearch {
     }
 
     @Override
-public boolean join(List<Sighting> more) {
-boolean joins = !finished && search != null && search.join(more);
-if (joins) { sightings.addAll(more); }
-return joins;
-}
+    public boolean join(List<Sighting> more) {
+        boolean joins = !finished && search != null && search.join(more);
+        if (joins) {
+            sightings.addAll(more);
+        }
+        return joins;
+    }
 
-@Override
+    @Override
     public long visits() {
         return search == null ? 0 : search.visits();
     }

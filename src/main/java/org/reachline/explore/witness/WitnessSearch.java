@@ -40,7 +40,7 @@ final class WitnessSearch implements AutoCloseable {
     private final VisitLog log;
     private final SearchOrder order;
     private final PathBuilder paths;
-    
+
     private final Map<Goal, Sighting> wanted = new LinkedHashMap<>();
     private final Set<Goal.Kind> kinds = EnumSet.noneOf(Goal.Kind.class);
     private final FoundPaths found;
@@ -49,11 +49,12 @@ final class WitnessSearch implements AutoCloseable {
     private final Queue<Reached> reached = new ArrayDeque<>();
 
     private MarkingExpansion expansion;
-private PathBuilder.@Nullable Walk walk;
+    private PathBuilder.@Nullable Walk walk;
 
-// How many visits have been looked through for all wanted goals, and how many there were when goals were last added.
-private int examined;
-private int visitsWhenJoined;
+    // How many visits have been looked through for all wanted goals, and how many there were when goals were last
+    // added.
+    private int examined;
+    private int visitsWhenJoined;
 
     // The end of the latest walk, and what it gave.
     private @Nullable Reached walked;
@@ -101,19 +102,24 @@ private int visitsWhenJoined;
     }
 
     /** Seeks further goals too, unless it tells that it does not. Each time costs a look through all its visits. */
-boolean join(List<Sighting> sightings) {
-if (cutOff || log.size() <= visitsWhenJoined + visitsWhenJoined / 4) { return false; }
-visitsWhenJoined = log.size();
-sightings.forEach(this::want);
-limitDepth();
-expansion = new MarkingExpansion(graph, wanted::containsKey);
-examined = 0;
-return true;
-}
+    boolean join(List<Sighting> sightings) {
+        if (cutOff || log.size() <= visitsWhenJoined + visitsWhenJoined / 4) {
+            return false;
+        }
+        visitsWhenJoined = log.size();
+        sightings.forEach(this::want);
+        limitDepth();
+        expansion = new MarkingExpansion(graph, wanted::containsKey);
+        examined = 0;
+        return true;
+    }
 
-private void want(Sighting sighting) { kinds.add(sighting.goal().kind()); wanted.put(sighting.goal(), sighting); }
+    private void want(Sighting sighting) {
+        kinds.add(sighting.goal().kind());
+        wanted.put(sighting.goal(), sighting);
+    }
 
-long visits() {
+    long visits() {
         return log.size();
     }
 
@@ -130,7 +136,9 @@ long visits() {
                 walk.stepBack(found.mostMoves(kind), found.mostFirings(kind)).ifPresent(this::endWalk);
             } else if (!reached.isEmpty()) {
                 beginWalk(reached.remove());
-            } else if (examined < log.size()) { examineNext(); } else {
+            } else if (examined < log.size()) {
+                examineNext();
+            } else {
                 visitNext();
             }
         }
@@ -158,16 +166,20 @@ long visits() {
         int visit = log.add(new VisitLog.Visit(marking, fresh, arrival, depth));
         int[] key = markings.key(marking);
         examineNext();
-expansion.expand((target, set) -> offer(visit, key, target, set));
-}
+        expansion.expand((target, set) -> offer(visit, key, target, set));
+    }
 
-/** Opens a visit, and notes the goals that it meets. */
-private void examineNext() {
-VisitLog.Visit visit = log.visit(examined);
-for (Goal goal : expansion.open(markings.key(visit.marking()), visit.set()).goalsMet()) {
-if (wanted.remove(goal) != null) { reached.add(new Reached(goal, examined)); } }
-examined++;
-}
+    /** Opens a visit, and notes the goals that it meets. */
+    private void examineNext() {
+        VisitLog.Visit visit = log.visit(examined);
+        for (Goal goal :
+                expansion.open(markings.key(visit.marking()), visit.set()).goalsMet()) {
+            if (wanted.remove(goal) != null) {
+                reached.add(new Reached(goal, examined));
+            }
+        }
+        examined++;
+    }
 
     private void beginWalk(Reached end) {
         int depth = log.visit(end.visit()).depth();
@@ -185,9 +197,11 @@ examined++;
         walk = null;
         latest = witness;
         found.add(witness);
-        limitDepth(); }
+        limitDepth();
+    }
 
-private void limitDepth() { deepest = kinds.stream().mapToLong(found::mostMoves).max().orElseThrow();
+    private void limitDepth() {
+        deepest = kinds.stream().mapToLong(found::mostMoves).max().orElseThrow();
     }
 
     private void leaveOutTrace(Goal goal, long leastMoves) {

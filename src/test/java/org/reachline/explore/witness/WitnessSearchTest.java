@@ -128,22 +128,27 @@ class WitnessSearchTest {
     }
 
     @Test
-void aGoalThatJoinsLateIsFoundAmongTheVisitsSoFar() {
-Task task = net("place left = 2000  transition count : left ->", "invariant enough : n.left > 1900");
-Sighting deadlock = new Sighting(new Goal(Goal.Kind.DEADLOCK, 0, 0), new int[] {0});
-Sighting passed = new Sighting(new Goal(Goal.Kind.INVARIANT, 0, 0), new int[] {0});
-try (WitnessSearch search = new WitnessSearch(task, List.of(deadlock), new MemoryPool(64 << 20), Witness.MAX_MOVES)) {
-while (search.visits() < 1000) { search.advance(); }
+    void aGoalThatJoinsLateIsFoundAmongTheVisitsSoFar() {
+        Task task = net("place left = 2000  transition count : left ->", "invariant enough : n.left > 1900");
+        Sighting deadlock = new Sighting(new Goal(Goal.Kind.DEADLOCK, 0, 0), new int[] {0});
+        Sighting passed = new Sighting(new Goal(Goal.Kind.INVARIANT, 0, 0), new int[] {0});
+        try (WitnessSearch search =
+                new WitnessSearch(task, List.of(deadlock), new MemoryPool(64 << 20), Witness.MAX_MOVES)) {
+            while (search.visits() < 1000) {
+                search.advance();
+            }
 
-assertThat(search.join(List.of(passed))).isTrue();
-while (!search.finished()) { search.advance(); }
+            assertThat(search.join(List.of(passed))).isTrue();
+            while (!search.finished()) {
+                search.advance();
+            }
 
-assertThat(search.found()).map(witness -> witness.moves().size()).containsExactly(100, 2000);
-assertThat(search.visits()).isEqualTo(2001);
-}
-}
+            assertThat(search.found()).map(witness -> witness.moves().size()).containsExactly(100, 2000);
+            assertThat(search.visits()).isEqualTo(2001);
+        }
+    }
 
-@Test
+    @Test
     void aLongPathThroughOneMarkingIsFound() {
         Task task = net("""
                 place p = 1, run = 1, due

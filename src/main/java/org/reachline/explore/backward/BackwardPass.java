@@ -47,12 +47,7 @@ abstract class BackwardPass extends GraphPass {
     }
 
     private Turns turnsOf(IntPredicate passable, Ground ground) {
-        if (ground.keepsInStep()) {
-            return new PatientTurns(markings, passable, this::takes, columns);
-        }
-        return ground.share() < 1 && this instanceof StayPass
-                ? new ParkedTurns(markings, passable, this::takes, columns)
-                : new TargetsFirst(markings, passable, this::takes, columns);
+        return ground.keepsInStep() ? new PatientTurns(markings, passable, this::takes, columns) : new TargetsFirst(markings, passable, this::takes, columns);
     }
 
     @Override
@@ -118,13 +113,10 @@ abstract class BackwardPass extends GraphPass {
 
     @Override
     final boolean canAdvance() {
-        return copies.size() > 0 || (own.size() > own.parked() && turnsLeft != 0);
+        return copies.size() > 0 || (own.size() > 0 && turnsLeft != 0);
     }
 
-    @Override
-    final void losePatience() {
-        own.losePatience();
-    }
+    
 
     @Override
     final int advance(BackwardMail mail) {

@@ -122,13 +122,7 @@ public final class BackwardSlices extends CountedShards {
         while (work < portions.work() && findTurn()) {
             work += 1 + advance(members.get(turn));
         }
-        if (work == 0) {
-            members.stream()
-                    .map(member -> member.owner)
-                    .filter(owner -> owner.pendingCount() > 0)
-                    .forEach(SetOwner::losePatience);
-        }
-        return work > 0 || findTurn();
+        return work > 0;
     }
 
     /** Makes members of the pieces of one slice of the count. The loader's collections know of no columns, so none stays in memory. */

@@ -86,8 +86,7 @@ abstract class GraphPass {
         return pendingCount() > 0;
     }
 
-    /** Lets the markings that are {@link ParkedTurns parked} have their turns. */
-    void losePatience() {}
+    
 
     /** Gives one turn or a few, and returns how many markings and moves it has looked at. */
     abstract int advance(BackwardMail mail);

@@ -1,6 +1,8 @@
 package org.reachline.explore.backward;
 
+import java.util.BitSet;
 import java.util.function.IntPredicate;
+import org.reachline.platform.memory.MemoryAccount;
 
 /**
  * Does for several owners some of what {@link TargetsFirst} does for one, with no message. Turns come in the order of arrival, but a
@@ -9,13 +11,22 @@ import java.util.function.IntPredicate;
 final class PatientTurns implements Turns {
     private static final int MOST_PASSES = 8;
 
+    private final MarkingGraph markings;
+    private final IntPredicate passable;
+    private final IntPredicate takes;
+    
     private final IntRing ring;
     private final IntColumn passes;
 
-    private final HeardTargets heard;
+    /** The markings and copies that have had news. */
+    private final MarkingBits heard;
 
+    /** Only {@code passable} markings wait, and only for the moves with labels that it {@code takes}. */
     PatientTurns(MarkingGraph markings, IntPredicate passable, IntPredicate takes, Columns columns) {
-        heard = new HeardTargets(markings, passable, takes, columns);
+        this.markings = markings;
+        this.passable = passable;
+        this.takes = takes;
+        heard = new MarkingBits(markings.count(), columns);
         ring = new IntRing(markings.ownCount(), columns);
         passes = new IntColumn(markings.ownCount(), columns);
     }
@@ -33,7 +44,7 @@ final class PatientTurns implements Turns {
     @Override
     public int remove() {
         int marking = ring.remove();
-        if (passes.get(marking) < MOST_PASSES && heard.lacksNews(marking)) {
+        if (passes.get(marking) < MOST_PASSES && lacksNews(marking)) {
             passes.cellsToChange()[marking]++;
             ring.add(marking);
             return NONE;
@@ -44,13 +55,25 @@ final class PatientTurns implements Turns {
 
     @Override
     public void hadTurn(int marking) {
-        heard.add(marking);
+        heard.set(marking);
+    }
+
+    private boolean lacksNews(int marking) {
+        LinkLists leaving = markings.leaving();
+        int limit = passable.test(marking) ? leaving.limit(marking) : 0;
+        for (int at = leaving.first(marking); at < limit; at++) {
+            int target = leaving.end(at);
+            if (!heard.get(target) && target != marking && takes.test(leaving.label(at))) {
+                return true;
+            }
+        }
+        return false;
     }
 
     @Override
     public void free() {
         ring.free();
         passes.free();
-        heard.free();
+heard.free();
     }
 }

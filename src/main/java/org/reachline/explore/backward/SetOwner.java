@@ -218,10 +218,7 @@ final class SetOwner implements ClockSets.Roots {
         return steps;
     }
 
-    /** Is called when it has markings pending, but neither it nor any other slice has work. */
-    void losePatience() {
-        sweeps.then(requireNonNull(pass)::losePatience);
-    }
+    
 
     void beginRound() {
         inRounds = true;

@@ -17,13 +17,6 @@ interface Turns {
     /** Returns {@link #NONE} if the next marking passes up its turn, and goes on waiting. */
     int remove();
 
-    /** Returns how many of the waiting markings will have no turn before more news come, or {@link #losePatience}. */
-    default int parked() {
-        return 0;
-    }
-
-    default void losePatience() {}
-
     /** Hears of each turn, also of a copy. */
     default void hadTurn(int marking) {}
 

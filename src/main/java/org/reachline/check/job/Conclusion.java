@@ -1,8 +1,5 @@
 package org.reachline.check.job;
 
-import static java.util.Objects.requireNonNull;
-
-import com.google.common.collect.Lists;
 import com.google.common.collect.Streams;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -15,7 +12,6 @@ import java.util.TreeMap;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 import org.reachline.check.PropertyResult;
 import org.reachline.check.Result;
 import org.reachline.check.Undecided;
@@ -51,9 +47,6 @@ final class Conclusion {
     private final List<UndecidedProperty> doubts = new ArrayList<>();
     private final ExchangedClaims exchanged;
     private boolean hasAsked;
-
-    /** It is null until the exchanges have ended, and stays so if they leave nothing open. */
-    private @Nullable DroppedClaims dropped;
 
     /** The answers cover the model's graph. An interruption ends its searches, and leaves their questions in doubt. */
     Conclusion(ParsedModel parsed, BuiltInProperties properties, TaskPlan agenda, List<PartAnswer> answers) {
@@ -104,20 +97,7 @@ final class Conclusion {
     List<FollowUps.Question> nextQuestions() {
         List<FollowUps.Question> first = hasAsked ? List.of() : firstQuestions();
         hasAsked = true;
-        return Stream.concat(aboutClaims().stream(), first.stream()).toList();
-    }
-
-    private List<FollowUps.Question> aboutClaims() {
-        List<FollowUps.Question> round = exchanged.nextRound();
-        if (!round.isEmpty() || dropped != null || agenda.isQuery()) {
-            return round;
-        }
-        List<Verdict> known = agenda.verdicts(answers, exchanged.verdicts());
-        if (known.stream().noneMatch(DroppedClaims::isOpen)) {
-            return List.of();
-        }
-        dropped = new DroppedClaims(parsed.model(), Lists.transform(parsed.properties(), Property::claim), known);
-        return dropped.question().stream().toList();
+        return Stream.concat(exchanged.nextRound().stream(), first.stream()).toList();
     }
 
     private List<FollowUps.Question> firstQuestions() {
@@ -152,7 +132,7 @@ final class Conclusion {
         List<Witness> found = Streams.concat(
                         reported.stream(), faults.witnesses().stream(), crowded.findings().stream())
                 .toList();
-        List<Verdict> own = dropped == null ? agenda.verdicts(answers, exchanged.verdicts()) : dropped.verdicts();
+        List<Verdict> own = agenda.verdicts(answers, exchanged.verdicts());
         Set<String> entered = answers.stream()
                 .flatMap(answer -> answer.shares().entrySet().stream())
                 .filter(share -> share.getValue().states().signum() > 0)
@@ -166,9 +146,7 @@ final class Conclusion {
         for (int index = 0; index < parsed.properties().size(); index++) {
             Property property = parsed.properties().get(index);
             if (own.get(index).equals(Verdict.UNDECIDED) && OwnProperties.isJudged(property, entered)) {
-                String cause = requireNonNull(dropped)
-                        .whyUnanswered(index)
-                        .or(agenda::whyClaimsAreUndecided)
+                String cause = agenda.whyClaimsAreUndecided()
                         .or(exchanged::whyUnanswered)
                         .orElseThrow();
                 undecided.add(new Undecided(

@@ -107,7 +107,6 @@ final class ExchangedClaims {
                     whyUnanswered = requireNonNullElse(whyUnanswered, cause);
                     questions.forEach(question -> known.putIfAbsent(question, Verdict.UNDECIDED));
                 },
-                null,
                 List.copyOf(titles.values()));
     }
 }

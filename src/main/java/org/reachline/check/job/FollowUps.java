@@ -6,16 +6,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Queue;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
-import java.util.function.Predicate;
 import java.util.function.Supplier;
-import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 import org.reachline.check.Answer;
 import org.reachline.check.Failures;
 import org.reachline.check.TaskRun;
@@ -31,8 +26,6 @@ final class FollowUps {
     /** Limits the tasks and the replies that one job has others hold for it. */
     private static final int MOST_UNDER_WAY = 64;
 
-    private static final Executor IN_A_SECOND = CompletableFuture.delayedExecutor(1, TimeUnit.SECONDS);
-
     private final TaskRunner runner;
     private final CheckOptions options;
     private final Executor steps;
@@ -46,25 +39,12 @@ final class FollowUps {
      * A task, and who hears of its answer or of why there is none. One of the two is called, once; or both
      * in turn, if the answer leaves claims undecided.
      *
-     * @param settledBy tells whether an answer so far has all that is asked, so that the task's other paths are not waited for
      * @param titles the property that each claim serves, or none at all
      */
     record Question(
-            Supplier<ModelPart> cut,
-            Consumer<PartAnswer> answered,
-            Consumer<String> unanswered,
-            @Nullable Predicate<PartAnswer> settledBy,
-            List<String> titles) {
-        Question(
-                Supplier<ModelPart> cut,
-                Consumer<PartAnswer> answered,
-                Consumer<String> unanswered,
-                @Nullable Predicate<PartAnswer> settledBy) {
-            this(cut, answered, unanswered, settledBy, List.of());
-        }
-
+            Supplier<ModelPart> cut, Consumer<PartAnswer> answered, Consumer<String> unanswered, List<String> titles) {
         Question(Supplier<ModelPart> cut, Consumer<PartAnswer> answered, Consumer<String> unanswered) {
-            this(cut, answered, unanswered, null);
+            this(cut, answered, unanswered, List.of());
         }
 
         Question {
@@ -105,9 +85,6 @@ final class FollowUps {
                             run,
                             failure == null ? Optional.of(answer) : run.answerDespite(failure),
                             () -> Failures.describe(failure))));
-            if (question.settledBy() != null) {
-                watch(run, question.part(), question.settledBy());
-            }
         }
         return underWay.isEmpty();
     }
@@ -117,24 +94,6 @@ final class FollowUps {
             waiting.addAll(Interruption.shielded(rounds));
             lastRoundOver = waiting.isEmpty();
         }
-    }
-
-    /** Looks at a task's answer so far every second, until the task has ended. */
-    private void watch(TaskRun run, ModelPart part, Predicate<PartAnswer> settledBy) {
-        IN_A_SECOND.execute(() -> {
-            if (underWay.containsKey(run)) {
-                steps.execute(() -> run.interim()
-                        .filter(answer -> settledBy.test(part.lift(answer, UnaryOperator.identity())))
-                        .ifPresentOrElse(
-                                answer -> endEarly(run, answer, "it was no longer needed"),
-                                () -> watch(run, part, settledBy)));
-            }
-        });
-    }
-
-    private void endEarly(TaskRun run, Answer interim, String cause) {
-        end(run, Optional.of(interim), () -> cause);
-        run.cancel();
     }
 
     Stream<Progress> progress() {
@@ -150,7 +109,10 @@ final class FollowUps {
     /** Takes the answers so far of the tasks that have their counts, and ends those. */
     void takeInterims(String cause) {
         for (TaskRun run : List.copyOf(underWay.keySet())) {
-            run.interim().ifPresent(answer -> endEarly(run, answer, cause));
+            run.interim().ifPresent(answer -> {
+                end(run, Optional.of(answer), () -> cause);
+                run.cancel();
+            });
         }
     }
 

@@ -38,6 +38,7 @@ import org.reachline.check.TaskRun;
 import org.reachline.check.TaskRunner;
 import org.reachline.explore.shard.Sighting;
 import org.reachline.model.Property;
+import org.reachline.model.canonical.CanonicalTask;
 import org.reachline.model.language.ParsedModel;
 import org.reachline.model.task.CheckOptions;
 import org.reachline.model.task.Goal;
@@ -46,6 +47,7 @@ import org.reachline.model.task.Witness;
 import org.reachline.model.task.Work;
 import org.reachline.platform.concurrent.Interruption;
 import org.reachline.platform.failure.NoVerdictException;
+import org.reachline.states.encoding.PackedGraphs;
 
 /**
  * Takes one model to its result. It keeps the tasks on its {@link TaskPlan} under way, side by side, and cancels those
@@ -254,11 +256,7 @@ final class JobDriver implements Job {
             finish(inGrace(this::complete));
             return;
         }
-        agenda.counted().ifPresent(counted -> {
-            List.copyOf(underWay.keySet()).forEach(this::drop);
-            agenda = counted;
-            tookInterim = true;
-        });
+
         agenda.explainUndecidedClaims(error);
         Duration allowance = Duration.ofMillis(Math.max(LEAST_TRACING_MILLIS, tracingMillis));
         List<CompletableFuture<?>> traced = new ArrayList<>();
@@ -391,14 +389,25 @@ final class JobDriver implements Job {
         }
         String cause = describe(part, failure);
         agenda.explainUndecidedClaims(cause);
-        soFar.ifPresent(answer -> takeAnswer(part, answer));
-        Optional<TaskPlan> plain = Failures.isOutOfMemory(failure) ? agenda.withoutClaims() : Optional.empty();
-        if (plain.isPresent()) {
-            agenda = plain.orElseThrow();
-        } else if (soFar.isEmpty()
-                && !(Failures.isOutOfMemory(failure) && agenda.cutter().dropOwnClaims(part))) {
+        if (soFar.isPresent()) {
+            takeAnswer(part, soFar.orElseThrow());
+        } else if (!(mayFitWithoutClaims(part, failure) && dropClaims(part))) {
             agenda.failed(part, cause, Failures.witnesses(failure));
         }
+    }
+
+    private boolean dropClaims(ModelPart part) {
+        Optional<TaskPlan> plain = agenda.withoutClaims();
+        agenda = plain.orElse(agenda);
+        return plain.isPresent() || agenda.cutter().dropOwnClaims(part);
+    }
+
+    /** Without claims, the states of an untimed task are packed, and take several times less of the disk too. */
+    private static boolean mayFitWithoutClaims(ModelPart part, Throwable failure) {
+        return Failures.isOutOfMemory(failure)
+                || (Failures.hasReason(failure, NoVerdictException.Reason.OVER_BUDGET)
+                        && PackedGraphs.canPack(
+                                CanonicalTask.decode(part.canonical().bytes())));
     }
 
     private void pursue(List<TaskPlan.Item> items) {

@@ -99,11 +99,6 @@ final class TaskPlan {
                 : Optional.empty();
     }
 
-    /** Returns the agenda that this one has taken over from, if that had counted the model. */
-    Optional<TaskPlan> counted() {
-        return Optional.ofNullable(withClaims).filter(earlier -> earlier.cover().isPresent());
-    }
-
     /** Whether a task's answer so far is of use. The counts are no answer to a query. */
     boolean canTake(Answer soFar) {
         return !isQuery || soFar.outcome().undecidedClaims() == 0;
@@ -171,10 +166,7 @@ final class TaskPlan {
     List<Verdict> verdicts(List<PartAnswer> cover, Map<Integer, Verdict> exchanged) {
         return withClaims == null
                 ? claims.join(cover, exchanged, confirmations::routesTo)
-                : withClaims
-                        .cover()
-                        .map(own -> withClaims.verdicts(own, exchanged))
-                        .orElseGet(withClaims.claims::undecided);
+                : withClaims.claims.undecided();
     }
 
     /** Notes that a part's answer is not stored, and so will take a while. */

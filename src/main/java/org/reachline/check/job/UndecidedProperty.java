@@ -6,7 +6,6 @@ import org.reachline.model.Claim;
 import org.reachline.model.Configuration;
 import org.reachline.model.language.ParsedModel;
 import org.reachline.model.language.text.Allowance;
-import org.reachline.model.language.text.FindingRules;
 
 /**
  * A built-in property or a denied kind of warning that is neither known to fail nor to hold in one configuration.
@@ -21,13 +20,10 @@ record UndecidedProperty(Allowance what, int configuration) {
         };
     }
 
-    /** Returns nothing if the model accepts the doubt, or makes it a finding. The cause says why it remains. */
+    /** Returns nothing if the model accepts the doubt. The cause says why it remains. */
     Optional<Undecided> unlessRuled(ParsedModel parsed, String cause) {
         Configuration net = parsed.model().configurations().get(configuration);
-        FindingRules rules = parsed.findingRules();
-        if (what == Allowance.NO_TIME_LOCK
-                && (rules.allows(Allowance.TIME_LOCK_UNDECIDED, net.name())
-                        || rules.denied().contains(Allowance.TIME_LOCK_UNDECIDED))) {
+        if (what == Allowance.NO_TIME_LOCK && parsed.findingRules().allows(Allowance.TIME_LOCK_UNDECIDED, net.name())) {
             return Optional.empty();
         }
         return Optional.of(new Undecided(

@@ -88,10 +88,6 @@ final class Verdicts {
                 parsed,
                 shares,
                 cycles,
-                doubts.stream()
-                        .filter(doubt -> doubt.what() == Allowance.NO_TIME_LOCK)
-                        .map(UndecidedProperty::configuration)
-                        .toList(),
                 properties.notKept(answers.stream().flatMap(PartAnswer::findings)),
                 own.vacuous()));
         boolean edgesKnown = shares.stream().allMatch(share -> share.edges() != null);

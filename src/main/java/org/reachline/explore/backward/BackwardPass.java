@@ -47,7 +47,9 @@ abstract class BackwardPass extends GraphPass {
     }
 
     private Turns turnsOf(IntPredicate passable, Ground ground) {
-        return ground.keepsInStep() ? new PatientTurns(markings, passable, this::takes, columns) : new TargetsFirst(markings, passable, this::takes, columns);
+        return ground.keepsInStep()
+                ? new PatientTurns(markings, passable, this::takes, columns)
+                : new TargetsFirst(markings, passable, this::takes, columns);
     }
 
     @Override
@@ -115,8 +117,6 @@ abstract class BackwardPass extends GraphPass {
     final boolean canAdvance() {
         return copies.size() > 0 || (own.size() > 0 && turnsLeft != 0);
     }
-
-    
 
     @Override
     final int advance(BackwardMail mail) {

@@ -86,8 +86,6 @@ abstract class GraphPass {
         return pendingCount() > 0;
     }
 
-    
-
     /** Gives one turn or a few, and returns how many markings and moves it has looked at. */
     abstract int advance(BackwardMail mail);
 

@@ -1,8 +1,6 @@
 package org.reachline.explore.backward;
 
-import java.util.BitSet;
 import java.util.function.IntPredicate;
-import org.reachline.platform.memory.MemoryAccount;
 
 /**
  * Does for several owners some of what {@link TargetsFirst} does for one, with no message. Turns come in the order of arrival, but a
@@ -14,7 +12,7 @@ final class PatientTurns implements Turns {
     private final MarkingGraph markings;
     private final IntPredicate passable;
     private final IntPredicate takes;
-    
+
     private final IntRing ring;
     private final IntColumn passes;
 
@@ -74,6 +72,6 @@ final class PatientTurns implements Turns {
     public void free() {
         ring.free();
         passes.free();
-heard.free();
+        heard.free();
     }
 }

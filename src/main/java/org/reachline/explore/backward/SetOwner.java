@@ -218,8 +218,6 @@ final class SetOwner implements ClockSets.Roots {
         return steps;
     }
 
-    
-
     void beginRound() {
         inRounds = true;
         if (pass != null) {

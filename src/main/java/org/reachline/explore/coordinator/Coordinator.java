@@ -83,13 +83,16 @@ public final class Coordinator extends Actor {
     private final class AfterSearch implements SearchController.Finish {
         @Override
         public void counted(CountedOwners owners) {
-            paths().fallBackOn(goals -> session.space()
-                    .frugalPaths(
-                            ledger.encoding(),
-                            goals,
-                            session.environment().memory(),
-                            session.files()
-                                    .spillFiles(CheckpointId.spillPrefix(session.attempt(), SearchParty.COORDINATOR))));
+            if (!owners.searchBackward()) {
+                paths().fallBackOn(goals -> session.space()
+                        .frugalPaths(
+                                ledger.encoding(),
+                                goals,
+                                session.environment().memory(),
+                                session.files()
+                                        .spillFiles(
+                                                CheckpointId.spillPrefix(session.attempt(), SearchParty.COORDINATOR))));
+            }
             afterCount = new AfterCount(
                     session,
                     ledger,

@@ -10,11 +10,9 @@ import org.reachline.explore.shard.BackwardShards;
 import org.reachline.explore.shard.Division;
 import org.reachline.explore.shard.EncodingTrial;
 import org.reachline.explore.shard.MemoryShards;
-import org.reachline.explore.shard.PathSearch;
 import org.reachline.explore.shard.Sample;
 import org.reachline.explore.shard.Scout;
 import org.reachline.explore.shard.ShardMap;
-import org.reachline.explore.shard.SpillFiles;
 import org.reachline.explore.shard.StateSpace;
 import org.reachline.explore.shard.StoredSlices;
 import org.reachline.explore.shard.Stretches;
@@ -22,7 +20,6 @@ import org.reachline.explore.shard.WorkLimits;
 import org.reachline.explore.tables.ShardFunction;
 import org.reachline.explore.words.HomeShards;
 import org.reachline.model.State;
-import org.reachline.model.task.Goal;
 import org.reachline.model.task.Task;
 import org.reachline.platform.memory.MemoryAccount;
 import org.reachline.platform.memory.MemoryPool;
@@ -159,12 +156,6 @@ public final class ClockSetSpace implements StateSpace {
             sets.close();
             throw failure;
         }
-    }
-
-    @Override
-    public PathSearch frugalPaths(byte[] encoding, List<Goal> goals, MemoryPool pool, SpillFiles files) {
-        return withAccount(
-                pool, memory -> new LayeredPaths(codecOf(SetEncoding.of(encoding)), goals, memory, files, portions));
     }
 
     /** Makes what will close its own account. */

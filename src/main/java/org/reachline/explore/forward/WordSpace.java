@@ -3,12 +3,9 @@ package org.reachline.explore.forward;
 import java.util.List;
 import org.reachline.explore.shard.Division;
 import org.reachline.explore.shard.MemoryShards;
-import org.reachline.explore.shard.PathSearch;
 import org.reachline.explore.shard.Sample;
 import org.reachline.explore.shard.ShardMap;
-import org.reachline.explore.shard.SpillFiles;
 import org.reachline.explore.shard.StateSpace;
-import org.reachline.model.task.Goal;
 import org.reachline.model.task.Task;
 import org.reachline.platform.memory.MemoryPool;
 
@@ -57,10 +54,5 @@ record WordSpace(ClockSetSpace sets) implements StateSpace {
     @Override
     public MemoryShards newShards(byte[] encoding, MemoryPool memory, long seed) {
         return sets.newShards(encoding, memory, seed);
-    }
-
-    @Override
-    public PathSearch frugalPaths(byte[] encoding, List<Goal> goals, MemoryPool memory, SpillFiles files) {
-        return sets.frugalPaths(encoding, goals, memory, files);
     }
 }

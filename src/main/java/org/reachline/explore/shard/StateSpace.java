@@ -121,10 +121,12 @@ public interface StateSpace {
     }
 
     /**
-     * Returns a search for paths that is slow, but keeps its states in files and needs little memory. The task has been
+     * Returns, unless it {@link #searchesBackward}, a search for paths that is slow, but keeps its states in files and needs little memory. The task has been
      * counted under this encoding. Throws {@link org.reachline.platform.failure.NoVerdictException} if it cannot even begin.
      */
-    PathSearch frugalPaths(byte[] encoding, List<Goal> goals, MemoryPool memory, SpillFiles files);
+    default PathSearch frugalPaths(byte[] encoding, List<Goal> goals, MemoryPool memory, SpillFiles files) {
+        throw new UnsupportedOperationException("these paths are sought backwards");
+    }
 
     /** Returns how many owners this much {@link Shards#pendingWork pending work} can keep busy. */
     int usefulOwners(long pendingWork);

@@ -37,6 +37,7 @@ public record Warning(Kind kind, Location location, String message, List<Subject
         NEVER_FIRES,
         SWITCH_ONLY,
         ZERO_TIME_CYCLE,
+        /** Only results of earlier releases have it. */
         TIME_LOCK_UNDECIDED,
         VACUOUS_PROPERTY,
         NOT_KEPT,

@@ -58,7 +58,6 @@ public final class Warnings {
     /**
      * Returns the warnings, causes before their likely effects, given a share for each of the model's configurations.
      *
-     * @param undecided the configurations in which a time lock was neither found nor ruled out
      * @param notKept the instances whose state a switch can lose
      * @param vacuous for each of the model's own properties, whether it holds only because its premise never does
      */
@@ -66,12 +65,10 @@ public final class Warnings {
             ParsedModel parsed,
             List<Share> shares,
             CycleSample sample,
-            List<Integer> undecided,
             List<UnkeptInstance> notKept,
             List<Boolean> vacuous) {
         Warnings warnings = new Warnings(parsed, shares);
         return Stream.of(
-                        warnings.timeLockUndecided(undecided),
                         warnings.unconnected(parsed.openInputs()),
                         ZeroTimeCycles.find(
                                 parsed.model(), shares, warnings.enteredAndJudged(Kind.ZERO_TIME_CYCLE), sample),
@@ -255,22 +252,6 @@ public final class Warnings {
                 "configuration " + net.name()
                         + " has a state that only a switch can leave; switches are optional, so the line may stand there",
                 List.of(Subject.of(net.name())));
-    }
-
-    private List<Warning> timeLockUndecided(List<Integer> undecided) {
-        List<Configuration> nets = undecided.stream()
-                .filter(index -> judges(Kind.TIME_LOCK_UNDECIDED, index))
-                .map(this::configuration)
-                .toList();
-        List<String> names = nets.stream().map(Configuration::name).toList();
-        return nets.isEmpty()
-                ? List.of()
-                : List.of(new Warning(
-                        Kind.TIME_LOCK_UNDECIDED,
-                        nets.getFirst().location(),
-                        "no_time_lock is not judged in %s: a loop of steps without a delay cannot be ruled out, and a sample of the states has none"
-                                .formatted(Phrases.list(names, "and")),
-                        names.stream().map(Subject::of).toList()));
     }
 
     private List<Integer> enteredAndJudged(Kind kind) {

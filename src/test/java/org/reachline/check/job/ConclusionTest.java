@@ -206,15 +206,11 @@ final class ConclusionTest {
     }
 
     @Test
-    void propertiesThatDoNotFitLeaveTheCountsAndThoseOnReachability() {
+    void propertiesThatDoNotFitLeaveTheCounts() {
         String text = """
                 module M { place a = 3, b  transition move : a[1, inf] -> b }
                 configuration A { instance m : M }
                 property stops : EF deadlock
-                property runs : AG not deadlock
-                property few : AG m.b < 2
-                property fills : EF m.b == 3
-                property overflows : EF m.b == 4
                 property moves : live m.move
                 """;
 
@@ -226,12 +222,8 @@ final class ConclusionTest {
         });
 
         assertThat(result.states()).isEqualTo(4);
-        assertThat(failing(result)).containsExactly("deadlock in A", "runs", "few", "overflows");
-        assertThat(result.properties())
-                .extracting(PropertyResult::name)
-                .contains("stops", "fills")
-                .doesNotContain("moves");
-        assertThat(result.undecidedNames()).containsExactly("moves");
+        assertThat(failing(result)).containsExactly("deadlock in A");
+        assertThat(result.undecidedNames()).containsExactly("stops", "moves");
     }
 
     @Test

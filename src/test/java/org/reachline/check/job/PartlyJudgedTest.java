@@ -68,28 +68,8 @@ final class PartlyJudgedTest {
     }
 
     @Test
-    void theVerdictsOutlastTheCountThatFollowsALackOfMemory() {
-        Job job = start(
-                LINE,
-                CheckOptions.DEFAULT,
-                task -> task.claims().isEmpty()
-                        ? new Run(
-                                CompletableFuture.completedFuture(answerOf(task, List.of())),
-                                Optional.empty(),
-                                Progress.NONE)
-                        : failed(task, Reason.OUT_OF_MEMORY));
-
-        assertPartlyJudged(job.result().join(), "OUT_OF_MEMORY");
-    }
-
-    @Test
-    void theCountsOutlastATimeLimitThatEndsThatCount() {
-        Job job = start(
-                LINE,
-                new CheckOptions(true, CheckOptions.Method.AUTO, 0, Long.MAX_VALUE, false, 5_000, 2_000, false),
-                task -> task.claims().isEmpty()
-                        ? new Run(new CompletableFuture<>(), Optional.empty(), Progress.NONE)
-                        : failed(task, Reason.OUT_OF_MEMORY));
+    void soDoesALackOfMemory() {
+        Job job = start(LINE, CheckOptions.DEFAULT, task -> failed(task, Reason.OUT_OF_MEMORY));
 
         assertPartlyJudged(job.result().join(), "OUT_OF_MEMORY");
     }

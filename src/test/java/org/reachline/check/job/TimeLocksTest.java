@@ -6,8 +6,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
-import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -26,34 +24,23 @@ import org.reachline.model.task.Witness;
 import org.reachline.platform.failure.NoVerdictException;
 import org.reachline.platform.memory.MemoryPool;
 import org.reachline.platform.store.Store;
-import org.reachline.semantics.warning.Warning;
 import org.reachline.testing.Models;
 
-/** What a job makes of an answer that lacks its time locks, as when the states went to disk, and when it asks for none. */
+/** What a job makes of an answer that lacks its time locks, as when its task has met a limit, and when it asks for none. */
 final class TimeLocksTest {
-    private static final String WAY_OUT =
-            "place rest  transition leave : b -> rest  transition back : rest[9, inf] -> a";
 
     @Test
-    void aTimeLockIsStillFoundInALargeModel() {
-        assertThat(check("", 30).failedProperties())
-                .extracting(PropertyResult::name)
-                .containsExactly("no_time_lock");
+    void aTimeLockThatIsNotJudgedIsUndecided() {
+        Result.Complete result = check("");
+
+        assertThat(result.properties()).extracting(PropertyResult::name).doesNotContain("no_time_lock");
+        assertThat(result.undecidedNames()).containsExactly("no_time_lock in Cell");
     }
 
     @Test
-    void onlyASmallModelIsStillKnownToHaveNone() {
-        Result.Complete small = check(WAY_OUT, 0);
-        Result.Complete large = check(WAY_OUT, 30);
-
-        assertThat(small.properties())
-                .allMatch(PropertyResult::holds)
-                .extracting(PropertyResult::name)
-                .contains("no_time_lock");
-        assertThat(large.properties()).extracting(PropertyResult::name).doesNotContain("no_time_lock");
-        assertThat(large.warnings()).extracting(Warning::kind).contains(Warning.Kind.TIME_LOCK_UNDECIDED);
-        assertThat(small.undecided()).isEmpty();
-        assertThat(large.undecidedNames()).containsExactly("no_time_lock in Cell");
+    void aModelMayAcceptTheDoubtOrDenyIt() {
+        assertThat(check("allow time_lock_undecided").undecided()).isEmpty();
+        assertThat(check("deny time_lock_undecided").undecidedNames()).containsExactly("no_time_lock in Cell");
     }
 
     @ParameterizedTest
@@ -72,21 +59,20 @@ final class TimeLocksTest {
             return withoutTimeLocks(task);
         });
 
-        assertThat(tasks).hasSize(2).filteredOn(Task::seeksTimeLock).hasSize(seeking);
+        assertThat(tasks)
+                .filteredOn(task -> task.claims().isEmpty())
+                .hasSize(2)
+                .filteredOn(Task::seeksTimeLock)
+                .hasSize(seeking);
     }
 
-    private static Result.Complete check(String wayOut, int lamps) {
+    private static Result.Complete check(String rule) {
         String text = """
-                module Lamp { place dark = 1, lit  anytime transition light : dark -> lit }
                 module Loop { place start = 1, a, b, timer = 1
                   transition begin : start[3, inf] -> a  transition ring : timer[7, inf] -> timer
-                  transition there : a -> b  transition again : b -> a  %s }
-                configuration Cell { instance loop : Loop  %s }
-                """.formatted(
-                        wayOut,
-                        IntStream.range(0, lamps)
-                                .mapToObj("instance l%d : Lamp "::formatted)
-                                .collect(Collectors.joining()));
+                  transition there : a -> b  transition again : b -> a }
+                configuration Cell { instance loop : Loop }
+                """ + rule;
         return run(ModelReader.parse(Models.sources(text)), TimeLocksTest::withoutTimeLocks);
     }
 

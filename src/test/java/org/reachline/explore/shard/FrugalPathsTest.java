@@ -2,13 +2,17 @@ package org.reachline.explore.shard;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.nio.file.Path;
 import java.util.List;
-import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
-import org.reachline.explore.forward.ClockSetSpace;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.reachline.check.TaskSpaces;
+import org.reachline.explore.node.LocalExplorer;
 import org.reachline.explore.untimed.PackedSpace;
+import org.reachline.model.canonical.CanonicalTask;
+import org.reachline.model.task.CheckOptions;
 import org.reachline.model.task.Goal;
 import org.reachline.model.task.Task;
 import org.reachline.model.task.Witness;
@@ -16,8 +20,6 @@ import org.reachline.platform.memory.MemoryPool;
 import org.reachline.platform.store.Store;
 import org.reachline.states.encoding.PackedGraphs;
 import org.reachline.states.graph.OutgrownException;
-import org.reachline.states.symbolic.marking.MarkingCodec;
-import org.reachline.testing.DenseModels;
 import org.reachline.testing.MemoryFiles;
 import org.reachline.testing.Models;
 import org.reachline.testing.PlainExplorer;
@@ -27,17 +29,7 @@ class FrugalPathsTest {
     private static final int SEEDS = Integer.getInteger("reachline.seeds", 200);
 
     @Test
-    void clockSetsGiveAShortestPathToEveryGoal() {
-        for (long seed = 0; seed < SEEDS; seed++) {
-            Task task = seed % 4 == 0
-                    ? RandomModels.task(seed)
-                    : DenseModels.sampleOfWholeLanguage(seed).task();
-            assertShortest(new ClockSetSpace(task, portions(seed)), new byte[MarkingCodec.WIDEST], seed);
-        }
-    }
-
-    @Test
-    void packedStatesDoToo() {
+    void everyGoalGetsAShortestPath() {
         for (long seed = 0; seed < SEEDS; seed++) {
             Task task = RandomModels.untimedTask(seed);
             StateSpace space = new PackedSpace(task, new PackedGraphs(task, Store.NONE), portions(seed));
@@ -46,12 +38,12 @@ class FrugalPathsTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"true, 1000", "true, 1500", "true, 2500", "false, 200", "false, 300", "false, 500"})
-    void statesThatExceedTheMemoryManyTimesCostNoPath(boolean timed, int kibibytes) {
-        int tokens = timed ? 50 : 80;
-        Task task = Task.of(Models.parse(tradingCounters(tokens, timed ? "[0, 5]" : "")));
-        StateSpace space = timed ? new ClockSetSpace(task, WorkLimits.DEFAULT) : new PackedSpace(task);
-        byte[] encoding = timed ? new byte[MarkingCodec.WIDEST] : fittingEncoding(space, space.chooseEncoding());
+    @ValueSource(ints = {200, 300, 500})
+    void statesThatExceedTheMemoryManyTimesCostNoPath(int kibibytes) {
+        int tokens = 80;
+        Task task = Task.of(Models.parse(tradingCounters(tokens, "")));
+        StateSpace space = new PackedSpace(task);
+        byte[] encoding = fittingEncoding(space, space.chooseEncoding());
         MemoryPool memory = new MemoryPool(1024L * kibibytes);
         MemoryFiles files = new MemoryFiles();
         List<Goal> goals = List.of(new Goal(Goal.Kind.INVARIANT, 0, 0), new Goal(Goal.Kind.DEADLOCK, 0, 0));
@@ -68,44 +60,20 @@ class FrugalPathsTest {
         assertThat(memory.usedBytes()).isZero();
     }
 
-    /** Another task takes all free memory for one step, wherever the search then is. */
-    @Test
-    void forgettingAtAnyMomentLeavesThePathsRightAndShortest() {
-        int recovered = 0;
-        for (long seed = 0; seed < SEEDS; seed++) {
-            Task task = DenseModels.sampleOfWholeLanguage(seed).task();
-            List<Witness> expected = PlainExplorer.explore(task).witnesses();
-            MemoryPool memory = new MemoryPool(1 << 28);
-            SplittableRandom random = new SplittableRandom(seed);
-            boolean forgot = false;
-            try (PathSearch search = new ClockSetSpace(task, portions(seed))
-                    .frugalPaths(
-                            new byte[MarkingCodec.WIDEST],
-                            expected.stream().map(Witness::goal).toList(),
-                            memory,
-                            new MemoryFiles())) {
-                for (boolean more = true; more; ) {
-                    long before = memory.usedBytes();
-                    long taken = random.nextInt(6) == 0 ? memory.limitBytes() - before : 0;
-                    memory.reserve(taken);
-                    more = search.advance();
-                    memory.release(taken);
-                    forgot |= before > 0 && memory.usedBytes() == 0;
-                }
-                List<Witness> found = search.witnesses();
-                for (int index = 0; index < found.size(); index++) {
-                    if (!found.get(index).traceLeftOut()) {
-                        assertThat(PlainExplorer.confirms(task.model(), found.get(index)))
-                                .as("seed %d", seed)
-                                .isTrue();
-                        assertThat(found.get(index).moves())
-                                .hasSameSizeAs(expected.get(index).moves());
-                    }
-                }
-                recovered += forgot && found.stream().noneMatch(Witness::traceLeftOut) ? 1 : 0;
-            }
+    @ParameterizedTest
+    @ValueSource(ints = {1_500, 2_500})
+    void clockSetsAreSearchedBackwardsInstead(int kibibytes, @TempDir Path folder) {
+        byte[] task = CanonicalTask.of(Task.of(Models.parse(tradingCounters(50, "[0, 5]"))))
+                .bytes();
+        try (LocalExplorer explorer = new LocalExplorer(folder, new MemoryPool(1024L * kibibytes), new TaskSpaces())) {
+            assertThat(explorer.start(task, CheckOptions.DEFAULT, 1)
+                            .outcome()
+                            .join()
+                            .witnesses())
+                    .hasSize(2)
+                    .allMatch(witness -> !witness.traceLeftOut()
+                            && PlainExplorer.confirms(CanonicalTask.decode(task).model(), witness));
         }
-        assertThat(recovered).isGreaterThan(SEEDS / 50);
     }
 
     /** Two counters go back a step at a time, and one all the way at once. Only a far corner leads to the fault. */

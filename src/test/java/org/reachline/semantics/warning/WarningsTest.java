@@ -147,7 +147,6 @@ class WarningsTest {
                 PlainExplorer.explore(parsed.model()).shares(),
                 new FrozenStates(Task.of(parsed.model()), 100_000),
                 List.of(),
-                List.of(),
                 List.of());
     }
 }

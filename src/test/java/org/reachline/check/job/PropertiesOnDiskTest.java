@@ -1,0 +1,83 @@
+package org.reachline.check.job;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.collect.MoreCollectors;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.reachline.check.Counterexample;
+import org.reachline.check.Finding;
+import org.reachline.check.Findings;
+import org.reachline.check.Result;
+import org.reachline.cluster.local.LocalChecker;
+import org.reachline.model.language.ModelReader;
+import org.reachline.model.task.CheckOptions;
+import org.reachline.testing.Models;
+
+/** Properties of a model whose moves do not fit the memory. */
+final class PropertiesOnDiskTest {
+    private static final String MIXED = "property mixed : a.todo and (AG a.done < 40)";
+
+    @TempDir
+    Path data;
+
+    @Test
+    void eachHasItsVerdictAndAFarFailureItsTrace() {
+        Result.Complete result = checkWithoutRoomForMoves();
+
+        assertThat(result.undecided()).isEmpty();
+        assertThat(Findings.of(result)).extracting(Finding::name).contains("safe", "both");
+        assertThat(traceOf("safe", result)).hasSize(120);
+    }
+
+    @Test
+    void aConjunctionHasItsTraceThoughTheMovesDoNotFit() {
+        assertThat(traceOf("both", checkWithoutRoomForMoves())).isNotEmpty();
+    }
+
+    @Test
+    void anotherPropertyHasItsVerdictThoughTheMovesDoNotFit() {
+        Result.Complete result = checkWithoutRoomForMoves(MIXED);
+
+        assertThat(result.undecided()).isEmpty();
+        assertThat(Findings.of(result)).extracting(Finding::name).contains("mixed");
+    }
+
+    @Test
+    void anotherPropertyHasItsTraceThoughTheMovesDoNotFit() {
+        assertThat(traceOf("mixed", checkWithoutRoomForMoves(MIXED)))
+                .as("the trace of mixed")
+                .isNotEmpty();
+    }
+
+    private static List<Counterexample.Entry> traceOf(String name, Result.Complete result) {
+        return result.properties().stream()
+                .filter(property -> property.name().equals(name))
+                .collect(MoreCollectors.onlyElement())
+                .counterexample()
+                .trace();
+    }
+
+    private Result.Complete checkWithoutRoomForMoves() {
+        return checkWithoutRoomForMoves("""
+                property safe : AG a.done + b.done + c.done < 120
+                property both : (AG a.done < 40) and (AG b.done < 40)
+                """);
+    }
+
+    private Result.Complete checkWithoutRoomForMoves(String properties) {
+        String text = """
+                module Order { place todo = 40, done  anytime transition make : todo -> done }
+                configuration A { instance a : Order  instance b : Order  instance c : Order }
+                allow no_standstill
+                """ + properties;
+        CheckOptions exploring = new CheckOptions(false, CheckOptions.Method.EXPLORE, 0, Long.MAX_VALUE, false, 5_000);
+        try (LocalChecker checker = new LocalChecker(data, 1, 4 << 20)) {
+            return (Result.Complete) checker.check("model", () -> ModelReader.parse(Models.sources(text)), exploring)
+                    .result()
+                    .join();
+        }
+    }
+}

@@ -65,9 +65,6 @@ final class ComposedWitnessSearch {
     /** For how many goals in a row no path of their own was found. Each halves the work for the next one's. */
     private int freshMisses;
 
-    /** Divides the work for going back through the count. Each failure doubles it. */
-    private long retraceThrift = TURN_GROWTH;
-
     private long looksBack;
     private boolean searchedNear;
 
@@ -173,14 +170,14 @@ final class ComposedWitnessSearch {
             }
             for (long turn = work; !done.getAsBoolean(); turn = LongMath.saturatedMultiply(turn + 1, TURN_GROWTH)) {
                 search.run(onSets ? turn : LongMath.saturatedMultiply(turn, SOLE_TURN_FACTOR), done);
-                if (!done.getAsBoolean() && onSets && reachability.completeHistory()) {
-                    retraceThrift = TURN_GROWTH;
-                    retrace(target, moments, work);
-                }
                 if (!done.getAsBoolean() && onSets) {
                     seekOnSets(turn / 2);
                 } else if (!done.getAsBoolean()) {
                     settle(target, Witness.untraced(target.goal(), Witness.Path.NOT_FOUND));
+                }
+                // A path through a long count is several times as long as need be, so the others have two turns first.
+                if (!done.getAsBoolean() && turn > work) {
+                    retrace(target, moments, turn);
                 }
             }
         }
@@ -189,14 +186,7 @@ final class ComposedWitnessSearch {
 
     private void retrace(Target target, Forest.Root moments, long work) {
         int last = target.goal().configuration();
-        Optional<Visit> end = CountRetracer.find(
-                task,
-                reachability.history,
-                mode -> mode.index() == last ? moments.get() : Forest.EMPTY,
-                false,
-                work / retraceThrift);
-        retraceThrift = end.isPresent() ? retraceThrift : LongMath.saturatedMultiply(retraceThrift, 2);
-        end.ifPresent(visit -> settle(target, visit.witnessOf(target.goal())));
+        reachability.paths.find(mode -> mode.index() == last ? moments.get() : Forest.EMPTY, false, work).ifPresent(visit -> settle(target, visit.witnessOf(target.goal())));
     }
 
     private void seekOnSets(long work) {

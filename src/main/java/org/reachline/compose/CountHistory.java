@@ -1,5 +1,6 @@
 package org.reachline.compose;
 
+import org.reachline.compose.diagram.TimeSaturation;
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Lists;
@@ -15,16 +16,27 @@ import org.reachline.compose.diagram.Forest;
  * The moments that the count knew after each of its turns. Each moment has a path from an entry through those that were known
  * by the end of its own turn, so the turns are milestones on the way back. They are forgotten when memory runs short.
  */
-final class CountHistory {
+final class CountHistory implements AutoCloseable {
     static final int NEVER = Integer.MAX_VALUE;
 
+    /** Between two milestones within a turn lies at least this work, and this share of all before. */
+    private static final int LEAST_STRETCH = 100;
+
+    private static final int STRETCHES_IN_WORK = 300;
+
     private final Forest forest;
+    private final boolean withinTurns;
+    private final long firstWork;
+    private long lastWork;
     private final ListMultimap<Integer, Turn> turns = ArrayListMultimap.create();
 
     private record Turn(int number, Forest.Root moments) {}
 
-    CountHistory(Forest forest) {
+    /** {@code withinTurns} asks for milestones while time is saturated too. They count as turns, and keep most sets on the way alive. */
+    CountHistory(Forest forest, boolean withinTurns) {
         this.forest = forest;
+        this.withinTurns = withinTurns;
+        firstWork = forest.meter.work();
     }
 
     /** Takes all that a configuration has at the end of a turn. */
@@ -32,8 +44,39 @@ final class CountHistory {
         turns.put(mode.index(), new Turn(turns.size(), forest.holdIfRoom(moments)));
     }
 
+    TimeSaturation.Milestones milestonesOf(SymbolicConfiguration mode) {
+        return new TimeSaturation.Milestones() {
+            @Override
+            public boolean isDue() {
+                long now = forest.meter.work();
+                return withinTurns && now - lastWork > LEAST_STRETCH + (now - firstWork) / STRETCHES_IN_WORK;
+            }
+
+            @Override
+            public void add(int set) {
+                CountHistory.this.add(mode, set);
+                lastWork = forest.meter.work();
+            }
+        };
+    }
+
     boolean canGuide() {
-        return turns.size() > 1 && turns.values().stream().allMatch(turn -> turn.moments.get() != Forest.EMPTY);
+        return turns.size() > 1 && !isForgotten();
+    }
+
+    boolean isForgotten() {
+        return turns.values().stream().anyMatch(turn -> turn.moments.get() == Forest.EMPTY);
+    }
+
+    /** Whether it goes as far as one of some moments. */
+    boolean meets(SymbolicTask task, ToIntFunction<SymbolicConfiguration> set) {
+        return !isForgotten() && task.modes.stream()
+                .anyMatch(mode -> forest.intersection(set.applyAsInt(mode), knownAfter(NEVER, mode)) != Forest.EMPTY);
+    }
+
+    @Override
+    public void close() {
+        turns.values().forEach(turn -> turn.moments.close());
     }
 
     /** Returns the first turn after which a configuration's moments passed a test that larger sets pass too, or {@link #NEVER}. */

@@ -54,7 +54,7 @@ final class CountRetracer {
     }
 
     /**
-     * Returns the end of a path, if this much work finds one. It may tidy the forest.
+     * Returns the end of a path, unless this much work gets it no turn further back. The history must meet the goal. It may tidy the forest.
      *
      * @param exact whether the goal holds states, and the path must end in one; otherwise it ends in a state that waits into the goal
      */
@@ -65,7 +65,7 @@ final class CountRetracer {
             boolean exact,
             long work) {
         long room = task.forest.meter.headroom() / 2;
-        if (work == 0 || room < StateNovelty.BYTES || !history.canGuide()) {
+        if (work == 0 || room < StateNovelty.BYTES) {
             return Optional.empty();
         }
         CountRetracer search = new CountRetracer(task, history);
@@ -89,8 +89,13 @@ final class CountRetracer {
 
     private Optional<Link> run(long work, long room) {
         long begun = forest.meter.work();
+        int earliest = CountHistory.NEVER;
         while (!queue.isEmpty() && forest.meter.work() - begun < work && bytes < room) {
             Link link = queue.remove();
+            if (link.turn < earliest) {
+                earliest = link.turn;
+                begun = forest.meter.work();
+            }
             SymbolicConfiguration mode = link.moment.mode;
             if (isEntry(link.moment)) {
                 return Optional.of(link);

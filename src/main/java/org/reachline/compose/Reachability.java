@@ -1,5 +1,6 @@
 package org.reachline.compose;
 
+import java.util.stream.Stream;
 import java.math.BigInteger;
 import java.util.List;
 import org.reachline.compose.diagram.Forest;
@@ -7,7 +8,7 @@ import org.reachline.compose.diagram.TimeSaturation;
 
 /** Finds all moments of a task, and the states by which each configuration is entered. */
 final class Reachability {
-    CountHistory history;
+    final RetracedPaths paths;
 
     private final SymbolicTask task;
     private final Forest forest;
@@ -15,17 +16,22 @@ final class Reachability {
     private final List<Forest.Root> moments;
     private final List<Forest.Root> states;
     private final List<TimeSaturation> closures;
-    private boolean historyHasGaps;
+    private final CountHistory history;
 
     Reachability(SymbolicTask task) {
+        this(task, new CountHistory(task.forest, false));
+    }
+
+    private Reachability(SymbolicTask task, CountHistory history) {
         this.task = task;
         forest = task.forest;
-        history = new CountHistory(forest);
+        this.history = history;
+        paths = new RetracedPaths(task, history);
         entered = task.holdEach(task::start);
         moments = task.holdEach(_ -> Forest.EMPTY);
         states = task.holdEach(_ -> Forest.EMPTY);
         closures = task.modes.stream()
-                .map(mode -> new TimeSaturation(forest, mode.saturation()))
+                .map(mode -> new TimeSaturation(forest, mode.saturation(), history.milestonesOf(mode)))
                 .toList();
     }
 
@@ -64,7 +70,6 @@ final class Reachability {
         entered.get(mode.index()).add(allEntered);
         moments.get(mode.index()).set(allMoments);
         history.add(mode, allMoments);
-        historyHasGaps = task.modes.size() > 1;
         passOn(mode);
     }
 
@@ -77,18 +82,13 @@ final class Reachability {
         task.modes.forEach(this::passOn);
     }
 
-    /** Counts again for the sake of the history, if restored configurations lack theirs. Returns whether it did. */
-    boolean completeHistory() {
-        if (!historyHasGaps) {
-            return false;
-        }
-        historyHasGaps = false;
-        Reachability again = new Reachability(task);
-        task.trace(again::run);
-        again.entered.forEach(Forest.Root::close);
-        again.moments.forEach(Forest.Root::close);
-        history = again.history;
-        return true;
+    /** Searches from the start for the sake of a history, and stops after about this much work. */
+    static void recount(SymbolicTask task, CountHistory history, long work) {
+        // A result that is remembered would skip the milestones on the way to it.
+        task.forest.forgetResults();
+        Reachability again = new Reachability(task, history);
+        task.forest.tryWithin(work, again::run);
+        Stream.of(again.entered, again.moments, again.states).flatMap(List::stream).forEach(Forest.Root::close);
     }
 
     private void passOn(SymbolicConfiguration mode) {
@@ -104,6 +104,10 @@ final class Reachability {
         int known = moments(mode);
         if (forest.difference(arriving, known) == Forest.EMPTY) {
             return false;
+        }
+        TimeSaturation.Milestones milestones = history.milestonesOf(mode);
+        if (milestones.isDue()) {
+            milestones.add(forest.union(known, arriving));
         }
         int instant = forest.union(known, mode.saturation().close(arriving));
         moments.get(mode.index())

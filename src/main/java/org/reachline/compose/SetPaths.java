@@ -74,13 +74,14 @@ final class SetPaths {
 
     /** Returns a moment of a set that is not empty, and one of the first that the count found if that is known. */
     Visit easiestOf(TaskSet set) {
-        return reachability.history.canGuide() ? reachability.history.oldest(task, set::in) : set.typical(_ -> 0);
+        return reachability.paths.easiestOf(set).orElseGet(set::first);
     }
 
     /** Narrows a set that is not empty to a moment that the count found first, if a path to that is easy to find. */
     void keepEasiest(TaskSet set) {
-        if (tuning.tracesOnSets() && reachability.history.canGuide()) {
-            try (TaskSet own = TaskSet.of(task, easiestOf(set))) {
+        Optional<Visit> easiest = tuning.tracesOnSets() ? reachability.paths.easiestOf(set) : Optional.empty();
+        if (easiest.isPresent()) {
+            try (TaskSet own = TaskSet.of(task, easiest.orElseThrow())) {
                 task.modes.forEach(mode -> set.root(mode).set(own.in(mode)));
             }
         }
@@ -184,12 +185,7 @@ final class SetPaths {
             }
         }
         Optional<Visit> retraced = tuning.tracesOnSets()
-                ? CountRetracer.find(
-                        task,
-                        reachability.history,
-                        set::in,
-                        true,
-                        tuning.guidedWitnessWork() / ComposedWitnessSearch.TURN_GROWTH)
+                ? reachability.paths.find(set::in, true, tuning.guidedWitnessWork())
                 : Optional.empty();
         if (retraced.isPresent()) {
             return nearestIn(set).orElse(retraced.orElseThrow()).witnessOf(goal);

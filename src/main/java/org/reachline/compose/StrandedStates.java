@@ -25,7 +25,7 @@ final class StrandedStates {
     private final long walkWork;
     /** Goals that every moment leads to. */
     private final List<TaskSet> reachedByAll = new ArrayList<>();
-    /** The traps found so far that no move at all leaves. */
+    /** The traps found so far, of any goal. */
     private final TaskSet jams;
 
     private final Supplier<Boolean> allLeadHomeOrJam = Suppliers.memoize(this::leadThroughHub);
@@ -59,9 +59,7 @@ final class StrandedStates {
                 }
             }
             try (TaskSet trap = search.after(starts)) {
-                if (unguarded) {
-                    jams.addAll(trap);
-                }
+                jams.addAll(trap);
                 if (trap.isEmpty() && steps.isEmpty() && starts.containsAll(preimages.states)) {
                     reachedByAll.add(new TaskSet(task, goal::in));
                 }

@@ -81,10 +81,10 @@ final class TaskSet implements AutoCloseable {
     }
 
     /** Returns a moment of the configuration that has the most. The set must not be empty. */
-    Visit typical(IntUnaryOperator choice) {
+    Visit first() {
         SymbolicConfiguration largest =
                 Collections.max(task.modes, Comparator.comparing(mode -> task.counter.size(in(mode))));
-        return Visit.at(largest, task.forest.choose(in(largest), choice));
+        return Visit.at(largest, task.forest.first(in(largest)));
     }
 
     boolean containsAll(TaskSet other) {

@@ -23,7 +23,7 @@ import org.reachline.property.MoveFilter;
  */
 final class TrapSearch {
     /** After so many rounds in a row that rule out no further move, it searches backwards. */
-    private static final int MOST_IDLE_ROUNDS = 3;
+    private static final int MOST_IDLE_ROUNDS = 4;
 
     private final SymbolicTask task;
     private final Forest forest;
@@ -75,7 +75,7 @@ final class TrapSearch {
         try (EdgePreimages preimages = all.taking(moves)) {
             MoveFilter known = moves;
             for (int idle = 0; idle < MOST_IDLE_ROUNDS && !left.isEmpty(); ) {
-                dropLeaving(left, preimages, idle > 0);
+                dropLeaving(left, preimages, idle);
                 MoveFilter possible = possibleMoves(left, moves);
                 RepeatableMoves repeatable = new RepeatableMoves(task, possible);
                 idle = repeatable.moves.equals(known) ? idle + 1 : 0;
@@ -104,14 +104,15 @@ final class TrapSearch {
         return new TaskSet(task, mode -> forest.difference(open.in(mode), left.in(mode)));
     }
 
-    /** Drops the moments that one step or some switches lead out from, or else all that lead out within a unit of time. */
-    private void dropLeaving(TaskSet left, EdgePreimages preimages, boolean withinAUnit) {
+    /** Drops the moments that switches lead out from. The more rounds were idle, the further it looks: one step, and then a unit of time. */
+    private void dropLeaving(TaskSet left, EdgePreimages preimages, int idle) {
+ boolean withinAUnit = idle > 1;
         try (TaskSet outside = outside(left)) {
             BitSet begun = new BitSet();
             task.turns.backwardsFrom(index -> outside.in(index) != Forest.EMPTY).run((mode, _) -> {
                 int own = left.in(mode);
                 int leaving = preimages.switchingInto(mode, own, outside);
-                if (!begun.get(mode.index())) {
+                if (idle > 0 && !begun.get(mode.index())) {
                     begun.set(mode.index());
                     leaving = forest.union(leaving, preimages.steppingInto(mode, own, outside));
                     leaving = withinAUnit

@@ -117,10 +117,8 @@ final class SetAlgebra implements AutoCloseable {
                         StateFormula.in(steps.transitions().size(), _ -> false),
                         steps);
             case StateFormula.Not(StateFormula.And(List<StateFormula> unmet))
-            when unmet.size() == 2
-                    && StateFormula.not(unmet.getFirst()) instanceof Fires steps
-                    && StateFormula.not(unmet.getLast()) instanceof StateFormula.Marking ends ->
-                stranded(forward, starts, through, ends, steps);
+            when unmet.size() == 2 && unmet.getFirst() instanceof StateFormula.Marking others && unmet.getLast() instanceof StateFormula.Not(Fires steps) ->
+                stranded(forward, starts, through, (StateFormula.Marking) StateFormula.not(others), steps);
             default -> OptionalInt.empty();
         });
     }

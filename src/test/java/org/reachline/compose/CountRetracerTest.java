@@ -24,14 +24,10 @@ class CountRetracerTest {
 
     @Test
     void leadsToAnyStateByEdgesOfTheGraph() {
-        assertThat(LongStream.range(0, SEEDS)
-                        .filter(CountRetracerTest::isRetraced)
-                        .count())
-                .isGreaterThan(SEEDS / 4);
+        LongStream.range(0, SEEDS).forEach(CountRetracerTest::assertRetraced);
     }
 
-    /** Returns false for a line that is counted in one turn. */
-    private static boolean isRetraced(long seed) {
+    private static void assertRetraced(long seed) {
         Model model = CyclingLines.model(seed).model();
         Interpreter interpreter = new Interpreter(model);
         try (Meter meter = new Meter(List.of(new MemoryPool(1 << 28)), () -> {})) {
@@ -45,16 +41,12 @@ class CountRetracerTest {
                 task.modes.forEach(mode -> reachability.restore(mode, stored.entered(mode), stored.moments(mode)));
             }
             reachability.run();
-            assertThat(reachability.completeHistory()).isEqualTo(seed % 3 == 0 && task.modes.size() > 1);
-            if (!reachability.history.canGuide()) {
-                return false;
-            }
-            for (State goal : new ComposedSets(task, reachability, List.of(), CompositionTuning.DEFAULT)
-                    .sample(ReachableSets.ALL, 12)) {
+            for (State goal :
+                    new ComposedSets(task, reachability, List.of(), CompositionTuning.DEFAULT).sample(ReachableSets.ALL, 12)) {
                 SymbolicConfiguration mode = task.modes.get(goal.configuration());
                 TaskSet own = TaskSet.of(task, Visit.at(mode, mode.vectorOf(goal)));
                 State end = interpreter.initial();
-                for (var move : CountRetracer.find(task, reachability.history, own::in, true, Long.MAX_VALUE)
+                for (var move : reachability.paths.find(own::in, true, Long.MAX_VALUE)
                         .orElseThrow()
                         .path()) {
                     assertThat(interpreter.edges(end))
@@ -64,7 +56,6 @@ class CountRetracerTest {
                 }
                 assertThat(end).as("seed %s", seed).isEqualTo(goal);
             }
-            return true;
         }
     }
 }

@@ -152,6 +152,10 @@ public final class Forest {
         }
     }
 
+    public void forgetResults() {
+        cache.clear();
+    }
+
     /** Runs an operation, and gives it up after about this much work. No other operation may be under way. */
     public void tryWithin(long work, Runnable operation) {
         meter.limitWork(LongMath.saturatedAdd(meter.work(), work));
@@ -176,6 +180,14 @@ public final class Forest {
             builders.add(new NodeBuilder(this));
         }
         return builders.get(openBuilders++);
+    }
+
+    /** Returns the node that an open builder would give if one value had another child. */
+    int copy(NodeBuilder builder, int value, int child) {
+        NodeBuilder copy = open();
+        builder.copyTo(copy);
+        copy.replace(value, child);
+        return finish(copy);
     }
 
     int finish(NodeBuilder builder) {

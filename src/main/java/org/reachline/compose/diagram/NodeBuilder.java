@@ -34,6 +34,12 @@ final class NodeBuilder {
         return Arrays.stream(children).filter(child -> child != Forest.EMPTY);
     }
 
+    void copyTo(NodeBuilder other) {
+        for (int value = 0; value < children.length; value++) {
+            other.add(value, children[value]);
+        }
+    }
+
     /** Gives a value a child that is not empty, in place of the one it has. */
     void replace(int value, int set) {
         if (child(value) == Forest.EMPTY) {

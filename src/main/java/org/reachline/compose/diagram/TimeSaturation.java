@@ -19,8 +19,22 @@ public final class TimeSaturation {
     private final Forest forest;
     private final SaturationScopes scopes;
     private final List<FollowUpChoice> frontiers = new ArrayList<>();
+    /** From the top down, the nodes that are being closed, each with the value below which the next one lies. */
+    private final List<Frame> frames = new ArrayList<>();
 
-    public TimeSaturation(Forest forest, Saturation steps) {
+    private final Milestones milestones;
+
+    /** Hears of the sets on the way. Each of their vectors has a path from the first set that stays within them. */
+    public interface Milestones {
+        boolean isDue();
+
+        void add(int set);
+    }
+
+    private record Frame(NodeBuilder node, int value) {}
+
+    public TimeSaturation(Forest forest, Saturation steps, Milestones milestones) {
+ this.milestones = milestones;
         this.forest = forest;
         scopes = steps.scopes();
     }
@@ -68,8 +82,10 @@ public final class TimeSaturation {
                 boolean resting = rests(tick, value);
                 if (resting) {
                     Relation below = tick.arcs(value).below;
+frames.add(new Frame(result, value));
                     result.replace(
                             value, close(result.child(value), done.child(value), below, scope.below(value), level + 1));
+ frames.removeLast();
                 }
                 if (!resting || scope.canMove(value)) {
                     fresh.set(frontier.of(result.child(value), done.child(value)));
@@ -117,6 +133,13 @@ public final class TimeSaturation {
                 done.replace(next, SetOperations.whole(grown));
             }
             forest.tidy();
+        }
+        if (milestones.isDue()) {
+            int known = forest.copy(result, first, result.child(first));
+            for (Frame frame : frames.reversed()) {
+                known = forest.copy(frame.node, frame.value, known);
+            }
+            milestones.add(known);
         }
     }
 

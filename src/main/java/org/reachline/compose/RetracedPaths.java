@@ -1,0 +1,60 @@
+package org.reachline.compose;
+
+import com.google.common.math.LongMath;
+import java.util.Optional;
+import java.util.function.ToIntFunction;
+
+/**
+ * Finds paths from an entry with a {@link CountRetracer}. The count's own history has only its turns, which may be too few, and none of
+ * the configurations that came from the store. So it counts again with many milestones, and only as far as the goals need.
+ */
+final class RetracedPaths {
+    private static final long FIRST_RECOUNT_WORK = 1_000_000;
+    private static final int RECOUNT_GROWTH = 16;
+    private static final int RECOUNT_PER_WORK = 4;
+
+    private final SymbolicTask task;
+    private final CountHistory coarse;
+    private CountHistory fine;
+    private long recountWork = FIRST_RECOUNT_WORK;
+    /** Divides the work for the coarse history. Each failure doubles it. */
+    private long thrift = 8;
+
+    RetracedPaths(SymbolicTask task, CountHistory coarse) {
+        this.task = task;
+        this.coarse = coarse;
+        fine = new CountHistory(task.forest, true);
+    }
+
+    /**
+     * Returns the end of a path, if it finds one. It may tidy the forest.
+     *
+     * @param exact see {@link CountRetracer#find}
+     * @param work what one stretch of the way back may take. A count may take a few times as much.
+     */
+    Optional<Visit> find(ToIntFunction<SymbolicConfiguration> goal, boolean exact, long work) {
+        if (!fine.meets(task, goal) && coarse.canGuide()) {
+            Optional<Visit> end = CountRetracer.find(task, coarse, goal, exact, work / thrift);
+            if (end.isPresent()) {
+                return end;
+            }
+            thrift = Math.min(2 * thrift, Integer.MAX_VALUE);
+        }
+        boolean hasMilestones = task.modes.size() > 1 || task.modes.getFirst().dynamics().timed();
+        while (hasMilestones && !fine.meets(task, goal) && !fine.isForgotten() && recountWork / RECOUNT_PER_WORK < work) {
+            fine.close();
+            fine = new CountHistory(task.forest, true);
+            task.trace(() -> Reachability.recount(task, fine, recountWork));
+            recountWork = LongMath.saturatedMultiply(recountWork, RECOUNT_GROWTH);
+        }
+        return fine.meets(task, goal) ? CountRetracer.find(task, fine, goal, exact, work) : Optional.empty();
+    }
+
+    /** Returns one of some moments to which a path is easy to find, if it knows one. */
+    Optional<Visit> easiestOf(TaskSet set) {
+        if (fine.meets(task, set::in)) {
+            return Optional.of(fine.oldest(task, set::in));
+        }
+        return coarse.canGuide() ? Optional.of(coarse.oldest(task, set::in)) : Optional.empty();
+    }
+}

@@ -215,16 +215,23 @@ final class ComposedSets implements ForwardSets {
     }
 
     @Override
-    public List<State> sample(int set, int most) {
+    public List<State> sample(int set, Map<Integer, long[]> wanted, int most) {
         List<SymbolicConfiguration> modes = task.modes.stream()
                 .filter(mode -> get(set).in(mode) != Forest.EMPTY)
                 .toList();
         SplittableRandom random = new SplittableRandom(0);
-        return IntStream.range(0, modes.isEmpty() ? 0 : most)
-                .mapToObj(index -> modes.get(index % modes.size()))
-                .map(mode -> mode.stateOf(
-                        forest.choose(get(set).in(mode), width -> random.nextInt(1 + random.nextInt(width)))))
-                .toList();
+        try (TaskSet drawn = new TaskSet(task, mode -> preferring(wanted.get(mode.index()), mode, get(set).in(mode)))) {
+            return IntStream.range(0, modes.isEmpty() ? 0 : most)
+                    .mapToObj(index -> modes.get(index % modes.size()))
+                    .map(mode -> mode.stateOf(
+                            forest.choose(drawn.in(mode), width -> random.nextInt(1 + random.nextInt(width)))))
+                    .toList();
+        }
+    }
+
+    private int preferring(long @Nullable [] limits, SymbolicConfiguration mode, int states) {
+        int low = limits == null ? states : task.withClocks(mode, states, (place, clock) -> clock <= limits[place]);
+        return low == Forest.EMPTY ? states : low;
     }
 
     @Override

@@ -8,7 +8,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
@@ -186,7 +185,10 @@ final class ComposedWitnessSearch {
 
     private void retrace(Target target, Forest.Root moments, long work) {
         int last = target.goal().configuration();
-        reachability.paths.find(mode -> mode.index() == last ? moments.get() : Forest.EMPTY, false, work).ifPresent(visit -> settle(target, visit.witnessOf(target.goal())));
+        reachability
+                .paths
+                .find(mode -> mode.index() == last ? moments.get() : Forest.EMPTY, false, work)
+                .ifPresent(visit -> settle(target, visit.witnessOf(target.goal())));
     }
 
     private void seekOnSets(long work) {

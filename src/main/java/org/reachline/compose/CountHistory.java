@@ -1,6 +1,5 @@
 package org.reachline.compose;
 
-import org.reachline.compose.diagram.TimeSaturation;
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Lists;
@@ -11,6 +10,7 @@ import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import java.util.function.ToIntFunction;
 import org.reachline.compose.diagram.Forest;
+import org.reachline.compose.diagram.TimeSaturation;
 
 /**
  * The moments that the count knew after each of its turns. Each moment has a path from an entry through those that were known
@@ -70,8 +70,10 @@ final class CountHistory implements AutoCloseable {
 
     /** Whether it goes as far as one of some moments. */
     boolean meets(SymbolicTask task, ToIntFunction<SymbolicConfiguration> set) {
-        return !isForgotten() && task.modes.stream()
-                .anyMatch(mode -> forest.intersection(set.applyAsInt(mode), knownAfter(NEVER, mode)) != Forest.EMPTY);
+        return !isForgotten()
+                && task.modes.stream()
+                        .anyMatch(mode ->
+                                forest.intersection(set.applyAsInt(mode), knownAfter(NEVER, mode)) != Forest.EMPTY);
     }
 
     @Override

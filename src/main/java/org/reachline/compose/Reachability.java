@@ -1,8 +1,8 @@
 package org.reachline.compose;
 
-import java.util.stream.Stream;
 import java.math.BigInteger;
 import java.util.List;
+import java.util.stream.Stream;
 import org.reachline.compose.diagram.Forest;
 import org.reachline.compose.diagram.TimeSaturation;
 
@@ -88,7 +88,9 @@ final class Reachability {
         task.forest.forgetResults();
         Reachability again = new Reachability(task, history);
         task.forest.tryWithin(work, again::run);
-        Stream.of(again.entered, again.moments, again.states).flatMap(List::stream).forEach(Forest.Root::close);
+        Stream.of(again.entered, again.moments, again.states)
+                .flatMap(List::stream)
+                .forEach(Forest.Root::close);
     }
 
     private void passOn(SymbolicConfiguration mode) {

@@ -40,8 +40,12 @@ final class RetracedPaths {
             }
             thrift = Math.min(2 * thrift, Integer.MAX_VALUE);
         }
-        boolean hasMilestones = task.modes.size() > 1 || task.modes.getFirst().dynamics().timed();
-        while (hasMilestones && !fine.meets(task, goal) && !fine.isForgotten() && recountWork / RECOUNT_PER_WORK < work) {
+        boolean hasMilestones =
+                task.modes.size() > 1 || task.modes.getFirst().dynamics().timed();
+        while (hasMilestones
+                && !fine.meets(task, goal)
+                && !fine.isForgotten()
+                && recountWork / RECOUNT_PER_WORK < work) {
             fine.close();
             fine = new CountHistory(task.forest, true);
             task.trace(() -> Reachability.recount(task, fine, recountWork));

@@ -7,6 +7,7 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.BiPredicate;
 import java.util.function.IntPredicate;
 import java.util.function.IntUnaryOperator;
 import java.util.function.Supplier;
@@ -133,24 +134,25 @@ final class SymbolicTask {
     /** Returns those of some moments in which each of some places is empty, or has a clock that has stopped. */
     int withClocksStopped(SymbolicConfiguration mode, int moments, IntPredicate places) {
         long[] stops = mode.configuration().clockStops();
-        Arrays.setAll(stops, place -> places.test(place) ? stops[place] : 0);
+        return withClocks(mode, moments, (place, clock) -> clock >= stops[place] || !places.test(place));
+    }
+
+    /** Returns those of some moments in which each marked place and its clock pass a test. */
+    int withClocks(SymbolicConfiguration mode, int moments, BiPredicate<Integer, Long> test) {
         try (Relations scratch = new Relations(forest)) {
-            Relation stopped = Relation.IDENTITY;
+            Relation filter = Relation.IDENTITY;
             for (Level level : mode.layout().levels().reversed()) {
-                Relation below = stopped;
-                stopped = level.places().stream().allMatch(place -> stops[place] == 0)
-                        ? scratch.above(below)
-                        : scratch.of(value -> anyClockRuns(level.state(value), level.places(), stops)
-                                ? Arc.END
-                                : Arc.to(value, below));
+                Relation below = filter;
+                filter = scratch.of(
+                        value -> passes(level.state(value), level.places(), test) ? Arc.to(value, below) : Arc.END);
             }
-            return images.image(moments, stopped);
+            return images.image(moments, filter);
         }
     }
 
-    private static boolean anyClockRuns(State local, List<Integer> places, long[] stops) {
+    private static boolean passes(State local, List<Integer> places, BiPredicate<Integer, Long> test) {
         return IntStream.range(0, places.size())
-                .anyMatch(place -> local.marking()[place] > 0 && local.clocks()[place] < stops[places.get(place)]);
+                .allMatch(place -> local.marking()[place] == 0 || test.test(places.get(place), local.clocks()[place]));
     }
 
     /** Returns the declared state of a configuration that the task starts in, and the empty set for any other. */

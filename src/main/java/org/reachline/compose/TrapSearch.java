@@ -106,7 +106,7 @@ final class TrapSearch {
 
     /** Drops the moments that switches lead out from. The more rounds were idle, the further it looks: one step, and then a unit of time. */
     private void dropLeaving(TaskSet left, EdgePreimages preimages, int idle) {
- boolean withinAUnit = idle > 1;
+        boolean withinAUnit = idle > 1;
         try (TaskSet outside = outside(left)) {
             BitSet begun = new BitSet();
             task.turns.backwardsFrom(index -> outside.in(index) != Forest.EMPTY).run((mode, _) -> {

@@ -52,7 +52,7 @@ public final class ClaimJudge {
         this.sets = sets;
         this.task = task;
         interpreter = new Interpreter(task.model());
-        proofs = new ModuleProofs(task, sets);
+        proofs = new ModuleProofs(task, sets, interpreter);
         homes = new HomeStates(task, sets, () -> ++lastSet);
     }
 

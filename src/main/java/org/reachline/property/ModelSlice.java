@@ -125,6 +125,19 @@ final class ModelSlice {
         return Formula.having(places.get(own.configuration()), own.marking());
     }
 
+    /** Returns the highest clock of each place of the whole model, among the states that are projected to some of one configuration. */
+    long[] highestClocks(List<State> own) {
+        int configuration = own.getFirst().configuration();
+        long[] clocks = whole.configurations().get(configuration).clockStops();
+        int[] known = places.get(configuration);
+        IntStream.range(0, known.length)
+                .forEach(place -> clocks[known[place]] = own.stream()
+                        .mapToLong(state -> state.clocks()[place])
+                        .max()
+                        .orElseThrow());
+        return clocks;
+    }
+
     /** Returns one of its formulas for its own states. */
     StateFormula.Marking project(StateFormula.Marking formula) {
         return new StateFormula.Marking(IntStream.range(0, places.size())

@@ -7,7 +7,9 @@ import com.google.common.math.LongMath;
 import java.math.BigInteger;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -37,7 +39,11 @@ final class ModuleProofs {
     /** This takes about a millisecond. */
     private static final long LEAST_WORK = 200_000;
 
-    private static final int SAMPLES = 512;
+    /** A local property needs a real wait in each configuration. Together they may take this many times the work of its slices. */
+    private static final int WITNESSES_IN_WORK = 16;
+
+    private static final int SAMPLES_OF_EACH = 8;
+    private static final int MOST_SAMPLES = 512;
 
     /** A time is worked out up to twice its limit and this much, since a claim that fails has a value too. */
     private static final int SPARE_TIME = 500;
@@ -45,6 +51,7 @@ final class ModuleProofs {
     private static final int WALKS = 8;
 
     private final Task task;
+    private final Interpreter interpreter;
     private final ReachableSets sets;
     private @Nullable Long work;
     private @Nullable Boolean timeGoesOn;
@@ -55,7 +62,8 @@ final class ModuleProofs {
         Verdict judge(Claim claim, SetAlgebra algebra, TraceBuilder trace, Supplier<Verdict> usual);
     }
 
-    ModuleProofs(Task task, ReachableSets sets) {
+    ModuleProofs(Task task, ReachableSets sets, Interpreter interpreter) {
+        this.interpreter = interpreter;
         this.task = task;
         this.sets = sets;
     }
@@ -81,7 +89,9 @@ final class ModuleProofs {
         private final StateFormula.Marking response;
         private final MoveFilter continuing;
         private final SearchBudget budget;
+        private final SearchBudget witnessBudget;
         private @Nullable SliceWaits waits;
+        private @Nullable List<State> few;
         private boolean failed = Boolean.FALSE.equals(timeGoesOn);
 
         Proof(SampledSets sampled, StateFormula.Marking trigger, StateFormula.Marking response, MoveFilter continuing) {
@@ -93,6 +103,7 @@ final class ModuleProofs {
                 work = sampled.smallWork().min(BigInteger.valueOf(MOST_WORK)).longValue();
             }
             budget = new SearchBudget(Math.max(LEAST_WORK, work));
+            witnessBudget = new SearchBudget(Math.min(MOST_WORK, WITNESSES_IN_WORK * budget.workLeft()));
         }
 
         @Override
@@ -118,13 +129,12 @@ final class ModuleProofs {
                 return Optional.empty();
             }
             SliceWaits known = requireNonNull(waits);
-            int starts = algebra.where(known.worstStarts(scope::judges));
+            int starts = algebra.where(known.worstStarts(known.withLongest(scope::judges)));
             Optional<List<Move>> approach = trace.endsIn(starts)
                     ? Optional.of(List.of())
                     : sets.path(trace.end(), ReachableSets.ALL, starts, MoveFilter.ALL);
             return approach.flatMap(first -> {
-                State near =
-                        new Interpreter(task.model()).replay(trace.end(), first).end();
+                State near = interpreter.replay(trace.end(), first).end();
                 return withinBudget(() -> witness(known, scope).from(Collections.nCopies(WALKS, near)))
                         .map(rest ->
                                 Stream.concat(first.stream(), rest.stream()).toList());
@@ -145,6 +155,7 @@ final class ModuleProofs {
                     waits != null ? waits : waitsIn(ModelSlice.of(task.model(), List.of(trigger, response), budget));
             long most = LongMath.saturatedAdd(LongMath.saturatedMultiply(claim.limit(), 2), SPARE_TIME);
             while (known != null && !(known.endWithin(most) && isExact(known, claim.scope(), algebra))) {
+                few = null;
                 known = known.widerSlice().map(this::waitsIn).orElse(null);
             }
             waits = known;
@@ -155,12 +166,32 @@ final class ModuleProofs {
             return new SliceWaits(slice, task.entries(), trigger, response, continuing, budget);
         }
 
+        /** One sample of a few states in each configuration serves most claims. */
         private boolean isExact(SliceWaits known, ClaimScope scope, SetAlgebra algebra) {
+            if (known.longest(scope::judges) == 0) {
+                return true;
+            }
+            IntPredicate worst = known.withLongest(scope::judges);
+            if (few == null) {
+                few = sample(known, scope.isLocal() ? scope::covers : worst, SAMPLES_OF_EACH, algebra);
+            }
+            return witness(known, scope)
+                            .from(few.stream()
+                                    .filter(state -> worst.test(state.configuration()))
+                                    .toList())
+                            .isPresent()
+                    || witness(known, scope)
+                            .from(sample(known, worst, MOST_SAMPLES, algebra))
+                            .isPresent();
+        }
+
+        private List<State> sample(SliceWaits known, IntPredicate configurations, int ofEach, SetAlgebra algebra) {
+            Map<Integer, long[]> wanted = known.worstClocks(configurations);
             try (SetAlgebra scratch = algebra.scratch()) {
-                return known.longest(scope::judges) == 0
-                        || witness(known, scope)
-                                .from(sampled.sample(scratch.where(known.worstStarts(scope::judges)), SAMPLES))
-                                .isPresent();
+                return sampled.sample(
+                        scratch.where(known.worstStarts(configurations)),
+                        wanted,
+                        Math.min(MOST_SAMPLES, ofEach * wanted.size()));
             }
         }
 
@@ -169,7 +200,7 @@ final class ModuleProofs {
             Predicate<State> beginsWorst = state -> scope.judges(state.configuration())
                     && trigger.formulas().get(state.configuration()).holds(state.marking())
                     && known.from(state) == bound;
-            return new WaitWitness(task.model(), known, beginsWorst, budget);
+            return new WaitWitness(interpreter, known, beginsWorst, witnessBudget);
         }
     }
 

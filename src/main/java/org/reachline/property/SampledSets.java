@@ -2,6 +2,7 @@ package org.reachline.property;
 
 import java.math.BigInteger;
 import java.util.List;
+import java.util.Map;
 import org.reachline.model.Model;
 import org.reachline.model.State;
 
@@ -11,7 +12,12 @@ public interface SampledSets extends ReachableSets {
     boolean timeGoesOn(Model model);
 
     /** Returns about so many varied states of a set, or fewer. Their clocks tend to be low. */
-    List<State> sample(int set, int most);
+    default List<State> sample(int set, int most) {
+        return sample(set, Map.of(), most);
+    }
+
+    /** Does the same, with an equal share for each of some configurations, and with the highest clock of each place that is hoped for there. */
+    List<State> sample(int set, Map<Integer, long[]> wanted, int most);
 
     /** Returns an amount of the interpreter's work that takes far less time than a search of these sets. */
     default BigInteger smallWork() {

@@ -117,7 +117,9 @@ final class SetAlgebra implements AutoCloseable {
                         StateFormula.in(steps.transitions().size(), _ -> false),
                         steps);
             case StateFormula.Not(StateFormula.And(List<StateFormula> unmet))
-            when unmet.size() == 2 && unmet.getFirst() instanceof StateFormula.Marking others && unmet.getLast() instanceof StateFormula.Not(Fires steps) ->
+            when unmet.size() == 2
+                    && unmet.getFirst() instanceof StateFormula.Marking others
+                    && unmet.getLast() instanceof StateFormula.Not(Fires steps) ->
                 stranded(forward, starts, through, (StateFormula.Marking) StateFormula.not(others), steps);
             default -> OptionalInt.empty();
         });

@@ -2,6 +2,8 @@ package org.reachline.property;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.base.Suppliers;
+import com.google.common.collect.Maps;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -10,8 +12,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -43,6 +47,8 @@ final class SliceWaits {
     private final List<Moment> starts;
     /** Those, and the moments that their waits pass or end at. */
     private final List<Moment> cone;
+    /** For each configuration, the starts of its longest wait. */
+    private final Supplier<Map<Integer, List<State>>> worst = Suppliers.memoize(this::findWorst);
 
     private static final class Moment {
         final State state;
@@ -132,29 +138,49 @@ final class SliceWaits {
         return true;
     }
 
-    /** Returns the longest wait that begins in some configurations. */
+    /** Returns the longest wait that begins in some configurations. This and the following come after {@link #endWithin} has held. */
     long longest(IntPredicate configurations) {
-        return starts.stream()
-                .filter(start -> configurations.test(start.state.configuration()))
-                .mapToLong(start -> start.longest)
+        return worst.get().entrySet().stream()
+                .filter(own -> configurations.test(own.getKey()))
+                .mapToLong(own -> requireNonNull(moments.get(own.getValue().getFirst())).longest)
                 .max()
                 .orElse(0);
     }
 
-    /** Returns a formula of the whole model, for some markings in which that wait can begin. */
-    StateFormula.Marking worstStarts(IntPredicate configurations) {
+    /** Returns those of some configurations in which that wait can begin. */
+    IntPredicate withLongest(IntPredicate configurations) {
         long longest = longest(configurations);
-        Map<Integer, List<State>> worst = starts.stream()
-                .filter(start -> start.longest == longest && configurations.test(start.state.configuration()))
-                .map(start -> start.state)
-                .collect(Collectors.groupingBy(State::configuration));
+        return index -> configurations.test(index)
+                && worst.get().getOrDefault(index, List.of()).stream()
+                        .anyMatch(start -> requireNonNull(moments.get(start)).longest == longest);
+    }
+
+    /** Returns a formula of the whole model, for some markings in which each of some configurations can begin its longest wait. */
+    StateFormula.Marking worstStarts(IntPredicate configurations) {
         return new StateFormula.Marking(IntStream.range(0, switchesFrom.size())
-                .<Formula>mapToObj(index -> new Formula.Or(worst.getOrDefault(index, List.of()).stream()
+                .<Formula>mapToObj(index -> new Formula.Or(worst.get().getOrDefault(index, List.of()).stream()
+                        .filter(_ -> configurations.test(index))
                         .map(slice::markingsLike)
                         .distinct()
                         .limit(MOST_MARKINGS)
                         .toList()))
                 .toList());
+    }
+
+    /** Returns the highest clocks with which they can. */
+    Map<Integer, long[]> worstClocks(IntPredicate configurations) {
+        return new TreeMap<>(
+                Maps.transformValues(Maps.filterKeys(worst.get(), configurations::test), slice::highestClocks));
+    }
+
+    private Map<Integer, List<State>> findWorst() {
+        long[] longest = new long[switchesFrom.size()];
+        starts.forEach(start ->
+                longest[start.state.configuration()] = Math.max(longest[start.state.configuration()], start.longest));
+        return starts.stream()
+                .filter(start -> start.longest == longest[start.state.configuration()])
+                .map(start -> start.state)
+                .collect(Collectors.groupingBy(State::configuration));
     }
 
     /** Returns how long a wait can go on at most that passes a state of the whole model. It is 0 where the response holds. */

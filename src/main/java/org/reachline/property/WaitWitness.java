@@ -14,7 +14,6 @@ import java.util.SplittableRandom;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.reachline.model.Configuration;
-import org.reachline.model.Model;
 import org.reachline.model.Move;
 import org.reachline.model.State;
 import org.reachline.model.Switch;
@@ -40,11 +39,11 @@ final class WaitWitness {
     private final SplittableRandom random = new SplittableRandom(0);
 
     /** {@code beginsWorst} accepts the states in which a wait begins that has the wanted bound. */
-    WaitWitness(Model model, SliceWaits waits, Predicate<State> beginsWorst, SearchBudget budget) {
+    WaitWitness(Interpreter plain, SliceWaits waits, Predicate<State> beginsWorst, SearchBudget budget) {
         this.waits = waits;
         this.beginsWorst = beginsWorst;
         this.budget = budget;
-        interpreter = new Interpreter(model).within(budget);
+        interpreter = plain.within(budget);
         sparedWork = budget.workLeft() / 2;
     }
 

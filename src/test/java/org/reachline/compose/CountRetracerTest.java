@@ -41,12 +41,14 @@ class CountRetracerTest {
                 task.modes.forEach(mode -> reachability.restore(mode, stored.entered(mode), stored.moments(mode)));
             }
             reachability.run();
-            for (State goal :
-                    new ComposedSets(task, reachability, List.of(), CompositionTuning.DEFAULT).sample(ReachableSets.ALL, 12)) {
+            for (State goal : new ComposedSets(task, reachability, List.of(), CompositionTuning.DEFAULT)
+                    .sample(ReachableSets.ALL, 12)) {
                 SymbolicConfiguration mode = task.modes.get(goal.configuration());
                 TaskSet own = TaskSet.of(task, Visit.at(mode, mode.vectorOf(goal)));
                 State end = interpreter.initial();
-                for (var move : reachability.paths.find(own::in, true, Long.MAX_VALUE)
+                for (var move : reachability
+                        .paths
+                        .find(own::in, true, Long.MAX_VALUE)
                         .orElseThrow()
                         .path()) {
                     assertThat(interpreter.edges(end))

@@ -34,7 +34,7 @@ public final class TimeSaturation {
     private record Frame(NodeBuilder node, int value) {}
 
     public TimeSaturation(Forest forest, Saturation steps, Milestones milestones) {
- this.milestones = milestones;
+        this.milestones = milestones;
         this.forest = forest;
         scopes = steps.scopes();
     }
@@ -82,10 +82,10 @@ public final class TimeSaturation {
                 boolean resting = rests(tick, value);
                 if (resting) {
                     Relation below = tick.arcs(value).below;
-frames.add(new Frame(result, value));
+                    frames.add(new Frame(result, value));
                     result.replace(
                             value, close(result.child(value), done.child(value), below, scope.below(value), level + 1));
- frames.removeLast();
+                    frames.removeLast();
                 }
                 if (!resting || scope.canMove(value)) {
                     fresh.set(frontier.of(result.child(value), done.child(value)));

@@ -3,6 +3,7 @@ package org.reachline.explore.backward;
 import static org.reachline.states.clocks.Sets.EMPTY;
 
 import java.util.List;
+import java.util.Map;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.IntToLongFunction;
@@ -30,8 +31,9 @@ final class SetQuestions {
 
     void plan(SetOrder.Question question) {
         switch (question) {
-            case SetOrder.Sample(int set, int most) -> {
-                StateSample sample = new StateSample(ground, sets.get(set), (int) Math.ceil(most * ground.share()));
+            case SetOrder.Sample(int set, Map<Integer, long[]> wanted, int most) -> {
+                StateSample sample = new StateSample(ground, sets.get(set), wanted, (int)
+                        Math.ceil(most * ground.share() / Math.max(1, wanted.size())));
                 sweeps.forEachOf(sets.get(set), sample::offer);
                 sweeps.then(() -> answers.accept(SetOrder.Answer.of(sample.states())));
             }

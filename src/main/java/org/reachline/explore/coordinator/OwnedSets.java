@@ -140,8 +140,8 @@ final class OwnedSets implements ExploredSets {
     }
 
     @Override
-    public List<State> sample(int set, int most) {
-        return ask(new SetOrder.Sample(set, most)).stream()
+    public List<State> sample(int set, Map<Integer, long[]> wanted, int most) {
+        return ask(new SetOrder.Sample(set, wanted, most)).stream()
                 .flatMap(answer -> answer.states().stream())
                 .toList();
     }

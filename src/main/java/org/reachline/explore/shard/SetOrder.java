@@ -2,6 +2,7 @@ package org.reachline.explore.shard;
 
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.reachline.model.State;
 import org.reachline.property.MoveFilter;
@@ -91,7 +92,7 @@ public sealed interface SetOrder {
     sealed interface Question extends SetOrder {}
 
     /** See {@link org.reachline.property.ExploredSets#sample}. Each owner answers with its share. */
-    record Sample(int set, int most) implements Question {}
+    record Sample(int set, Map<Integer, long[]> wanted, int most) implements Question {}
 
     /** Asks for the number of a set's states. */
     record Count(int set) implements Question {}

@@ -267,6 +267,13 @@ public final class SetGraph {
         return state;
     }
 
+    /** Returns a state of the first source: if there is one, one in which no place's clock is above its limit. There may be no limits. */
+    public State pickUpTo(StateSets from, long[] limits) {
+        State any = pick(from, 0, from.sets[0], _ -> true);
+        int low = limits.length == 0 ? EMPTY : within(from.sets[0], any, place -> new Interval(0, limits[place]));
+        return low == EMPTY ? any : pick(from, 0, low, _ -> true);
+    }
+
     /** Whether a set with a state's marking, which is not empty, has that state. */
     public boolean contains(int set, State state) {
         long[] clocks = Arrays.stream(clockPlaces(state))

@@ -22,7 +22,7 @@ final class StrandedStates {
     private final SymbolicTask task;
     private final Forest forest;
     private final EdgePreimages preimages;
-    private final long walkWork;
+    private final long spareWork;
     /** Goals that every moment leads to. */
     private final List<TaskSet> reachedByAll = new ArrayList<>();
     /** The traps found so far, of any goal. */
@@ -30,11 +30,11 @@ final class StrandedStates {
 
     private final Supplier<Boolean> allLeadHomeOrJam = Suppliers.memoize(this::leadThroughHub);
 
-    /** {@code walkWork} is what it may spend on {@link HomewardWalks}. */
-    StrandedStates(SymbolicTask task, EdgePreimages preimages, long walkWork) {
+    /** {@code spareWork} is what it may spend on each attempt that can fail. */
+    StrandedStates(SymbolicTask task, EdgePreimages preimages, long spareWork) {
         this.task = task;
         this.preimages = preimages;
-        this.walkWork = walkWork;
+        this.spareWork = spareWork;
         forest = task.forest;
         jams = new TaskSet(task, _ -> Forest.EMPTY);
     }
@@ -55,7 +55,7 @@ final class StrandedStates {
             TrapSearch search = new TrapSearch(task, preimages, open, goal, steps);
             try (TaskSet known = search.among(jams::in, MoveFilter.ALL)) {
                 if (onlyJams || known.meets(starts)) {
-                    return startsIn(known, starts);
+                    return startsIn(known, starts, search);
                 }
             }
             try (TaskSet trap = search.after(starts)) {
@@ -63,13 +63,18 @@ final class StrandedStates {
                 if (trap.isEmpty() && steps.isEmpty() && starts.containsAll(preimages.states)) {
                     reachedByAll.add(new TaskSet(task, goal::in));
                 }
-                return startsIn(trap, starts);
+                return startsIn(trap, starts, search);
             }
         }
     }
 
-    private static Optional<TaskSet> startsIn(TaskSet trap, TaskSet starts) {
-        return trap.isEmpty() || trap.meets(starts) ? Optional.of(trap.within(starts)) : Optional.empty();
+    private Optional<TaskSet> startsIn(TaskSet trap, TaskSet starts, TrapSearch search) {
+        boolean allLead = trap.isEmpty();
+        if (!allLead && !trap.meets(starts)) {
+            search.moveTowards(starts, trap, spareWork);
+            jams.addAll(trap);
+        }
+        return allLead || trap.meets(starts) ? Optional.of(trap.within(starts)) : Optional.empty();
     }
 
     /**
@@ -82,7 +87,7 @@ final class StrandedStates {
                 .filter(mode -> moments.in(mode) != Forest.EMPTY)
                 .min(Comparator.comparing(mode -> task.counter.size(moments.in(mode))))
                 .orElseThrow();
-        if (task.entries.size() > 1 || task.counter.size(moments.in(hub)).doubleValue() * WORK_PER_WALK > walkWork) {
+        if (task.entries.size() > 1 || task.counter.size(moments.in(hub)).doubleValue() * WORK_PER_WALK > spareWork) {
             return false;
         }
         Fires none = new Fires(Collections.nCopies(task.modes.size(), List.of()));
@@ -90,7 +95,7 @@ final class StrandedStates {
                 TaskSet leading = new TrapSearch(task, preimages, moments, atHub, none).after(moments)) {
             jams.addAll(leading);
             task.modes.forEach(mode -> leading.add(mode, task.start(mode)));
-            return new HomewardWalks(task).addAll(leading, hub, moments, walkWork);
+            return new HomewardWalks(task).addAll(leading, hub, moments, spareWork);
         }
     }
 }

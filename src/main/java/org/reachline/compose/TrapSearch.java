@@ -1,5 +1,6 @@
 package org.reachline.compose;
 
+import java.util.function.ToIntBiFunction;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -67,11 +68,7 @@ final class TrapSearch {
 
     /** Returns a trap that has all ends among some moments. The filter takes all steps. */
     TaskSet among(ToIntFunction<SymbolicConfiguration> moments, MoveFilter moves) {
-        TaskSet left = new TaskSet(task, moments);
-        left.retainAll(open);
-        left.removeAll(goal);
-        task.modes.forEach(mode -> left.remove(
-                mode, all.firing(mode, left.in(mode), steps.transitions().get(mode.index()))));
+        TaskSet left = lackingGoal(moments);
         try (EdgePreimages preimages = all.taking(moves)) {
             MoveFilter known = moves;
             for (int idle = 0; idle < MOST_IDLE_ROUNDS && !left.isEmpty(); ) {
@@ -84,12 +81,52 @@ final class TrapSearch {
                     task.modes.forEach(mode -> dropPassing(left, mode, possible, repeatable));
                 }
             }
-            try (TaskSet outside = outside(left);
-                    TaskSet leaving = preimages.momentsLeadingInto(left, outside)) {
-                left.removeAll(leaving);
-            }
+            dropAllLeaving(left, preimages);
         }
         return left;
+    }
+
+    /**
+     * Replaces a trap that holds none of the starts, unless that takes more than this much work. It goes back to the nearest starts, which have
+     * little left to do, and takes the largest trap in their future, which may be empty.
+     */
+    void moveTowards(TaskSet starts, TaskSet trap, long work) {
+        try (TaskSet lacking = lackingGoal(open::in);
+                TaskSet near = new TaskSet(task, trap::in)) {
+            forest.tryWithin(work, () -> {
+                for (boolean grew = true; grew && !near.meets(starts); forest.tidy()) {
+                    grew = false;
+                    for (SymbolicConfiguration mode : task.modes) {
+                        grew |= near.add(mode, all.actingInto(mode, lacking.in(mode), near));
+                        grew |= near.add(mode, all.unitBefore(mode, lacking.in(mode), near.in(mode)));
+                    }
+                }
+                near.retainAll(starts);
+                ToIntBiFunction<SymbolicConfiguration, Integer> future = (mode, first) -> task.closure(
+                        forest.intersection(first, lacking.in(mode)),
+                        latest -> forest.intersection(lacking.in(mode), forest.union(
+                                task.images.image(latest, mode.dynamics().step()),
+                                task.images.image(latest, mode.dynamics().tick()))));
+                task.modes.forEach(mode -> near.add(mode, future.applyAsInt(mode, near.in(mode))));
+                task.spread(near, MoveFilter.ALL, future);
+                dropAllLeaving(near, all);
+                task.modes.forEach(mode -> trap.root(mode).set(near.in(mode)));
+            });
+        }
+    }
+
+    private TaskSet lackingGoal(ToIntFunction<SymbolicConfiguration> moments) {
+        return new TaskSet(task, mode -> {
+            int unmet = forest.difference(forest.intersection(moments.applyAsInt(mode), open.in(mode)), goal.in(mode));
+            return forest.difference(unmet, all.firing(mode, unmet, steps.transitions().get(mode.index())));
+        });
+    }
+
+    private void dropAllLeaving(TaskSet left, EdgePreimages preimages) {
+        try (TaskSet outside = outside(left);
+                TaskSet leaving = preimages.momentsLeadingInto(left, outside)) {
+            left.removeAll(leaving);
+        }
     }
 
     /** Returns the switches that are possible in some of these moments. */

@@ -26,9 +26,13 @@ public final class TimeSaturation {
 
     /** Hears of the sets on the way. Each of their vectors has a path from the first set that stays within them. */
     public interface Milestones {
-        boolean isDue();
+        Milestones NONE = new Milestones() {};
 
-        void add(int set);
+        default boolean isDue() {
+            return false;
+        }
+
+        default void add(int set) {}
     }
 
     private record Frame(NodeBuilder node, int value) {}

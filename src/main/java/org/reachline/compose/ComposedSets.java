@@ -182,7 +182,7 @@ final class ComposedSets implements ForwardSets {
                 TaskSet met = satisfying(preimages.moments, goal)) {
             Optional<TaskSet> found = met.isEmpty() && !everFires(steps)
                     ? Optional.of(new TaskSet(task, get(starts)::in))
-                    : stranded.get().someOf(get(starts), allowed, met, steps);
+                    : stranded.get().someOf(get(starts), allowed, met, goal, steps);
             found.ifPresent(states -> put(set, states));
             return found.isPresent();
         }

@@ -1,5 +1,7 @@
 package org.reachline.compose;
 
+import java.util.function.Consumer;
+import java.util.function.ToIntFunction;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.math.LongMath;
@@ -150,6 +152,8 @@ final class ComposedWitnessSearch {
     /** If a path of its own takes long, the search also branches off the paths to other goals. */
     private void seek(Target target, long work, boolean onSets) {
         Forest.Root moments = requireNonNull(open.get(target));
+        ToIntFunction<SymbolicConfiguration> ends = mode -> mode.index() == target.goal().configuration() ? moments.get() : Forest.EMPTY;
+        Consumer<Visit> retraced = visit -> settle(target, visit.witnessOf(target.goal()));
         meter.allocate(StateNovelty.BYTES);
         try (BestFirstSearch search = guidedTo(moments.get(), target)) {
             BooleanSupplier done = () -> !open.containsKey(target);
@@ -160,7 +164,7 @@ final class ComposedWitnessSearch {
             }
             freshMisses = done.getAsBoolean() ? 0 : Math.min(freshMisses + 1, MOST_FRESH_MISSES);
             if (onSets && !done.getAsBoolean()) {
-                retrace(target, moments, work);
+                reachability.paths.find(ends, false, work).ifPresent(retraced);
             }
             for (Visit end : List.copyOf(guidedEnds)) {
                 for (Visit visit = end; visit != null && !done.getAsBoolean(); visit = visit.parent) {
@@ -174,21 +178,13 @@ final class ComposedWitnessSearch {
                 } else if (!done.getAsBoolean()) {
                     settle(target, Witness.untraced(target.goal(), Witness.Path.NOT_FOUND));
                 }
-                // A path through a long count is several times as long as need be, so the others have two turns first.
-                if (!done.getAsBoolean() && turn > work) {
-                    retrace(target, moments, turn);
+                // Such a path can be several times as long as need be, so the others have their turn first.
+                if (!done.getAsBoolean()) {
+                    reachability.paths.findByCounting(ends, false, turn).ifPresent(retraced);
                 }
             }
         }
         meter.free(StateNovelty.BYTES);
-    }
-
-    private void retrace(Target target, Forest.Root moments, long work) {
-        int last = target.goal().configuration();
-        reachability
-                .paths
-                .find(mode -> mode.index() == last ? moments.get() : Forest.EMPTY, false, work)
-                .ifPresent(visit -> settle(target, visit.witnessOf(target.goal())));
     }
 
     private void seekOnSets(long work) {

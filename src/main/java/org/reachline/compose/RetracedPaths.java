@@ -27,31 +27,30 @@ final class RetracedPaths {
     }
 
     /**
-     * Returns the end of a path, if it finds one. It may tidy the forest.
+     * Returns the end of a path, if it finds one in the histories that it has. It may tidy the forest.
      *
      * @param exact see {@link CountRetracer#find}
-     * @param work what one stretch of the way back may take. A count may take a few times as much.
+     * @param work what one stretch of the way back may take
      */
     Optional<Visit> find(ToIntFunction<SymbolicConfiguration> goal, boolean exact, long work) {
-        if (!fine.meets(task, goal) && coarse.canGuide()) {
-            Optional<Visit> end = CountRetracer.find(task, coarse, goal, exact, work / thrift);
-            if (end.isPresent()) {
-                return end;
-            }
-            thrift = Math.min(2 * thrift, Integer.MAX_VALUE);
+        if (fine.meets(task, goal)) {
+            return CountRetracer.find(task, fine, goal, exact, work);
         }
-        boolean hasMilestones =
-                task.modes.size() > 1 || task.modes.getFirst().dynamics().timed();
-        while (hasMilestones
-                && !fine.meets(task, goal)
-                && !fine.isForgotten()
-                && recountWork / RECOUNT_PER_WORK < work) {
+        Optional<Visit> end = coarse.canGuide() ? CountRetracer.find(task, coarse, goal, exact, work / thrift) : Optional.empty();
+        thrift = end.isPresent() ? thrift : LongMath.saturatedMultiply(thrift, 2);
+        return end;
+    }
+
+    /** Does the same, and first counts as far as the goal if a few times this work does that. */
+    Optional<Visit> findByCounting(ToIntFunction<SymbolicConfiguration> goal, boolean exact, long work) {
+        boolean hasMilestones = task.modes.size() > 1 || task.modes.getFirst().dynamics().timed();
+        while (hasMilestones && !fine.meets(task, goal) && !fine.isForgotten() && recountWork / RECOUNT_PER_WORK < work) {
             fine.close();
             fine = new CountHistory(task.forest, true);
             task.trace(() -> Reachability.recount(task, fine, recountWork));
             recountWork = LongMath.saturatedMultiply(recountWork, RECOUNT_GROWTH);
         }
-        return fine.meets(task, goal) ? CountRetracer.find(task, fine, goal, exact, work) : Optional.empty();
+        return fine.meets(task, goal) ? find(goal, exact, work) : Optional.empty();
     }
 
     /** Returns one of some moments to which a path is easy to find, if it knows one. */

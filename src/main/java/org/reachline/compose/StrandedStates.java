@@ -1,5 +1,7 @@
 package org.reachline.compose;
 
+import org.reachline.model.Formula;
+import java.util.concurrent.atomic.AtomicBoolean;
 import com.google.common.base.Suppliers;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -45,7 +47,7 @@ final class StrandedStates {
      * @param through the moments with some markings
      * @param goal likewise. It is also met where one of the steps is possible, and is met somewhere.
      */
-    Optional<TaskSet> someOf(TaskSet starts, TaskSet through, TaskSet goal, Fires steps) {
+    Optional<TaskSet> someOf(TaskSet starts, TaskSet through, TaskSet goal, List<Formula> goalFormulas, Fires steps) {
         try (TaskSet open = new TaskSet(task, mode -> forest.union(through.in(mode), goal.in(mode)))) {
             boolean unguarded = open.containsAll(preimages.moments);
             if (!open.containsAll(starts) || (unguarded && reachedByAll.stream().anyMatch(goal::containsAll))) {
@@ -53,13 +55,15 @@ final class StrandedStates {
             }
             boolean onlyJams = unguarded && allLeadHomeOrJam.get();
             TrapSearch search = new TrapSearch(task, preimages, open, goal, steps);
-            try (TaskSet known = search.among(jams::in, MoveFilter.ALL)) {
+            try (TaskSet known = search.largestAmong(jams)) {
                 if (onlyJams || known.meets(starts)) {
                     return startsIn(known, starts, search);
                 }
             }
             try (TaskSet trap = search.after(starts)) {
-                jams.addAll(trap);
+                if (!trap.isEmpty() && !trap.meets(starts) && canShun(trap, starts, open, goal, goalFormulas, steps)) {
+                    return Optional.of(trap.within(starts));
+                }
                 if (trap.isEmpty() && steps.isEmpty() && starts.containsAll(preimages.states)) {
                     reachedByAll.add(new TaskSet(task, goal::in));
                 }
@@ -68,13 +72,37 @@ final class StrandedStates {
         }
     }
 
+    /** Tries to show that each start has a path to the goal that passes nothing like a trap. */
+    private boolean canShun(TaskSet first, TaskSet starts, TaskSet open, TaskSet goal, List<Formula> goalFormulas, Fires steps) {
+        TrapPatterns patterns = new TrapPatterns(task, goalFormulas);
+        try (TaskSet safe = new TaskSet(task, open::in);
+                TaskSet traps = new TaskSet(task, first::in)) {
+            for (int round = 0; round < 4 && patterns.removeLike(traps, safe); round++) {
+                safe.addAll(goal);
+                if (!safe.containsAll(starts)) {
+                    return false;
+                }
+                try (TaskSet trap = new TrapSearch(task, preimages, safe, goal, steps).after(starts)) {
+                    if (trap.isEmpty()) {
+                        return true;
+                    }
+                    traps.addAll(trap);
+                }
+            }
+            return false;
+        }
+    }
+
+    /** Each start leads to the goal or to the trap, which it spoils. */
     private Optional<TaskSet> startsIn(TaskSet trap, TaskSet starts, TrapSearch search) {
-        boolean allLead = trap.isEmpty();
-        if (!allLead && !trap.meets(starts)) {
-            search.moveTowards(starts, trap, spareWork);
+        AtomicBoolean decides = new AtomicBoolean(trap.isEmpty() || trap.meets(starts));
+        if (!decides.get()) {
+            forest.tryWithin(spareWork, () -> decides.set(!search.moveTowards(starts, trap) || trap.meets(starts)));
+        }
+        if (decides.get() && trap.meets(starts)) {
             jams.addAll(trap);
         }
-        return allLead || trap.meets(starts) ? Optional.of(trap.within(starts)) : Optional.empty();
+        return decides.get() ? Optional.of(trap.within(starts)) : Optional.empty();
     }
 
     /**

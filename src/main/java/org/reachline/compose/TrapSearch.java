@@ -66,13 +66,22 @@ final class TrapSearch {
         }
     }
 
+    /** Returns the largest trap among some moments, which should be few. */
+    TaskSet largestAmong(TaskSet moments) {
+        TaskSet left = lackingGoal(moments::in);
+        dropAllLeaving(left, all);
+        return left;
+    }
+
     /** Returns a trap that has all ends among some moments. The filter takes all steps. */
-    TaskSet among(ToIntFunction<SymbolicConfiguration> moments, MoveFilter moves) {
+    private TaskSet among(ToIntFunction<SymbolicConfiguration> moments, MoveFilter moves) {
         TaskSet left = lackingGoal(moments);
         try (EdgePreimages preimages = all.taking(moves)) {
             MoveFilter known = moves;
             for (int idle = 0; idle < MOST_IDLE_ROUNDS && !left.isEmpty(); ) {
-                dropLeaving(left, preimages, idle);
+                if (idle > 0) {
+dropLeaving(left, preimages, idle > 1);
+}
                 MoveFilter possible = possibleMoves(left, moves);
                 RepeatableMoves repeatable = new RepeatableMoves(task, possible);
                 idle = repeatable.moves.equals(known) ? idle + 1 : 0;
@@ -87,31 +96,31 @@ final class TrapSearch {
     }
 
     /**
-     * Replaces a trap that holds none of the starts, unless that takes more than this much work. It goes back to the nearest starts, which have
-     * little left to do, and takes the largest trap in their future, which may be empty.
+     * Goes back from a trap to the nearest starts, which have little left to do, and replaces it by the largest trap in their future. That may be
+     * empty. Returns false if no start leads to the first trap at all.
      */
-    void moveTowards(TaskSet starts, TaskSet trap, long work) {
-        try (TaskSet lacking = lackingGoal(open::in);
-                TaskSet near = new TaskSet(task, trap::in)) {
-            forest.tryWithin(work, () -> {
-                for (boolean grew = true; grew && !near.meets(starts); forest.tidy()) {
-                    grew = false;
-                    for (SymbolicConfiguration mode : task.modes) {
-                        grew |= near.add(mode, all.actingInto(mode, lacking.in(mode), near));
-                        grew |= near.add(mode, all.unitBefore(mode, lacking.in(mode), near.in(mode)));
-                    }
+    boolean moveTowards(TaskSet starts, TaskSet trap) {
+        try (TaskSet lacking = lackingGoal(open::in)) {
+            for (; !trap.meets(starts); forest.tidy()) {
+                boolean grew = false;
+                for (SymbolicConfiguration mode : task.modes) {
+                    grew |= trap.add(mode, all.actingInto(mode, lacking.in(mode), trap));
+                    grew |= trap.add(mode, all.unitBefore(mode, lacking.in(mode), trap.in(mode)));
                 }
-                near.retainAll(starts);
-                ToIntBiFunction<SymbolicConfiguration, Integer> future = (mode, first) -> task.closure(
+                if (!grew) {
+                    return false;
+                }
+            }
+            trap.retainAll(starts);
+            ToIntBiFunction<SymbolicConfiguration, Integer> future = (mode, first) -> task.closure(
                         forest.intersection(first, lacking.in(mode)),
                         latest -> forest.intersection(lacking.in(mode), forest.union(
                                 task.images.image(latest, mode.dynamics().step()),
                                 task.images.image(latest, mode.dynamics().tick()))));
-                task.modes.forEach(mode -> near.add(mode, future.applyAsInt(mode, near.in(mode))));
-                task.spread(near, MoveFilter.ALL, future);
-                dropAllLeaving(near, all);
-                task.modes.forEach(mode -> trap.root(mode).set(near.in(mode)));
-            });
+            task.modes.forEach(mode -> trap.add(mode, future.applyAsInt(mode, trap.in(mode))));
+            task.spread(trap, MoveFilter.ALL, future);
+            dropAllLeaving(trap, all);
+            return true;
         }
     }
 
@@ -141,15 +150,14 @@ final class TrapSearch {
         return new TaskSet(task, mode -> forest.difference(open.in(mode), left.in(mode)));
     }
 
-    /** Drops the moments that switches lead out from. The more rounds were idle, the further it looks: one step, and then a unit of time. */
-    private void dropLeaving(TaskSet left, EdgePreimages preimages, int idle) {
-        boolean withinAUnit = idle > 1;
+    /** Drops the moments that one step or some switches lead out from, or else all that lead out within a unit of time. */
+    private void dropLeaving(TaskSet left, EdgePreimages preimages, boolean withinAUnit) {
         try (TaskSet outside = outside(left)) {
             BitSet begun = new BitSet();
             task.turns.backwardsFrom(index -> outside.in(index) != Forest.EMPTY).run((mode, _) -> {
                 int own = left.in(mode);
                 int leaving = preimages.switchingInto(mode, own, outside);
-                if (idle > 0 && !begun.get(mode.index())) {
+                if (!begun.get(mode.index())) {
                     begun.set(mode.index());
                     leaving = forest.union(leaving, preimages.steppingInto(mode, own, outside));
                     leaving = withinAUnit
@@ -184,12 +192,6 @@ final class TrapSearch {
     /** Drops the moments that have a move or a wait after which they cannot come again. */
     private void dropPassing(
             TaskSet left, SymbolicConfiguration mode, MoveFilter possible, RepeatableMoves repeatable) {
-        if (isWhollyOpen(mode.index())) {
-            // An end in which no time passes has no steps either, so an urgent switch is open all over it.
-            int patient = task.images.image(left.in(mode), mode.patient());
-            left.remove(mode, patient);
-            left.add(mode, task.withClocksStopped(mode, patient, repeatable.untouchedIn(mode)::get));
-        }
         for (SymbolicSwitch passage : task.leaving(mode, possible)) {
             if (!repeatable.moves.takesSwitch(passage.index())) {
                 left.remove(mode, taking(passage, left));
@@ -207,7 +209,19 @@ final class TrapSearch {
                                     LabelledPaths.of(mode.dynamics().step(), spent, scratch),
                                     open.in(mode)));
         }
+        dropRunning(left, mode, repeatable.untouchedIn(mode));
         forest.tidy();
+    }
+
+    /** An end with a running clock on one of these places lets no time pass, and so has no steps either. */
+    private void dropRunning(TaskSet left, SymbolicConfiguration mode, BitSet places) {
+        int stopped = task.withClocksStopped(mode, left.in(mode), places::get);
+        int running = forest.difference(left.in(mode), stopped);
+        left.remove(
+                mode,
+                isWhollyOpen(mode.index())
+                        ? task.images.image(running, mode.patient())
+                        : forest.union(all.unitBefore(mode, running, open.in(mode)), all.steppingInto(mode, running, open)));
     }
 
     private int taking(SymbolicSwitch passage, TaskSet moments) {

@@ -1,7 +1,5 @@
 package org.reachline.compose;
 
-import java.util.function.Consumer;
-import java.util.function.ToIntFunction;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.math.LongMath;
@@ -12,6 +10,8 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.function.ToIntFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.reachline.compose.diagram.Forest;
@@ -152,7 +152,8 @@ final class ComposedWitnessSearch {
     /** If a path of its own takes long, the search also branches off the paths to other goals. */
     private void seek(Target target, long work, boolean onSets) {
         Forest.Root moments = requireNonNull(open.get(target));
-        ToIntFunction<SymbolicConfiguration> ends = mode -> mode.index() == target.goal().configuration() ? moments.get() : Forest.EMPTY;
+        ToIntFunction<SymbolicConfiguration> ends =
+                mode -> mode.index() == target.goal().configuration() ? moments.get() : Forest.EMPTY;
         Consumer<Visit> retraced = visit -> settle(target, visit.witnessOf(target.goal()));
         meter.allocate(StateNovelty.BYTES);
         try (BestFirstSearch search = guidedTo(moments.get(), target)) {

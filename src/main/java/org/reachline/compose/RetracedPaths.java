@@ -36,15 +36,20 @@ final class RetracedPaths {
         if (fine.meets(task, goal)) {
             return CountRetracer.find(task, fine, goal, exact, work);
         }
-        Optional<Visit> end = coarse.canGuide() ? CountRetracer.find(task, coarse, goal, exact, work / thrift) : Optional.empty();
+        Optional<Visit> end =
+                coarse.canGuide() ? CountRetracer.find(task, coarse, goal, exact, work / thrift) : Optional.empty();
         thrift = end.isPresent() ? thrift : LongMath.saturatedMultiply(thrift, 2);
         return end;
     }
 
     /** Does the same, and first counts as far as the goal if a few times this work does that. */
     Optional<Visit> findByCounting(ToIntFunction<SymbolicConfiguration> goal, boolean exact, long work) {
-        boolean hasMilestones = task.modes.size() > 1 || task.modes.getFirst().dynamics().timed();
-        while (hasMilestones && !fine.meets(task, goal) && !fine.isForgotten() && recountWork / RECOUNT_PER_WORK < work) {
+        boolean hasMilestones =
+                task.modes.size() > 1 || task.modes.getFirst().dynamics().timed();
+        while (hasMilestones
+                && !fine.meets(task, goal)
+                && !fine.isForgotten()
+                && recountWork / RECOUNT_PER_WORK < work) {
             fine.close();
             fine = new CountHistory(task.forest, true);
             task.trace(() -> Reachability.recount(task, fine, recountWork));

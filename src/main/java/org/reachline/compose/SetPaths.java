@@ -185,7 +185,10 @@ final class SetPaths {
             }
         }
         Optional<Visit> retraced = tuning.tracesOnSets()
-                ? reachability.paths.find(set::in, true, tuning.guidedWitnessWork()).or(() -> reachability.paths.findByCounting(set::in, true, tuning.guidedWitnessWork()))
+                ? reachability
+                        .paths
+                        .find(set::in, true, tuning.guidedWitnessWork())
+                        .or(() -> reachability.paths.findByCounting(set::in, true, tuning.guidedWitnessWork()))
                 : Optional.empty();
         if (retraced.isPresent()) {
             return nearestIn(set).orElse(retraced.orElseThrow()).witnessOf(goal);

@@ -1,17 +1,16 @@
 package org.reachline.compose;
 
-import org.reachline.model.Formula;
-import java.util.concurrent.atomic.AtomicBoolean;
 import com.google.common.base.Suppliers;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Supplier;
 import org.reachline.compose.diagram.Forest;
+import org.reachline.model.Formula;
 import org.reachline.model.StateFormula.Fires;
-import org.reachline.property.MoveFilter;
 
 /**
  * Seeks states that have no path to a goal, with {@link TrapSearch}es. It remembers what it has found, since a line's goals mostly hold,
@@ -20,6 +19,8 @@ import org.reachline.property.MoveFilter;
 final class StrandedStates {
     /** About the work of showing that one moment of a hub leads home. */
     private static final long WORK_PER_WALK = 5_000;
+
+    private static final int MOST_GUESSES = 4;
 
     private final SymbolicTask task;
     private final Forest forest;
@@ -73,11 +74,12 @@ final class StrandedStates {
     }
 
     /** Tries to show that each start has a path to the goal that passes nothing like a trap. */
-    private boolean canShun(TaskSet first, TaskSet starts, TaskSet open, TaskSet goal, List<Formula> goalFormulas, Fires steps) {
+    private boolean canShun(
+            TaskSet first, TaskSet starts, TaskSet open, TaskSet goal, List<Formula> goalFormulas, Fires steps) {
         TrapPatterns patterns = new TrapPatterns(task, goalFormulas);
         try (TaskSet safe = new TaskSet(task, open::in);
                 TaskSet traps = new TaskSet(task, first::in)) {
-            for (int round = 0; round < 4 && patterns.removeLike(traps, safe); round++) {
+            for (int round = 0; round < MOST_GUESSES && patterns.removeLike(traps, safe); round++) {
                 safe.addAll(goal);
                 if (!safe.containsAll(starts)) {
                     return false;

@@ -62,9 +62,18 @@ final class TrapPatterns {
         int[] tokens = IntStream.range(0, mode.configuration().places().size())
                 .map(place -> pattern.getOrDefault(task.lineage(mode.index(), place), -1))
                 .toArray();
-        int[] places = IntStream.range(0, tokens.length).filter(place -> tokens[place] >= 0).toArray();
+        int[] places = IntStream.range(0, tokens.length)
+                .filter(place -> tokens[place] >= 0)
+                .toArray();
         return places.length < pattern.size()
                 ? Forest.EMPTY
-                : task.images.image(moments, mode.filters().of(Formula.having(places, IntStream.of(places).map(place -> tokens[place]).toArray())));
+                : task.images.image(
+                        moments,
+                        mode.filters()
+                                .of(Formula.having(
+                                        places,
+                                        IntStream.of(places)
+                                                .map(place -> tokens[place])
+                                                .toArray())));
     }
 }

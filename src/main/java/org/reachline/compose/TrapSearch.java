@@ -1,10 +1,10 @@
 package org.reachline.compose;
 
-import java.util.function.ToIntBiFunction;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.ToIntBiFunction;
 import java.util.function.ToIntFunction;
 import org.reachline.compose.diagram.Forest;
 import org.reachline.compose.diagram.LabelledPaths;
@@ -80,8 +80,8 @@ final class TrapSearch {
             MoveFilter known = moves;
             for (int idle = 0; idle < MOST_IDLE_ROUNDS && !left.isEmpty(); ) {
                 if (idle > 0) {
-dropLeaving(left, preimages, idle > 1);
-}
+                    dropLeaving(left, preimages, idle > 1);
+                }
                 MoveFilter possible = possibleMoves(left, moves);
                 RepeatableMoves repeatable = new RepeatableMoves(task, possible);
                 idle = repeatable.moves.equals(known) ? idle + 1 : 0;
@@ -113,10 +113,12 @@ dropLeaving(left, preimages, idle > 1);
             }
             trap.retainAll(starts);
             ToIntBiFunction<SymbolicConfiguration, Integer> future = (mode, first) -> task.closure(
-                        forest.intersection(first, lacking.in(mode)),
-                        latest -> forest.intersection(lacking.in(mode), forest.union(
-                                task.images.image(latest, mode.dynamics().step()),
-                                task.images.image(latest, mode.dynamics().tick()))));
+                    forest.intersection(first, lacking.in(mode)),
+                    latest -> forest.intersection(
+                            lacking.in(mode),
+                            forest.union(
+                                    task.images.image(latest, mode.dynamics().step()),
+                                    task.images.image(latest, mode.dynamics().tick()))));
             task.modes.forEach(mode -> trap.add(mode, future.applyAsInt(mode, trap.in(mode))));
             task.spread(trap, MoveFilter.ALL, future);
             dropAllLeaving(trap, all);
@@ -127,7 +129,8 @@ dropLeaving(left, preimages, idle > 1);
     private TaskSet lackingGoal(ToIntFunction<SymbolicConfiguration> moments) {
         return new TaskSet(task, mode -> {
             int unmet = forest.difference(forest.intersection(moments.applyAsInt(mode), open.in(mode)), goal.in(mode));
-            return forest.difference(unmet, all.firing(mode, unmet, steps.transitions().get(mode.index())));
+            return forest.difference(
+                    unmet, all.firing(mode, unmet, steps.transitions().get(mode.index())));
         });
     }
 
@@ -221,7 +224,8 @@ dropLeaving(left, preimages, idle > 1);
                 mode,
                 isWhollyOpen(mode.index())
                         ? task.images.image(running, mode.patient())
-                        : forest.union(all.unitBefore(mode, running, open.in(mode)), all.steppingInto(mode, running, open)));
+                        : forest.union(
+                                all.unitBefore(mode, running, open.in(mode)), all.steppingInto(mode, running, open)));
     }
 
     private int taking(SymbolicSwitch passage, TaskSet moments) {

@@ -46,7 +46,10 @@ class CountRetracerTest {
                 SymbolicConfiguration mode = task.modes.get(goal.configuration());
                 TaskSet own = TaskSet.of(task, Visit.at(mode, mode.vectorOf(goal)));
                 State end = interpreter.initial();
-                for (var move : reachability.paths.find(own::in, true, seed % 3 == 1 ? Long.MAX_VALUE : 0).or(() -> reachability.paths.findByCounting(own::in, true, Long.MAX_VALUE))
+                for (var move : reachability
+                        .paths
+                        .find(own::in, true, seed % 3 == 1 ? Long.MAX_VALUE : 0)
+                        .or(() -> reachability.paths.findByCounting(own::in, true, Long.MAX_VALUE))
                         .orElseThrow()
                         .path()) {
                     assertThat(interpreter.edges(end))

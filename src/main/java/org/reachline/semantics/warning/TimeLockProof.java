@@ -3,18 +3,12 @@ package org.reachline.semantics.warning;
 import com.google.common.collect.LinkedHashMultimap;
 import com.google.common.collect.Multimaps;
 import com.google.common.collect.SetMultimap;
-import com.google.common.collect.Sets;
-import com.google.common.graph.Graph;
 import com.google.common.graph.GraphBuilder;
-import com.google.common.graph.Graphs;
 import com.google.common.graph.MutableGraph;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashSet;
-import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.SequencedSet;
 import java.util.Set;
 import java.util.function.IntPredicate;
 import java.util.function.Predicate;
@@ -25,6 +19,7 @@ import org.reachline.model.Configuration;
 import org.reachline.model.Model;
 import org.reachline.model.Rules;
 import org.reachline.model.Transition;
+import org.reachline.model.ordering.StrongParts;
 import org.reachline.model.task.Share;
 import org.reachline.model.task.Task;
 import org.reachline.platform.concurrent.Interruption;
@@ -146,25 +141,12 @@ public final class TimeLockProof {
             if (places.stream().anyMatch(touched::contains)) {
                 Set<Integer> machine = Set.copyOf(places);
                 places.forEach(moves::addNode);
-                split(parts(places, moves).stream()
+                work += places.size() + moves.edges().size();
+                split(StrongParts.of(moves).stream()
                         .<Predicate<Transition>>map(part -> transition -> fits(transition, machine, part))
                         .toList());
             }
         }
-    }
-
-    /** Once the work is spent, the remaining places are taken as one part, which is safe. */
-    private List<Set<Integer>> parts(List<Integer> places, Graph<Integer> moves) {
-        List<Set<Integer>> parts = new ArrayList<>();
-        SequencedSet<Integer> rest = new LinkedHashSet<>(places);
-        while (!rest.isEmpty()) {
-            Set<Integer> after = Graphs.reachableNodes(moves, rest.getFirst());
-            Set<Integer> before = Graphs.reachableNodes(Graphs.transpose(moves), rest.getFirst());
-            work += after.size() + before.size();
-            parts.add(Set.copyOf(work < MOST_WORK ? Sets.intersection(after, before) : rest));
-            parts.getLast().forEach(rest::remove);
-        }
-        return parts;
     }
 
     /** Whether a transition may fire while a machine's token stays in some of its places. */

@@ -1,6 +1,7 @@
 package org.reachline.explore.forward;
 
 import java.nio.ByteBuffer;
+import org.reachline.states.words.BlindSearch;
 import java.util.Deque;
 import java.util.Iterator;
 import java.util.List;
@@ -170,6 +171,11 @@ final class ClockSetShards implements MemoryShards {
     @Override
     public void addEntries() {
         graph.codec().nets().task().entries().forEach(entry -> graph.entry(entry, router::route));
+    }
+
+    @Override
+    public BlindSearch newScout(MemoryAccount own, long seed) {
+        return new BlindSearch(graph.codec(), own, seed);
     }
 
     @Override

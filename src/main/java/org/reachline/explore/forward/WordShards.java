@@ -1,5 +1,6 @@
 package org.reachline.explore.forward;
 
+import org.reachline.states.words.BlindSearch;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Iterator;
 import java.util.List;
@@ -122,6 +123,11 @@ final class WordShards implements MemoryShards {
                 .task()
                 .entries()
                 .forEach(entry -> expander.offer(codec.nets().declared(entry)));
+    }
+
+    @Override
+    public BlindSearch newScout(MemoryAccount own, long seed) {
+        return new BlindSearch(codec, own, seed);
     }
 
     @Override

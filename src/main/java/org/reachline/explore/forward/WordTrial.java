@@ -24,8 +24,10 @@ final class WordTrial implements EncodingTrial {
     private static final int LEAST_WORK_IF_THIN = 64;
     private static final int LEAST_WORK_TO_SPREAD = 128;
 
-    /** Until the sets have done so many portions they may still get much cheaper, and words must win by twice the margin. */
+    /** Until the sets have done so many portions they may still get much cheaper, and words must win by a margin. */
     private static final int WORK_OF_YOUTH = 384;
+
+    private static final double MARGIN_IN_YOUTH = 1.5;
 
     /** A turn drops all that the sets have found. Dearer words must make up for that with so many portions on each node, or in about a second. */
     private static final int MOST_WORK_TO_CATCH_UP = 256;
@@ -181,7 +183,7 @@ final class WordTrial implements EncodingTrial {
     }
 
     private boolean winsAt(double ratio, double workPerState) {
-        int margin = setWork < WORK_OF_YOUTH * portion ? 2 : 1;
+        double margin = setWork < WORK_OF_YOUTH * portion ? MARGIN_IN_YOUTH : 1;
         return !secondTurn
                 && setWork >= LEAST_WORK_TO_SPREAD * portion
                 && margin * workPerState * setStates < ratio * setWork;

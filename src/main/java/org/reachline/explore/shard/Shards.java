@@ -1,5 +1,7 @@
 package org.reachline.explore.shard;
 
+import org.reachline.platform.memory.MemoryAccount;
+import org.reachline.states.words.BlindSearch;
 import com.google.common.collect.Iterators;
 import java.nio.ByteBuffer;
 import java.util.Iterator;
@@ -70,6 +72,11 @@ public interface Shards extends AutoCloseable {
      * Adds a reachable state that a scout has met, at the present depth. It ignores one that does not fit the encoding. See {@link StateSpace#gainsByScouts}.
      */
     default void sow(State state) {}
+
+    /** Returns a search that meets such states. */
+    default BlindSearch newScout(MemoryAccount memory, long seed) {
+        throw new UnsupportedOperationException("these shards gain nothing by scouts");
+    }
 
     /**
      * Lets it lend work to other owners, until the next {@link #assign}. Work that is lent to it counts as pending, and {@link #settle}

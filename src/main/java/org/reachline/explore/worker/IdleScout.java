@@ -1,5 +1,9 @@
 package org.reachline.explore.worker;
 
+import org.reachline.states.graph.OutgrownException;
+import org.reachline.platform.memory.MemoryPool;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 import org.reachline.explore.group.SearchSession;
@@ -7,7 +11,7 @@ import org.reachline.explore.shard.Shards;
 import org.reachline.model.State;
 import org.reachline.platform.failure.NoVerdictException;
 import org.reachline.platform.memory.MemoryAccount;
-import org.reachline.semantics.step.BlindSearch;
+import org.reachline.states.words.BlindSearch;
 import org.reachline.semantics.step.Nets;
 
 /**
@@ -17,21 +21,30 @@ import org.reachline.semantics.step.Nets;
  * <p>Only new states at its owner earn it further turns, so it ends when the search does.
  */
 final class IdleScout implements AutoCloseable {
-    private static final int STEPS_PER_TURN = 256;
-    private static final int STEPS_PER_SEED = 16;
+    private static final int STEPS_PER_TURN = 1024;
+    private static final int STEPS_PER_SEED = 64;
+    private static final int WORK_PER_STEP = 16;
     private static final int TURNS_PER_FIND = 16;
 
     /** It takes about a million steps to reach the far end of a scanned controller. See {@code journal/free-owners.md}. */
     private static final int MOST_STEPS = 2_000_000;
 
+    /** The most memory that a scout holds. */
+    private static final long BYTES = 96 << 20;
+
     /** The search has the first claim on the memory, so this many times the scout's need must be free. */
-    private static final int ROOM_PER_BYTE = 8;
+    private static final int ROOM_PER_BYTE = 4;
 
     private final SearchSession session;
     private final long seed;
     private final MemoryAccount memory;
+    private final List<State> seeds = new ArrayList<>();
     private @Nullable BlindSearch search;
     private long steps;
+
+    /** The steps, and more for those that were dear. */
+    private long effort;
+
     private long knownStates;
     private int turnsLeft = TURNS_PER_FIND;
     private boolean ended;
@@ -52,36 +65,36 @@ final class IdleScout implements AutoCloseable {
             return false;
         }
         turnsLeft--;
-        if (search == null) {
-            memory.take(BlindSearch.BYTES);
-            search = new BlindSearch(new Nets(session.space().task()), seed);
+        try {
+            takeTurn(shards);
+        } catch (NoVerdictException | OutgrownException leftToTheSearch) {
+            close();
         }
-        for (long end = effort(search) + STEPS_PER_TURN; effort(search) < end; ) {
-            State state;
-            try {
-                state = search.next();
-            } catch (NoVerdictException leftToTheSearch) {
-                close();
-                return true;
-            }
-            if (++steps % STEPS_PER_SEED == 0) {
-                shards.sow(state);
-            }
-        }
-        if (effort(search) >= MOST_STEPS) {
+        seeds.forEach(shards::sow);
+        seeds.clear();
+        if (effort >= MOST_STEPS) {
             close();
         }
         return true;
     }
 
-    void yieldMemoryIfShort() {
-        if (memory.roomBytes() < ROOM_PER_BYTE * BlindSearch.BYTES) {
-            close();
+    private void takeTurn(Shards shards) {
+        if (search == null) {
+            memory.take(BYTES);
+            search = shards.newScout(new MemoryAccount(new MemoryPool(BYTES)), seed);
+        }
+        for (long end = effort + STEPS_PER_TURN; effort < end; ) {
+            effort += 1 + search.advance() / WORK_PER_STEP;
+            if (++steps % STEPS_PER_SEED == 0) {
+                seeds.add(search.state());
+            }
         }
     }
 
-    private long effort(BlindSearch running) {
-        return steps + running.wastedTries();
+    void yieldMemoryIfShort() {
+        if (memory.roomBytes() < ROOM_PER_BYTE * BYTES) {
+            close();
+        }
     }
 
     @Override

@@ -34,7 +34,7 @@ public final class MoveLists {
     /** It starts afresh at this size, or at a part of the free memory. */
     private static final int MOST_CELLS = 1 << 22;
 
-    private static final int ROOM_PER_CELL = 256;
+    private static final int ROOM_PER_CELL = 32;
 
     /** The targets are read here. */
     public int[] cells = {};

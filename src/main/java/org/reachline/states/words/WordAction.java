@@ -17,7 +17,7 @@ final class WordAction {
      * A clock this short, such as that of a scan cycle, only moves the others on within their words. Going through all its ticks first
      * fills the words before they go further, which saves a controller two thirds of its visits.
      */
-    private static final int LONGEST_TICK = 4;
+    static final int LONGEST_TICK = 4;
 
     private static final ClockBounds ALWAYS = new ClockBounds(0, 0, 0, 0, NEVER);
 

@@ -1,5 +1,6 @@
 package org.reachline.explore.forward;
 
+import org.reachline.platform.memory.MemoryAccount;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 import static org.reachline.explore.forward.Owners.deliverAll;
@@ -24,7 +25,7 @@ import org.reachline.model.task.Share;
 import org.reachline.model.task.Task;
 import org.reachline.platform.failure.NoVerdictException;
 import org.reachline.platform.memory.MemoryPool;
-import org.reachline.semantics.step.BlindSearch;
+import org.reachline.states.words.BlindSearch;
 import org.reachline.semantics.step.Nets;
 import org.reachline.states.graph.Tally;
 import org.reachline.testing.Models;
@@ -88,7 +89,7 @@ class ClockSetShardsTest {
         List<Shards> owners =
                 List.of(newOwner(AMPLE_BYTES, 1, 0), newOwner(AMPLE_BYTES, 1, -1), newOwner(AMPLE_BYTES, 1, -1));
         byte[] free = ShardMap.functionForFreeOwners();
-        BlindSearch scout = new BlindSearch(new Nets(LOOP), turnsBeforeMove);
+        BlindSearch scout = owners.getFirst().newScout(new MemoryAccount(new MemoryPool(AMPLE_BYTES)), turnsBeforeMove);
         owners.getFirst().addEntries();
         for (ShardMap map : List.of(
                 ShardMap.even(free, 3),
@@ -103,7 +104,8 @@ class ClockSetShardsTest {
                 deliverAll(owners);
             }
             for (int seed = 0; seed < 300; seed++) {
-                owners.getFirst().sow(scout.next());
+                scout.advance();
+ owners.getFirst().sow(scout.state());
             }
             deliverAll(owners);
         }

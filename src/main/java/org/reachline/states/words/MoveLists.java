@@ -209,7 +209,7 @@ public final class MoveLists {
         for (int move = firstMoves[source]; move >= 0; move = nextMoves[move]) {
             actions[move] = rules.actionOf(shapeOf(list), moves.effects[move]);
             int rank = Integer.rotateRight(
-                            rules.action(actions[move]).firstWindow().shift(), Byte.SIZE)
+                            rules.action(actions[move]).firstWindow.shift(), Byte.SIZE)
                     + actions[move];
             order[count++] = (long) rank << Integer.SIZE | move;
         }

@@ -26,7 +26,7 @@ final class QuickImages {
     /** Adds the images of the first {@code count} chosen words. It writes those that it cannot take into the array, and returns their number. */
     int add(WordAction action, int count, int[] others) {
         edges = 0;
-        ClockBounds window = action.firstWindow();
+        ClockBounds window = action.firstWindow;
         int[] chosen = from.chosen;
         int left = 0;
         for (int index = 0; index < count; index++) {

@@ -22,6 +22,13 @@ final class WordAction {
     private static final ClockBounds ALWAYS = new ClockBounds(0, 0, 0, 0, NEVER);
 
     final ClockBounds[] guard;
+
+    /** That of the guard, or one that is always open. */
+    final ClockBounds firstWindow;
+
+    /** Whether {@link QuickImages} suits it. */
+    final boolean quick;
+
     final ClockFields target;
     final boolean switches;
 
@@ -85,12 +92,10 @@ final class WordAction {
                 .count();
         depth = source.countStopsAbove(LONGEST_TICK) + target.countStopsAbove(LONGEST_TICK) > 2 * longKept ? 1 : 0;
         narrow = inOrder && source.parts() == 1 && target.parts() == 1;
+        firstWindow = guard.length == 0 ? ALWAYS : guard[0];
+        quick = narrow && guard.length <= 1 && !switches;
         sourceBits = from;
         targetBits = to;
-    }
-
-    ClockBounds firstWindow() {
-        return guard.length == 0 ? ALWAYS : guard[0];
     }
 
     /** Returns what is equal for all that can stand for each other. */

@@ -93,8 +93,9 @@ final class WordImages {
 
     /** Replaces the {@link #image}, and returns the number of edges. */
     long find(WordAction action, boolean instant) {
-        writer.begin(action.target);
-        if (key.length < action.target.parts()) {
+        image.size = 0;
+        if (!action.narrow && key.length < action.target.parts()) {
+            writer.begin(action.target);
             key = new long[action.target.parts()];
         }
         edges = 0;
@@ -105,9 +106,9 @@ final class WordImages {
             quick.addAll(action, others);
             edges = quick.edges;
         } else {
-            int count = from.choose(action.firstWindow());
+            int count = from.choose(action.firstWindow);
             int[] chosen = from.chosen;
-            if (action.narrow && action.guard.length <= 1 && !action.switches) {
+            if (action.quick) {
                 count = quick.add(action, count, others);
                 chosen = others;
                 edges = quick.edges;

@@ -1,5 +1,8 @@
 package org.reachline.explore.forward;
 
+import com.google.common.primitives.Ints;
+import org.reachline.platform.memory.MemoryAccount;
+import org.reachline.states.words.BlindSearch;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -87,6 +90,67 @@ class WordShardsTest {
             assertRight(owners, task, PlainExplorer.explore(task), "seed " + seed);
             owners.forEach(Shards::close);
         });
+    }
+
+    /** The steps of such an event are worked out only for the clock values at hand, and remembered for other markings. */
+    @Test
+    void anEventMayDriveManyTimedReceiversThatAlsoReadTheMarking() {
+        Task task = Task.of(Models.parse("""
+                module S { output event e = t output condition odd = b place p = 1, a = 1, b
+                  transition t : p[1, 2] -> p  transition x : a[3, 3] -> b  transition y : b[2, 2] -> a }
+                module R(d) { input event e input condition odd place a = 1, b
+                  transition t : a[d, inf] -> b when odd on e  transition u : b[2, inf] -> a on e }
+                configuration C { instance s : S
+                """ + IntStream.rangeClosed(2, 7)
+                        .mapToObj("instance r%1$d : R(%1$d) connect s.e -> r%1$d.e connect s.odd -> r%1$d.odd\n"::formatted)
+                        .collect(Collectors.joining("", "", "}"))));
+        Outcome expected = PlainExplorer.explore(task, 1_000_000);
+        for (byte[] encoding : List.of(SETS, WORDS)) {
+            List<Shards> owners = search(task, encoding, 2);
+            assertRight(owners, task, expected, "the receivers");
+            owners.forEach(Shards::close);
+        }
+    }
+
+    @Test
+    void whatAScoutSowsChangesNoCount() {
+        LongStream.range(FIRST_SEED, FIRST_SEED + SEEDS).parallel().forEach(seed -> {
+            String text = withIdleClocks(stretched(seed, 20), seed % 4 == 0 ? 40 : 0);
+            Task task = Task.of(Models.parse(text));
+            PlainExplorer.tryExplore(task, RandomModels.STATE_LIMIT).ifPresent(expected -> {
+                List<Shards> owners = newOwners(task, WORDS, 2, pool);
+                BlindSearch scout = owners.getLast().newScout(new MemoryAccount(new MemoryPool(1 << 26)), seed);
+                for (int step = 0; step < 200; step++) {
+                    scout.advance();
+                    owners.getLast().sow(scout.state());
+                }
+                owners.getFirst().addEntries();
+                while (takeTurn(owners)) {}
+                assertRight(owners, task, expected, "seed " + seed + "\n" + text);
+                owners.forEach(Shards::close);
+            });
+        });
+    }
+
+    /** The queue grows only while the feeder is at its quickest and the station at its slowest, by a part in 20 such cycles. */
+    @Test
+    void mostScoutsFindWhatOnlyALongDriftLeadsTo() {
+        Task task = Task.of(Models.parse("""
+                module Line { place fetching = 1, queue, idle = 1, working
+                  transition feed : fetching[20, 30] -> fetching + queue when queue < 9
+                  transition load : idle + queue -> working  transition finish : working[12, 21] -> idle }
+                module Other(n) { place p = 1 transition t : p[n, n + 3] -> p }
+                configuration C { instance line : Line instance a : Other(33) instance b : Other(37) instance c : Other(41) }"""));
+        try (Shards shards = newOwners(task, WORDS, 1, pool).getFirst()) {
+            long far = LongStream.range(0, 8)
+                    .mapToObj(seed -> shards.newScout(new MemoryAccount(new MemoryPool(1 << 26)), seed))
+                    .filter(scout -> IntStream.range(0, 500_000).anyMatch(_ -> {
+                        scout.advance();
+                        return Ints.max(scout.state().marking()) == 8;
+                    }))
+                    .count();
+            assertThat(far).isGreaterThan(4);
+        }
     }
 
     @ParameterizedTest

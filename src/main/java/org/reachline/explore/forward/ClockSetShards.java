@@ -1,7 +1,6 @@
 package org.reachline.explore.forward;
 
 import java.nio.ByteBuffer;
-import org.reachline.states.words.BlindSearch;
 import java.util.Deque;
 import java.util.Iterator;
 import java.util.List;
@@ -43,6 +42,7 @@ import org.reachline.states.symbolic.PartRestorer;
 import org.reachline.states.symbolic.SetGraph;
 import org.reachline.states.symbolic.StateSets;
 import org.reachline.states.symbolic.marking.MarkingCodec;
+import org.reachline.states.words.BlindSearch;
 
 /**
  * One owner's markings, and the path of each set through it: offered to its marking, reduced to what is new, expanded,

@@ -1,6 +1,5 @@
 package org.reachline.explore.forward;
 
-import org.reachline.states.words.BlindSearch;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Iterator;
 import java.util.List;
@@ -30,6 +29,7 @@ import org.reachline.states.markings.MarkingDiagram;
 import org.reachline.states.part.PackedPart;
 import org.reachline.states.symbolic.SetGraph;
 import org.reachline.states.symbolic.marking.MarkingCodec;
+import org.reachline.states.words.BlindSearch;
 import org.reachline.states.words.WordGraph;
 
 /**

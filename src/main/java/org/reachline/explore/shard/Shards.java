@@ -1,7 +1,5 @@
 package org.reachline.explore.shard;
 
-import org.reachline.platform.memory.MemoryAccount;
-import org.reachline.states.words.BlindSearch;
 import com.google.common.collect.Iterators;
 import java.nio.ByteBuffer;
 import java.util.Iterator;
@@ -10,10 +8,12 @@ import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.reachline.model.State;
+import org.reachline.platform.memory.MemoryAccount;
 import org.reachline.states.graph.Tally;
 import org.reachline.states.markings.MarkingDiagram;
 import org.reachline.states.part.PackedPart;
 import org.reachline.states.part.PlacedPart;
+import org.reachline.states.words.BlindSearch;
 
 /**
  * The states that one owner holds: those it has visited, those that are pending, and those on their way to other owners.

@@ -1,18 +1,17 @@
 package org.reachline.explore.worker;
 
-import org.reachline.states.graph.OutgrownException;
-import org.reachline.platform.memory.MemoryPool;
 import java.util.ArrayList;
-import java.util.List;
 import java.util.Arrays;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.reachline.explore.group.SearchSession;
 import org.reachline.explore.shard.Shards;
 import org.reachline.model.State;
 import org.reachline.platform.failure.NoVerdictException;
 import org.reachline.platform.memory.MemoryAccount;
+import org.reachline.platform.memory.MemoryPool;
+import org.reachline.states.graph.OutgrownException;
 import org.reachline.states.words.BlindSearch;
-import org.reachline.semantics.step.Nets;
 
 /**
  * Spends an owner's idle time on a {@link BlindSearch}, and sows some of the states that it meets. A deep, narrow graph is then

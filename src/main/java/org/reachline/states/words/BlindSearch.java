@@ -1,9 +1,9 @@
 package org.reachline.states.words;
 
-import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
-import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.HashCommon;
+import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.objects.ObjectArrayList;
 import java.util.ArrayDeque;
 import java.util.Arrays;
@@ -53,7 +53,8 @@ public final class BlindSearch implements WordGraph.Visitor {
 
     private long metStates;
 
-    // The clocks that it has met but for the ticks, and those that it sees. Fields name no places, so a clock is named by its stop, and
+    // The clocks that it has met but for the ticks, and those that it sees. Fields name no places, so a clock is named
+    // by its stop, and
     // by how many with that stop come before it.
     private final LongArrayList names = new LongArrayList();
     private final LongOpenHashSet knownNames = new LongOpenHashSet();
@@ -116,7 +117,9 @@ public final class BlindSearch implements WordGraph.Visitor {
         int at = graph.moves.targetOf(move);
         long[] seen = visibleOf(fields);
         long markingHash = codec.hash(graph.moves.cells, at) + salt;
-        for (int word = 0; word < image.size; word = word < MOST_WORDS ? word + 1 : Math.max(word + 1, image.size - 1)) {
+        for (int word = 0;
+                word < image.size;
+                word = word < MOST_WORDS ? word + 1 : Math.max(word + 1, image.size - 1)) {
             for (int bits = image.masks[word]; bits != 0; bits &= bits - 1) {
                 int bit = Integer.numberOfTrailingZeros(bits);
                 long hash = markingHash;
@@ -146,14 +149,21 @@ public final class BlindSearch implements WordGraph.Visitor {
     private void startAgain() {
         salt = random.nextLong();
         seenNames.clear();
-        while (seenNames.size() < names.size() && (seenNames.size() < 2 || random.nextInt(ODDS_OF_A_FURTHER_CLOCK) == 0)) {
+        while (seenNames.size() < names.size()
+                && (seenNames.size() < 2 || random.nextInt(ODDS_OF_A_FURTHER_CLOCK) == 0)) {
             seenNames.add(names.getLong(random.nextInt(names.size())));
         }
         visible.clear();
         List<Integer> entries = codec.nets().task().entries();
         State entry = codec.nets().declared(entries.get(random.nextInt(entries.size())));
         WordList word = graph.wordOf(entry);
-        open.push(stateOf(codec.pack(entry), 0, word, 0, word.masks[0], graph.fieldsOf(entry).parts()));
+        open.push(stateOf(
+                codec.pack(entry),
+                0,
+                word,
+                0,
+                word.masks[0],
+                graph.fieldsOf(entry).parts()));
     }
 
     private long[] visibleOf(ClockFields fields) {

@@ -208,9 +208,8 @@ public final class MoveLists {
         int count = 0;
         for (int move = firstMoves[source]; move >= 0; move = nextMoves[move]) {
             actions[move] = rules.actionOf(shapeOf(list), moves.effects[move]);
-            int rank = Integer.rotateRight(
-                            rules.action(actions[move]).firstWindow.shift(), Byte.SIZE)
-                    + actions[move];
+            int rank =
+                    Integer.rotateRight(rules.action(actions[move]).firstWindow.shift(), Byte.SIZE) + actions[move];
             order[count++] = (long) rank << Integer.SIZE | move;
         }
         LongArrays.quickSort(order, 0, count);

@@ -1,6 +1,5 @@
 package org.reachline.explore.forward;
 
-import org.reachline.platform.memory.MemoryAccount;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 import static org.reachline.explore.forward.Owners.deliverAll;
@@ -24,10 +23,10 @@ import org.reachline.explore.tables.ShardFunction;
 import org.reachline.model.task.Share;
 import org.reachline.model.task.Task;
 import org.reachline.platform.failure.NoVerdictException;
+import org.reachline.platform.memory.MemoryAccount;
 import org.reachline.platform.memory.MemoryPool;
-import org.reachline.states.words.BlindSearch;
-import org.reachline.semantics.step.Nets;
 import org.reachline.states.graph.Tally;
+import org.reachline.states.words.BlindSearch;
 import org.reachline.testing.Models;
 import org.reachline.testing.PlainExplorer;
 
@@ -105,7 +104,7 @@ class ClockSetShardsTest {
             }
             for (int seed = 0; seed < 300; seed++) {
                 scout.advance();
- owners.getFirst().sow(scout.state());
+                owners.getFirst().sow(scout.state());
             }
             deliverAll(owners);
         }

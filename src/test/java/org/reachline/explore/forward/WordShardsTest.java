@@ -1,12 +1,10 @@
 package org.reachline.explore.forward;
 
-import com.google.common.primitives.Ints;
-import org.reachline.platform.memory.MemoryAccount;
-import org.reachline.states.words.BlindSearch;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.collect.Lists;
+import com.google.common.primitives.Ints;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
@@ -33,11 +31,13 @@ import org.reachline.model.task.Share;
 import org.reachline.model.task.Task;
 import org.reachline.model.task.Witness;
 import org.reachline.platform.failure.NoVerdictException;
+import org.reachline.platform.memory.MemoryAccount;
 import org.reachline.platform.memory.MemoryPool;
 import org.reachline.states.graph.OutgrownException;
 import org.reachline.states.graph.Tally;
 import org.reachline.states.part.GraphPart;
 import org.reachline.states.symbolic.marking.MarkingCodec;
+import org.reachline.states.words.BlindSearch;
 import org.reachline.testing.DenseModels;
 import org.reachline.testing.Models;
 import org.reachline.testing.PartStates;
@@ -101,8 +101,11 @@ class WordShardsTest {
                 module R(d) { input event e input condition odd place a = 1, b
                   transition t : a[d, inf] -> b when odd on e  transition u : b[2, inf] -> a on e }
                 configuration C { instance s : S
-                """ + IntStream.rangeClosed(2, 7)
-                        .mapToObj("instance r%1$d : R(%1$d) connect s.e -> r%1$d.e connect s.odd -> r%1$d.odd\n"::formatted)
+                """
+                + IntStream.rangeClosed(2, 7)
+                        .mapToObj(
+                                "instance r%1$d : R(%1$d) connect s.e -> r%1$d.e connect s.odd -> r%1$d.odd\n"
+                                        ::formatted)
                         .collect(Collectors.joining("", "", "}"))));
         Outcome expected = PlainExplorer.explore(task, 1_000_000);
         for (byte[] encoding : List.of(SETS, WORDS)) {

@@ -13,7 +13,7 @@ final class CheckpointSpacing {
     private static final int SEARCHING_PER_SAVING_ALONE = 60;
 
     /** A search whose frontier has shrunk by this factor is probably about to end, so its checkpoint may wait twice as long. */
-    private static final int EBB = 8;
+    private static final int EBB = 2;
 
     private final long askedNanos;
     private long widestFrontier;

@@ -10,12 +10,18 @@ final class StarvationWatch {
     /** A group is starved if it spends less of its time on searching. */
     private static final double LEAST_SEARCHING = 0.15;
 
+    /** Seeds cost words little, so for those this part holds, once the search has had a window in which to widen. */
+    private static final double LEAST_SEARCHING_OF_WORDS = 0.45;
+
     private final long windowNanos;
+    private final boolean ofWords;
+    private double leastSearching = LEAST_SEARCHING;
     private TimeAccount time = TimeAccount.NONE;
     private long sinceNanos;
     private boolean starved;
 
-    StarvationWatch(long windowNanos) {
+    StarvationWatch(long windowNanos, boolean ofWords) {
+        this.ofWords = ofWords;
         this.windowNanos = windowNanos;
     }
 
@@ -28,7 +34,8 @@ final class StarvationWatch {
     void record(TimeAccount spent, long nowNanos) {
         time = time.plus(spent);
         if (nowNanos - sinceNanos >= windowNanos) {
-            starved |= time.searchingNanos() < LEAST_SEARCHING * (time.busyNanos() + time.waitingNanos());
+            starved |= time.searchingNanos() < leastSearching * (time.busyNanos() + time.waitingNanos());
+            leastSearching = ofWords ? LEAST_SEARCHING_OF_WORDS : LEAST_SEARCHING;
             restart(nowNanos);
         }
     }

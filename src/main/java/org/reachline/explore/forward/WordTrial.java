@@ -38,7 +38,7 @@ final class WordTrial implements EncodingTrial {
     // The work of words against that of sets, below which they win on one core, on the threads of a node, and on many
     // nodes.
     private static final double RATIO_IF_THIN = 1.0 / 3;
-    private static final double RATIO_ON_THREADS = 1;
+    private static final double RATIO_ON_THREADS = 2.0 / 3;
     private static final double RATIO_ON_NODES = 3;
 
     /** Measured lines took 1.5 to 7. */

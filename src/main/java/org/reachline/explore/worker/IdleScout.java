@@ -20,12 +20,12 @@ import org.reachline.states.words.BlindSearch;
  * <p>Only new states at its owner earn it further turns, so it ends when the search does.
  */
 final class IdleScout implements AutoCloseable {
-    private static final int STEPS_PER_TURN = 1024;
+    private static final int STEPS_PER_TURN = 512;
     private static final int STEPS_PER_SEED = 64;
     private static final int WORK_PER_STEP = 16;
-    private static final int TURNS_PER_FIND = 16;
+    private static final int TURNS_PER_FIND = 64;
 
-    /** It takes about a million steps to reach the far end of a scanned controller. See {@code journal/free-owners.md}. */
+    /** It takes about half a million steps to reach the far end of a scanned controller. See {@code journal/words-in-groups.md}. */
     private static final int MOST_STEPS = 2_000_000;
 
     /** The most memory that a scout holds. */
@@ -34,7 +34,6 @@ final class IdleScout implements AutoCloseable {
     /** The search has the first claim on the memory, so this many times the scout's need must be free. */
     private static final int ROOM_PER_BYTE = 4;
 
-    private final SearchSession session;
     private final long seed;
     private final MemoryAccount memory;
     private final List<State> seeds = new ArrayList<>();
@@ -49,7 +48,6 @@ final class IdleScout implements AutoCloseable {
     private boolean ended;
 
     IdleScout(SearchSession session, long seed) {
-        this.session = session;
         this.seed = seed;
         memory = new MemoryAccount(session.environment().memory());
     }

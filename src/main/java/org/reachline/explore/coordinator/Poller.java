@@ -58,7 +58,9 @@ final class Poller {
         this.listener = listener;
         answeredNanos = session.nanoTime();
         phaseNanos = answeredNanos;
-        starvation = new StarvationWatch(session.environment().limits().surveyNanos() / 2, session.space().under(ledger.encoding()).lendsWork());
+        starvation = new StarvationWatch(
+                session.environment().limits().surveyNanos() / 2,
+                session.space().under(ledger.encoding()).lendsWork());
     }
 
     void poll(WaveOrder.Phase wanted, Consumer<WaveReport> then) {

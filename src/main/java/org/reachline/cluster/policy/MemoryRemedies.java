@@ -1,7 +1,7 @@
 package org.reachline.cluster.policy;
 
 /**
- * Decides what a task that has run out of memory gets next, locally and on a cluster. The remedies come in the order of their cost:
+ * Decides what a run that has run out of memory gets next, locally and on a cluster. The remedies come in the order of their cost:
  *
  * <ol>
  *   <li>its nodes to itself,
@@ -10,7 +10,7 @@ package org.reachline.cluster.policy;
  *   <li>a few more tries, if other tasks took memory all the same.
  * </ol>
  *
- * <p>After that the task fails, and its job may ask for less. One thread uses it.
+ * <p>Nothing else lets a search go to disk. After these the run fails, and its job may ask for less. One thread uses it.
  */
 public final class MemoryRemedies {
     /** On this many times the cores that it has filled, a run starts at two thirds full, and can grow in place. */
@@ -25,6 +25,17 @@ public final class MemoryRemedies {
     private int nodesTooFew;
     private boolean maySpill;
 
+    /** Which remedies suit a run. */
+    public enum RunKind {
+        ORDINARY,
+        /** A narrow search. Spread over nodes, it would wait for a message at every step, so the disk comes first. */
+        CHAIN,
+        /** A composition beside a search. It gets no more than its node to itself, and then leaves the task to the search. */
+        RIVAL,
+        /** A further composition on idle cores, which gets nothing. */
+        LONG_SHOT
+    }
+
     /**
      * An attempt that has filled so many nodes, which have so many cores, with its states.
      *
@@ -32,11 +43,8 @@ public final class MemoryRemedies {
      * @param crowded whether those held much memory while it could go to disk
      * @param moreToBeHad whether it could have more nodes, or larger ones
      */
-    public record Shortage(int nodes, int cores, long states, boolean shared, boolean crowded, boolean moreToBeHad) {
-        public static Shortage onOnlyNode(int cores, boolean shared) {
-            return new Shortage(1, cores, 0, shared, false, false);
-        }
-    }
+    public record Shortage(
+            RunKind kind, int nodes, int cores, long states, boolean shared, boolean crowded, boolean moreToBeHad) {}
 
     public MemoryRemedies(FailureBudget budget) {
         this.budget = budget;
@@ -44,8 +52,16 @@ public final class MemoryRemedies {
 
     /** Moves on to the next remedy, and tells whether there is one. */
     public boolean next(Shortage shortage) {
+        if (shortage.kind() == RunKind.LONG_SHOT || (shortage.kind() == RunKind.RIVAL && !shortage.shared())) {
+            return false;
+        }
         if (cores < shortage.cores() && shortage.shared()) {
             cores = shortage.cores();
+            return true;
+        }
+        if (shortage.kind() == RunKind.CHAIN && !maySpill) {
+            cores = shortage.cores();
+            maySpill = true;
             return true;
         }
         boolean again = shortage.moreToBeHad() || !maySpill;

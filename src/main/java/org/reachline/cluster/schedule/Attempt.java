@@ -34,6 +34,9 @@ final class Attempt {
     /** What its coordinator last said. */
     Progress progress = Progress.NONE;
 
+    /** The last of those in which it searched. */
+    Progress searched = Progress.NONE;
+
     /** Whether suspicion has left a spread run fewer nodes than it could otherwise have. */
     boolean narrowed;
 

@@ -11,7 +11,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
-import org.reachline.check.RunRole;
 import org.reachline.cluster.jobs.CheckpointLedger;
 import org.reachline.cluster.jobs.LeadNumbering;
 import org.reachline.cluster.policy.Entitlement;
@@ -45,6 +44,7 @@ final class Attempts {
     private final Fleet fleet;
     private final Runs runs;
     private final ActivityLog log;
+    private final MemoryShortages shortages;
     private final CheckpointLedger checkpoints;
     private final MeterRegistry meters;
     private final LeadNumbering numbering;
@@ -58,6 +58,7 @@ final class Attempts {
         this.fleet = fleet;
         this.runs = runs;
         this.log = log;
+        this.shortages = new MemoryShortages(fleet, byNumber.values(), environment::nowMillis);
         this.numbering = lead.numbering();
     }
 
@@ -91,7 +92,7 @@ final class Attempts {
                 && seats.size() < run.spread()
                 && seats.size() < run.roomyAmong(fleet.offCatalog(usable)).size()
                 && !run.retries.keepsBreaking();
-        attempt.maySpill = maySpill(attempt);
+        attempt.maySpill = shortages.maySpill(attempt);
         // A local check's first attempt may find what a killed process has left.
         boolean afterFailure = fleet.local ? run.formerHosts.isEmpty() : run.retries.any();
         AttemptSpec spec = new AttemptSpec(
@@ -103,7 +104,7 @@ final class Attempts {
                 run.role(),
                 afterFailure,
                 attempt.maySpill);
-        reviewSpilling();
+        shortages.reviewSpilling();
         attempt.coordinator()
                 .send(new LeaderOrder.Start(spec, run.composes() ? List.of() : checkpoints.entries(run.task.name())));
         run.task.tellVerdicts(attempt);
@@ -127,7 +128,7 @@ final class Attempts {
     /** Takes in each attempt's latest progress, and ends those that have missed a deadline. */
     void review() {
         long nowMillis = environment.nowMillis();
-        reviewSpilling();
+        shortages.reviewSpilling();
         for (Attempt attempt : all().stream().filter(one -> !one.guest).toList()) {
             Progress weighed = attempt.run.memory.weigh(attempt.progress, attempt.seats(), nowMillis);
             attempt.run.history.observe(weighed, nowMillis);
@@ -141,26 +142,6 @@ final class Attempts {
             } else if (attempt.run.history.stuck()) {
                 String cause = attempt.run.history.stuckMessage();
                 fail(attempt, FailureBudget.Failure.STUCK, cause, new TaskEnding.Interrupted(cause));
-            }
-        }
-    }
-
-    /** In a local check, an attempt that is alone has all the memory that it can get, so it need not fail before it goes to disk. */
-    private boolean maySpill(Attempt attempt) {
-        if (!fleet.local) {
-            return attempt.run.retries.maySpill();
-        }
-        if (all().size() > 1) {
-            attempt.accompaniedUntilMillis = environment.nowMillis() + Attempt.CLEARING_MILLIS;
-        }
-        return environment.nowMillis() >= attempt.accompaniedUntilMillis;
-    }
-
-    private void reviewSpilling() {
-        for (Attempt attempt : fleet.local ? all() : List.<Attempt>of()) {
-            if (attempt.maySpill != maySpill(attempt)) {
-                attempt.maySpill = !attempt.maySpill;
-                attempt.coordinator().send(new LeaderOrder.AllowSpilling(attempt.number, attempt.maySpill));
             }
         }
     }
@@ -211,7 +192,13 @@ final class Attempts {
             case TaskEnding.NoVerdict(NoVerdictException.Reason reason, String cause, var _) -> {
                 switch (reason) {
                     case OUT_OF_MEMORY -> ranOutOfMemory(attempt, ending);
-                    case OVER_BUDGET -> exceededBudget(attempt, ending);
+                    case OVER_BUDGET -> {
+                        if (shortages.wentToDiskTooSoon(attempt)) {
+                            ranOutOfMemory(attempt, ending);
+                        } else {
+                            finish(attempt, ending);
+                        }
+                    }
                     case DISK_FULL -> ranOutOfDisk(attempt, cause, ending);
                     case CANCELLED -> broke(attempt, cause, ending);
                     default -> finish(attempt, ending);
@@ -368,48 +355,13 @@ final class Attempts {
                 ending);
     }
 
-    /** A run fails only once it has had all the present nodes that it may have, and no others are expected back. */
     private void ranOutOfMemory(Attempt attempt, TaskEnding ending) {
-        Run run = attempt.run;
-        if (run.composes()
-                && run.task.race != null
-                && (run.lane > RunRole.COMPOSITION.lane()
-                        || (!fleet.local && !attempt.occupancy().shared()))) {
-            // It would get no more, and the search goes on.
-            finish(attempt, ending);
-            return;
-        }
-        run.diskFailedIt |= run.retries.maySpill();
-        int nodes = attempt.occupancy().hosts().size();
-        boolean nodesMissing = fleet.awaitsNodes(environment.nowMillis());
-        boolean moreNodes = run.mayTakeMoreNodes()
-                ? nodesMissing || nodes < run.roomyAmong(fleet.largestGroup()).size()
-                : nodes < (nodesMissing ? run.spread() : run.fullSpread(fleet)) || couldHaveLargerNodes(attempt);
-        boolean again =
-                fleet.local ? run.retries.runOutOfLocalMemory(attempt) : run.retries.runOutOfMemory(attempt, moreNodes);
+        boolean again = shortages.findsRemedy(attempt);
         log.announce(attempt, environment.nowMillis());
         stop(attempt, "ran out of memory");
         if (!again) {
             endRun(attempt, ending);
         }
-    }
-
-    /** The disk has limits of its own. They are final unless the run went there for want of a larger node. */
-    private void exceededBudget(Attempt attempt, TaskEnding ending) {
-        Run run = attempt.run;
-        boolean firstOnDisk = run.retries.maySpill() && !run.diskFailedIt;
-        run.diskFailedIt |= firstOnDisk;
-        if (firstOnDisk && couldHaveLargerNodes(attempt)) {
-            ranOutOfMemory(attempt, ending);
-        } else {
-            finish(attempt, ending);
-        }
-    }
-
-    private boolean couldHaveLargerNodes(Attempt attempt) {
-        long leastBytes = attempt.run.leastNodeBytes(fleet, environment.nowMillis());
-        return attempt.hosts().stream().anyMatch(host -> host.memoryBytes() < leastBytes)
-                || attempt.run.awaitsLargerNode(fleet, environment.nowMillis());
     }
 
     private void fail(Attempt attempt, FailureBudget.Failure kind, String cause, TaskEnding ending) {

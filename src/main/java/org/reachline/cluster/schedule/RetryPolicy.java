@@ -1,6 +1,5 @@
 package org.reachline.cluster.schedule;
 
-import java.util.List;
 import org.reachline.cluster.policy.FailureBudget;
 import org.reachline.cluster.policy.MemoryRemedies;
 
@@ -11,7 +10,7 @@ final class RetryPolicy {
     private static final long NARROWED_MILLIS = 30_000;
 
     private final FailureBudget budget = new FailureBudget();
-    private final MemoryRemedies memory = new MemoryRemedies(budget);
+    final MemoryRemedies memory = new MemoryRemedies(budget);
     private int failures;
     private long mostSavedStates;
     private int sinceCheckpoint;
@@ -48,37 +47,13 @@ final class RetryPolicy {
         }
     }
 
-    /**
-     * Records that memory ran out, and tells whether there is more to try.
-     * It needs more than the nodes that held its states, or if that has failed before, than all that it had.
-     */
-    boolean runOutOfMemory(Attempt attempt, boolean moreNodesToBeHad) {
-        Attempt.Occupancy occupancy = attempt.occupancy();
-        List<WorkerHost> filled = memory.cores() == 0 ? occupancy.holders() : occupancy.hosts();
-        if (attempt.run.spread() > 0 && keepsBreaking()) {
-            // It was left one node. It tries its links again, and goes to disk if they still break.
-            sinceCheckpoint = 0;
-            memory.allowSpilling();
-        }
-        return memory.next(new MemoryRemedies.Shortage(
-                filled.size(),
-                WorkerHost.coresOf(filled),
-                attempt.progress.states(),
-                occupancy.shared(),
-                attempt.crowded,
-                moreNodesToBeHad));
-    }
-
-    /** Does the same in a local check, where an attempt that was alone has already had the disk. */
-    boolean runOutOfLocalMemory(Attempt attempt) {
-        memory.allowSpilling();
-        return memory.next(
-                MemoryRemedies.Shortage.onOnlyNode(attempt.coordinator().cores(), !attempt.maySpill));
-    }
-
     /** Whether so many attempts in a row have broken that even a run with a fixed group should try without links. */
     boolean keepsBreaking() {
         return sinceCheckpoint >= BREAKS_WITHOUT_LINKS;
+    }
+
+    void forgetBreaks() {
+        sinceCheckpoint = 0;
     }
 
     boolean maySpill() {

@@ -138,6 +138,7 @@ public final class Scheduler {
         vitals.progress()
                 .forEach((number, progress) -> attempts.find(number).ifPresent(attempt -> {
                     attempt.progress = progress;
+                    attempt.searched = progress.phase() == Progress.Phase.SEARCHING ? progress : attempt.searched;
                     attempt.unheard = false;
                 }));
         reports.forEach(report -> handle(host, report));

@@ -123,7 +123,7 @@ final class Balancer {
     }
 
     boolean canSpread() {
-        return stretches.isPresent() || peakPending >= SpillPolicy.CHAIN_FRONTIER;
+        return stretches.isPresent() || peakPending >= Progress.CHAIN_FRONTIER;
     }
 
     /** Whether equal parts might fill the nodes more evenly. Stretches would lose all their locality. */

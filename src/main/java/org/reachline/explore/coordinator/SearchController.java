@@ -203,7 +203,7 @@ final class SearchController {
         long nodes = memberNodes();
         Progress progress = parts.handle().progress();
         // Thin sets show no pending work, however wide their frontier is.
-        if (nodes == 1 || (!balancer.canSpread() && SpillPolicy.isChain(progress))) {
+        if (nodes == 1 || (!balancer.canSpread() && progress.showsChain())) {
             return Optional.empty();
         }
         if (crowding == Crowding.NONE

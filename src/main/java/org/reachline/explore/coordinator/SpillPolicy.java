@@ -9,23 +9,15 @@ import org.reachline.explore.message.Note;
 import org.reachline.explore.message.Spill;
 import org.reachline.explore.shard.BitCensus;
 import org.reachline.explore.shard.ShardMap;
-import org.reachline.model.task.Progress;
 
 /**
- * Decides what follows when a worker runs out of memory, and how a group divides its spilled states. Used by the
+ * Takes a search that lacks memory to disk if its scheduler allows that, and decides how a group divides its spilled states. Used by the
  * coordinator's thread.
  *
  * <p>The search goes back to its checkpoint, with the states on disk. So one that fits pays nothing. Owners then load for
  * every step that leaves them, so they divide the markings by bits that seldom change, and no longer by a hash.
  */
 final class SpillPolicy {
-    /**
-     * A search with less to expand is a chain. Spread over nodes, it would wait for a message at every step, so it goes to
-     * disk instead.
-     */
-    static final int CHAIN_FRONTIER = 16;
-
-    private static final long CHAIN_STATES = 10_000;
 
     /** Threads with less than this would spend it on their caches. */
     private static final long BYTES_PER_WORKER = 400 << 20;
@@ -49,11 +41,6 @@ final class SpillPolicy {
         this.allowed = allowed;
     }
 
-    /** A search with few states may have widened since it was last polled. */
-    static boolean isChain(Progress progress) {
-        return progress.states() > CHAIN_STATES && progress.frontier() < CHAIN_FRONTIER;
-    }
-
     boolean spilling() {
         return spilling;
     }
@@ -63,10 +50,9 @@ final class SpillPolicy {
         return allowed.getAsBoolean();
     }
 
-    /** Takes note that memory ran out this far into the search, and returns whether to start again. */
-    boolean ranOutOfMemory(Progress progress) {
-        boolean chain = isChain(progress) && progress.usefulCores() == 1;
-        if (spilling || !(chain || hasAllMemory())) {
+    /** Takes note that memory ran out in the search, and returns whether to start again. */
+    boolean ranOutOfMemory() {
+        if (spilling || !hasAllMemory()) {
             return false;
         }
         spilling = true;

@@ -32,6 +32,12 @@ public record Progress(
 
     public static final Progress NONE = new Progress(0, 0, Phase.PREPARING, 0, 1, 0);
 
+    /** A search with less to expand is a chain. */
+    public static final int CHAIN_FRONTIER = 16;
+
+    /** One with fewer states may have widened since it was last looked at. */
+    private static final long CHAIN_STATES = 10_000;
+
     public Progress {
         // A cluster of an earlier release does not report it.
         time = Objects.requireNonNullElse(time, OwnerTime.NONE);
@@ -75,6 +81,10 @@ public record Progress(
     /** Returns the progress of a search of which only the states are known. */
     public static Progress ofStates(long states, long frontier) {
         return new Progress(states, frontier, states > 0 ? Phase.SEARCHING : Phase.PREPARING, 0, 1, 0);
+    }
+
+    public boolean showsChain() {
+        return states > CHAIN_STATES && frontier < CHAIN_FRONTIER;
     }
 
     public Progress withMemoryBytes(long bytes) {

@@ -39,6 +39,19 @@ class LackOfMemoryTest {
     }
 
     @Test
+    void aLongChainGoesToDiskBeforeItGetsMoreNodes() {
+        Simulation cluster = Simulation.settled(13);
+        SimulatedTask chain = SimulatedTask.search(0, STATES / 1e6, 1)
+                .withBytesPerState(filling(cluster, 20).bytesPerState());
+        cluster.submit("ann", spread(0), List.of(chain));
+        cluster.finish(HOUR_MILLIS);
+        assertThat(cluster.attempts.getFirst().ranOutOfMemory()).isTrue();
+        assertThat(cluster.attempts.getFirst().group.members()).hasSizeLessThan(13);
+        assertThat(cluster.attempts.get(1).spec.maySpill()).isTrue();
+        assertThat(cluster.attempts.getLast().group.members()).hasSize(13);
+    }
+
+    @Test
     void aSpreadTaskTakesTheNodeThatCameBackWhileItRanWithout() {
         Simulation cluster = Simulation.settled(4);
         SimulatedClient client = cluster.submit("ann", spread(4), List.of(filling(cluster, 2.5)));

@@ -118,7 +118,14 @@ final class SimulatedAttempt implements Engine.Coordinator {
         long cpuMillis = composed + (long) searchedMillis;
         return switch (phase()) {
             case SEARCHING ->
-                new Progress(states, states / 5, Phase.SEARCHING, cpuMillis, task.coresAskedAt(states), bytes(), time);
+                new Progress(
+                        states,
+                        task.usefulCores() == 1 ? 1 : states / 5,
+                        Phase.SEARCHING,
+                        cpuMillis,
+                        task.coresAskedAt(states),
+                        bytes(),
+                        time);
             case COMPOSING -> {
                 // In a race, it finds its states in a tenth of its time.
                 double part = raced ? Math.min(1, 10.0 * composed / composeMillis) : 0;

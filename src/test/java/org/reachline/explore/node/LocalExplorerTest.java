@@ -18,7 +18,6 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.reachline.explore.Assignment;
 import org.reachline.explore.Exploration;
 import org.reachline.explore.shard.ShardMap;
 import org.reachline.explore.shard.Shards;
@@ -274,12 +273,9 @@ class LocalExplorerTest {
     }
 
     @Test
-    void aLongChainGoesToDiskRatherThanAskForMoreRoom() {
+    void aLongChainIsCountedOnDisk() {
         try (LocalExplorer explorer = explorer(new MemoryPool(4 << 20))) {
-            Exploration chain = explorer.start(
-                    new Assignment("", 0, Grids.grid(1, 1_500_000), OPTIONS, LocalExplorer.group(1), List.of()),
-                    true,
-                    _ -> {});
+            Exploration chain = explorer.start(Grids.grid(1, 1_500_000), OPTIONS, 1);
             Grids.assertCounted(chain.outcome().join(), 1, 1_500_000);
         }
     }

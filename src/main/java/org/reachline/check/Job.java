@@ -8,7 +8,10 @@ public interface Job {
     /** Completes with the final result, whatever it is. It never fails. */
     CompletableFuture<Result> result();
 
-    Progress progress();
+    /** Only a job's scheduler sees this, and not its driver. */
+    default Progress progress() {
+        return Progress.NONE;
+    }
 
     /** Ends the job as cancelled, unless it has ended. */
     void cancel();

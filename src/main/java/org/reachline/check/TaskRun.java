@@ -16,7 +16,10 @@ public interface TaskRun {
     /** Completes with the answer, or fails with {@link NoVerdictException} if there is none. */
     CompletableFuture<Answer> answer();
 
-    Progress progress();
+    /** Only a planner's run shows this, for its scheduler. */
+    default Progress progress() {
+        return Progress.NONE;
+    }
 
     /** Returns a reachable marking for each goal that it is known to have met so far. */
     default List<Sighting> sightings() {

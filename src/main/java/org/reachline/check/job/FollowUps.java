@@ -96,11 +96,6 @@ final class FollowUps {
         }
     }
 
-    Stream<Progress> progress() {
-        return underWay.entrySet().stream()
-                .map(task ->
-                        task.getKey().progress().withClaimNames(task.getValue().claimNames()));
-    }
 
     Work work() {
         return work;

@@ -25,7 +25,6 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.reachline.check.Answer;
 import org.reachline.check.Counterexample;
@@ -42,7 +41,6 @@ import org.reachline.model.canonical.CanonicalTask;
 import org.reachline.model.language.ParsedModel;
 import org.reachline.model.task.CheckOptions;
 import org.reachline.model.task.Goal;
-import org.reachline.model.task.Progress;
 import org.reachline.model.task.Witness;
 import org.reachline.model.task.Work;
 import org.reachline.platform.concurrent.Interruption;
@@ -103,7 +101,7 @@ final class JobDriver implements Job {
     /** It has taken a task's answer so far as it gave up, and may therefore know all counts. */
     private boolean tookInterim;
 
-    private record UnderWay(ModelPart part, TaskRun run, List<String> claimNames) {}
+    private record UnderWay(ModelPart part, TaskRun run) {}
 
     private JobDriver(
             JobLabel label,
@@ -145,15 +143,6 @@ final class JobDriver implements Job {
     @Override
     public CompletableFuture<Result> result() {
         return result;
-    }
-
-    @Override
-    public Progress progress() {
-        return Stream.concat(
-                        underWay.values().stream()
-                                .map(task -> task.run().progress().withClaimNames(task.claimNames())),
-                        Stream.ofNullable(followUps).flatMap(FollowUps::progress))
-                .reduce(Progress.ofStates(work.exploredStates(), 0), Progress::plus);
     }
 
     @Override
@@ -435,7 +424,7 @@ final class JobDriver implements Job {
                 part.canonical().bytes(),
                 failFast ? options.passingOver(part.goals(properties::mayBeNoFinding)) : options,
                 claimNames);
-        UnderWay task = new UnderWay(part, run, claimNames);
+        UnderWay task = new UnderWay(part, run);
         underWay.put(part.entries(), task);
         var _ = run.answer()
                 .whenComplete((answer, failure) -> step(() -> {

@@ -4,7 +4,6 @@ import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
 import org.reachline.check.Failures;
 import org.reachline.check.Job;
 import org.reachline.check.Result;
@@ -13,7 +12,6 @@ import org.reachline.check.TaskRunner;
 import org.reachline.model.language.ParsedModel;
 import org.reachline.model.language.diagnostic.ModelException;
 import org.reachline.model.task.CheckOptions;
-import org.reachline.model.task.Progress;
 
 /** A job that waits its turn, reads its model, and then leaves the rest to a {@link JobDriver}. */
 public final class LocalJob implements Job {
@@ -22,10 +20,6 @@ public final class LocalJob implements Job {
     private final CheckOptions options;
     private final CompletableFuture<Result> result = new CompletableFuture<>();
 
-    /** Null before and after its work, so that a finished job does not hold on to its model. */
-    private volatile @Nullable JobDriver driver;
-
-    private volatile Progress lastProgress = Progress.NONE;
     private volatile boolean ranOutOfHeap;
 
     /** Makes a job that was submitted {@code age} ago, and has {@code spent} a part of its time limit. */
@@ -44,12 +38,9 @@ public final class LocalJob implements Job {
     private void drive(TaskRunner runner, Executor executor) {
         try {
             JobDriver started = JobDriver.start(label, model.get(), options, runner, executor);
-            driver = started;
             var _ = result.thenRun(started::cancel);
             var _ = started.result().thenAccept(last -> {
-                lastProgress = started.progress();
                 ranOutOfHeap = started.ranOutOfHeap();
-                driver = null;
                 result.complete(last);
             });
         } catch (ModelException invalid) {
@@ -73,12 +64,6 @@ public final class LocalJob implements Job {
     @Override
     public CompletableFuture<Result> result() {
         return result;
-    }
-
-    @Override
-    public Progress progress() {
-        JobDriver started = driver;
-        return started == null ? lastProgress : started.progress();
     }
 
     @Override

@@ -22,7 +22,6 @@ import org.reachline.check.TaskRun;
 import org.reachline.explore.shard.Sighting;
 import org.reachline.model.task.CheckOptions;
 import org.reachline.model.task.Outcome;
-import org.reachline.model.task.Progress;
 import org.reachline.model.task.Verdict;
 import org.reachline.platform.concurrent.Completions;
 
@@ -225,14 +224,6 @@ public final class AssembledRun implements TaskRun {
     @Override
     public CompletableFuture<Void> missedStore() {
         return missedStore;
-    }
-
-    @Override
-    public Progress progress() {
-        return underWay.stream()
-                .map(part -> part.run().progress().withClaimNames(part.claimNames()))
-                .reduce(Progress::plus)
-                .orElse(Progress.NONE);
     }
 
     @Override

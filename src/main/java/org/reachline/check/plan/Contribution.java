@@ -22,8 +22,7 @@ import org.reachline.model.task.Witness;
  * @param claims for the index of each claim that it judges for the task, how that verdict follows from the run's verdicts
  * @param borrowed whether it was started for another task
  */
-record Contribution(
-        TaskRun run, List<String> claimNames, Map<Integer, Function<List<Verdict>, Verdict>> claims, boolean borrowed) {
+record Contribution(TaskRun run, Map<Integer, Function<List<Verdict>, Verdict>> claims, boolean borrowed) {
     private static final String FOREIGN_CLAIM = "another revision's property";
 
     /** Asks for a run of the claims with these indexes. */
@@ -34,8 +33,7 @@ record Contribution(
             int position = claims.size();
             claims.put(index, verdicts -> verdicts.get(position));
         }
-        RunRequest request = whole.asking(indexes, patient);
-        return new Contribution(runs.apply(request), request.claimNames(), claims, false);
+        return new Contribution(runs.apply(whole.asking(indexes, patient)), claims, false);
     }
 
     /** Joins the run of another task. Returns nothing if the two have only hashes in common. */
@@ -69,7 +67,7 @@ record Contribution(
         }
         TaskQuestions questions = TaskQuestions.of(other, whole.options());
         TaskRun run = runs.apply(new RunRequest(task, whole.options(), names, questions, false));
-        return Optional.of(new Contribution(run, names, claims, true));
+        return Optional.of(new Contribution(run, claims, true));
     }
 
     /** Fills in the undecided ones among the task's verdicts, as far as a complete answer of the run allows. */

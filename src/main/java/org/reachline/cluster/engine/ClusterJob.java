@@ -12,10 +12,8 @@ import java.util.function.Function;
 import java.util.function.Supplier;
 import org.reachline.check.Result;
 import org.reachline.check.Status;
-import org.reachline.check.TaskRunner;
 import org.reachline.check.comparison.RevisionComparer;
 import org.reachline.check.job.LocalJob;
-import org.reachline.check.plan.SharedRuns;
 import org.reachline.cluster.protocol.JobEnding;
 import org.reachline.cluster.protocol.JobSpec;
 import org.reachline.cluster.worker.Engine;
@@ -31,7 +29,6 @@ final class ClusterJob {
     private final JobSpec spec;
     private final Duration spent;
     private final ClusterRunner runner;
-    private final TaskRunner sharedRuns;
     private final Executor steps;
     private final Supplier<Sources> sources;
     private final CompletableFuture<Void> cancelled = new CompletableFuture<>();
@@ -43,7 +40,6 @@ final class ClusterJob {
         this.spent = spent;
         this.runner = runner;
         steps = threads.apply(ending::completeExceptionally);
-        sharedRuns = new SharedRuns(runner);
         sources = Suppliers.memoize(() -> spec.unpack().sources());
     }
 
@@ -86,7 +82,7 @@ final class ClusterJob {
                 () -> HeapNeed.requireRoom(
                         ModelReader.parse(model.get()), Runtime.getRuntime().maxMemory()),
                 options);
-        job.begin(sharedRuns, steps);
+        job.begin(runner, steps);
         var _ = cancelled.thenRun(job::cancel);
         return job.result()
                 .thenApplyAsync(

@@ -29,7 +29,6 @@ import org.reachline.explore.shard.Sighting;
 import org.reachline.model.Model;
 import org.reachline.model.task.CheckOptions;
 import org.reachline.model.task.Estimate;
-import org.reachline.model.task.Progress;
 import org.reachline.model.task.Witness;
 import org.reachline.platform.concurrent.Completions;
 import org.reachline.platform.failure.NoVerdictException;
@@ -177,12 +176,6 @@ public final class ClusterRunner implements TaskRunner {
         @Override
         public CompletableFuture<Answer> answer() {
             return answer;
-        }
-
-        /** Only the leader sees the progress of a cluster's tasks. */
-        @Override
-        public Progress progress() {
-            return Progress.NONE;
         }
 
         @Override

@@ -56,9 +56,6 @@ final class Run {
     /** The names of the nodes whose disks were too small for it, where others had far more room. */
     final Set<String> cramped = new HashSet<>();
 
-    /** How often it has given its nodes to another spread run. */
-    int turns;
-
     /** Whether it has lacked memory although it could go to disk. Only larger nodes can help it then, steady or not. */
     boolean diskFailedIt;
 

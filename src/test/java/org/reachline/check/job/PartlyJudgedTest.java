@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
 import com.google.common.collect.Iterables;
+import com.google.common.util.concurrent.MoreExecutors;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -18,6 +19,7 @@ import org.reachline.check.Result;
 import org.reachline.check.Source;
 import org.reachline.check.Status;
 import org.reachline.check.TaskRun;
+import org.reachline.check.TaskRunner;
 import org.reachline.model.Claim;
 import org.reachline.model.canonical.CanonicalTask;
 import org.reachline.model.language.ModelReader;
@@ -89,10 +91,30 @@ final class PartlyJudgedTest {
     }
 
     @Test
-    void theProgressNamesThePropertyAtHand() {
-        Job job = start(LINE, CheckOptions.DEFAULT, PartlyJudgedTest::stuck);
+    void aTaskIsAskedForWithTheNamesOfItsPropertiesForItsProgress() {
+        List<String> activities = new ArrayList<>();
+        TaskRunner scheduler = new TaskRunner() {
+            @Override
+            public TaskRun start(byte[] task, CheckOptions options) {
+                return stuck(CanonicalTask.decode(task));
+            }
 
-        assertThat(job.progress().activity()).matches("judging slow .[123] of 3.");
+            @Override
+            public TaskRun start(byte[] task, CheckOptions options, List<String> claimNames) {
+                TaskRun run = start(task, options);
+                activities.add(run.progress().withClaimNames(claimNames).activity());
+                return run;
+            }
+        };
+
+        JobDriver.start(
+                JobLabel.of("model", "job", Duration.ZERO),
+                ModelReader.parse(Models.sources(LINE)),
+                CheckOptions.DEFAULT,
+                scheduler,
+                MoreExecutors.newSequentialExecutor(Runnable::run));
+
+        assertThat(activities).singleElement().asString().matches("judging slow .[123] of 3.");
     }
 
     private static void assertPartlyJudged(Result result, String cause) {

@@ -37,7 +37,7 @@ final class AssembledRunTest {
     private static final String HOME = "property home : AG EF a.idle\n";
 
     private final ScriptedRunner engine = new ScriptedRunner(0, StoredVerdictsTest::judged);
-    private final SharedRuns shared = new SharedRuns(engine);
+    private final SharingRunner shared = new SharingRunner(engine);
     private final Queue<Runnable> reviews = new ArrayDeque<>();
 
     @ParameterizedTest
@@ -85,7 +85,7 @@ final class AssembledRunTest {
     @Test
     void aRunThatHangsOnAnotherPropertyIsWaitedForOnlyAWhileAfterItsCount() {
         AtomicReference<Optional<Answer>> soFar = new AtomicReference<>(Optional.empty());
-        SharedRuns showing = new SharedRuns((task, options) -> new Showing(engine.start(task, options), soFar));
+        SharingRunner showing = new SharingRunner((task, options) -> new Showing(engine.start(task, options), soFar));
         TaskRun parent = start(task(LIVE + QUICK), showing);
         TaskRun child = start(task(LIVE), showing);
         parent.cancel();
@@ -161,7 +161,7 @@ final class AssembledRunTest {
         return start(task(properties), shared);
     }
 
-    private TaskRun start(Task task, SharedRuns runs) {
+    private TaskRun start(Task task, SharingRunner runs) {
         byte[] bytes = CanonicalTask.withClaimsApart(task).bytes();
         return new AssembledRun(runs::join, Runnable::run, reviews::add)
                 .begin(() -> Remainder.allOf(bytes), () -> SplitTask.of(bytes, CheckOptions.DEFAULT, List.of()));

@@ -8,7 +8,6 @@ import org.junit.jupiter.api.Test;
 import org.reachline.explore.group.SearchEnvironment;
 import org.reachline.explore.group.SearchSession;
 import org.reachline.explore.message.Plan;
-import org.reachline.model.task.Progress;
 import org.reachline.platform.memory.MemoryPool;
 import org.reachline.testing.MemoryNetwork;
 
@@ -28,7 +27,6 @@ final class SpillPolicyTest {
         MemoryPool memory = new MemoryPool(64 << 20);
         SearchEnvironment onlyMemory = Reflection.newProxy(SearchEnvironment.class, (_, _, _) -> memory);
         Plan plan = new Plan(new byte[0], MemoryNetwork.peer("a"), List.of());
-        return new SpillPolicy(new SearchSession(onlyMemory, "run", 1, plan, _ -> {}), () -> true)
-                .ranOutOfMemory(new Progress(states, frontier, Progress.Phase.SEARCHING, 0, 1, 0));
+        return new SpillPolicy(new SearchSession(onlyMemory, "run", 1, plan, _ -> {}), () -> true).ranOutOfMemory();
     }
 }

@@ -12,21 +12,20 @@ import org.reachline.platform.memory.MemoryPool;
 import org.reachline.testing.MemoryNetwork;
 
 final class SpillPolicyTest {
+
     @Test
-    void aSearchThatGrowsSlowlyGoesToDisk() {
-        assertThat(goesToDisk(1_000_000, 100_000)).isTrue();
+    void aSearchGoesToDiskOnceAndOnlyIfItsSchedulerAllowsIt() {
+        SpillPolicy allowed = policy(true);
+
+        assertThat(policy(false).ranOutOfMemory()).isFalse();
+        assertThat(allowed.ranOutOfMemory()).isTrue();
+        assertThat(allowed.ranOutOfMemory()).isFalse();
     }
 
-    /** Taking three of 240 tokens is as wide as this, and ends at 2,304,201 states, which the disk would hold. */
-    @Test
-    void aSearchWithAVeryWideFrontierGoesToDisk() {
-        assertThat(goesToDisk(1_000_000, 980_000)).isTrue();
-    }
-
-    private static boolean goesToDisk(long states, long frontier) {
+    private static SpillPolicy policy(boolean allowed) {
         MemoryPool memory = new MemoryPool(64 << 20);
         SearchEnvironment onlyMemory = Reflection.newProxy(SearchEnvironment.class, (_, _, _) -> memory);
         Plan plan = new Plan(new byte[0], MemoryNetwork.peer("a"), List.of());
-        return new SpillPolicy(new SearchSession(onlyMemory, "run", 1, plan, _ -> {}), () -> true).ranOutOfMemory();
+        return new SpillPolicy(new SearchSession(onlyMemory, "run", 1, plan, _ -> {}), () -> allowed);
     }
 }

@@ -10,13 +10,11 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
-import java.util.stream.Stream;
 import org.reachline.check.Answer;
 import org.reachline.check.Failures;
 import org.reachline.check.TaskRun;
 import org.reachline.check.TaskRunner;
 import org.reachline.model.task.CheckOptions;
-import org.reachline.model.task.Progress;
 import org.reachline.model.task.Witness;
 import org.reachline.model.task.Work;
 import org.reachline.platform.concurrent.Interruption;
@@ -95,7 +93,6 @@ final class FollowUps {
             lastRoundOver = waiting.isEmpty();
         }
     }
-
 
     Work work() {
         return work;

@@ -70,6 +70,11 @@ record MethodPolicy(boolean timed, boolean hasClaims, Optional<Forecast> forecas
 
     private static final long TELLING_SEARCH_MILLIS = 4_000;
 
+    /** A group of so many cores spares one for a composition. It takes more if its search was forecast, and is on time. */
+    private static final int LEAST_GROUP = 8;
+
+    private static final int LEAST_FORECAST_GROUP = 24;
+
     /** Trying orders costs little beside this much work. */
     private static final long LONG_MILLIS = 15_000;
 
@@ -136,8 +141,18 @@ record MethodPolicy(boolean timed, boolean hasClaims, Optional<Forecast> forecas
         boolean sure = standing.composed().allKnown() || millis < headStartMillis();
         double shareMillis = (sure ? SURE_SEARCH_SHARE : SEARCH_SHARE) * millis;
         return inTurn
-                ? searched < shareMillis || searched > SENIORITY * millis
+                ? searched < Math.max(shareMillis, standing.searchedStates() == 0 ? (double) TELLING_SEARCH_MILLIS : 0) || searched > SENIORITY * millis
                 : shareMillis > Math.max(LEAST_SEARCH_MILLIS, TURN_GROWTH * searched);
+    }
+
+    /**
+     * Whether a composition runs beside a group all the time. The group's last core gains it little, and a composition that shows few states
+     * may still be first. Groups often shrink for a moment, so one that is under way goes on while it is the lesser part of the whole cost.
+     */
+    boolean groupSparesCore(RaceStanding standing, int cores, boolean composing) {
+        long searched = standing.searchedMillis();
+        int leastCores = searched < startMillis() ? LEAST_FORECAST_GROUP : LEAST_GROUP;
+        return cores >= leastCores || (composing && standing.composed().millis() * leastCores / 2 < searched);
     }
 
     /** Whether a search on many cores promises to end before the composition that is under way. */

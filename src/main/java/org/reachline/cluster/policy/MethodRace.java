@@ -29,7 +29,7 @@ public final class MethodRace {
     private MethodPolicy policy;
     private CompositionStanding composed = CompositionStanding.NONE;
     private Progress.Phase searchPhase = Progress.Phase.PREPARING;
-    private boolean searching;
+    private int searchCores;
     private boolean composing;
     private boolean seeksOrder;
     private boolean searchHasYielded;
@@ -37,12 +37,15 @@ public final class MethodRace {
     private long idleMillis;
 
     /** What has become of the runs, apart from their progress. */
-    public enum Setback {
+    public enum Circumstance {
         SEARCH_FAILED,
         COMPOSITION_FAILED,
 
         /** The search has run out of all the memory that it can get. */
         SEARCH_LACKS_ROOM,
+
+        /** The search has several nodes, and needs less than half of the cluster's memory. */
+        SEARCH_IS_SPREAD,
 
         /** The two have only one node, and its memory is not enough for both. */
         ROOM_FOR_ONE
@@ -61,7 +64,7 @@ public final class MethodRace {
      */
     public void observe(
             Progress searched, int searchCores, Optional<Progress> composition, int idleCores, long passedMillis) {
-        searching = searchCores > 0;
+        this.searchCores = searchCores;
         composing = composition.isPresent();
         searchPhase = searched.phase();
         search.observe(searched, searchCores, passedMillis);
@@ -71,32 +74,37 @@ public final class MethodRace {
         }
         seeksOrder = composing ? seeksOrder : policy.seeksOrder(search.oneCoreMillis());
         composed = composed.after(composition.orElse(Progress.NONE), seeksOrder);
-        idleMillis += searching || composing ? idleCores * passedMillis : 0;
+        idleMillis += searchCores > 0 || composing ? idleCores * passedMillis : 0;
     }
 
     /** Returns what the run in each {@link RunRole#lane} is entitled to. If none is due, and none is under way, the task has no answer. */
-    public List<Entitlement> decide(Set<Setback> setbacks, int idleCores) {
+    public List<Entitlement> decide(Set<Circumstance> circumstances, int idleCores) {
         RaceStanding standing = search.against(composed);
-        boolean roomForOne = setbacks.contains(Setback.ROOM_FOR_ONE);
-        boolean mayCompose = !setbacks.contains(Setback.COMPOSITION_FAILED);
-        boolean maySearch = !setbacks.contains(Setback.SEARCH_FAILED);
-        boolean lacksRoom = !maySearch || setbacks.contains(Setback.SEARCH_LACKS_ROOM);
+        boolean roomForOne = circumstances.contains(Circumstance.ROOM_FOR_ONE);
+        boolean mayCompose = !circumstances.contains(Circumstance.COMPOSITION_FAILED);
+        boolean maySearch = !circumstances.contains(Circumstance.SEARCH_FAILED);
+        boolean lacksRoom = !maySearch || circumstances.contains(Circumstance.SEARCH_LACKS_ROOM);
+        boolean searching = searchCores > 0;
         // No checkpoint holds what a search does after its last state.
         boolean counted = searching && searchPhase.compareTo(Progress.Phase.SEARCHING) > 0;
-        boolean composes = mayCompose
+        boolean hasTurn = mayCompose
                 && !(roomForOne && counted)
                 && (composing
                         ? policy.mayCompose(standing, lacksRoom)
                         : searchPhase != Progress.Phase.TRACING
                                 && policy.mayStartComposing(standing, givenUpMillis, lacksRoom));
         boolean inTurn = !searchHasYielded && standing.searchedMillis() > 0;
-        boolean searches = maySearch && (!composes || counted || (!roomForOne && policy.maySearch(standing, inTurn)));
+        boolean searches = maySearch && (!hasTurn || counted || (!roomForOne && policy.maySearch(standing, inTurn)));
         searchHasYielded = !searches;
-        if (!composes) {
+        if (!hasTurn) {
             givenUpMillis = Math.max(givenUpMillis, composed.preparationMillis() + composed.millis());
         }
 
         long longShots = roomForOne || !maySearch ? 0 : idleMillis / IDLE_MILLIS_PER_LONG_SHOT;
+        boolean composes = hasTurn
+                || (mayCompose
+                        && circumstances.contains(Circumstance.SEARCH_IS_SPREAD)
+                        && policy.groupSparesCore(standing, searchCores, composing));
         List<Entitlement> lanes = new ArrayList<>();
         lanes.add(
                 !searches && maySearch && !roomForOne && policy.groupMayWin(standing, idleCores)
@@ -104,7 +112,7 @@ public final class MethodRace {
                         : entitlement(searches && !(roomForOne && composing), longShots > 0));
         lanes.add(entitlement(composes && !(roomForOne && searching), mayCompose && longShots > 0));
         for (int further = 1; lanes.size() < RunRole.LANES; further++) {
-            lanes.add(entitlement(false, composes && further < claims && further <= longShots));
+            lanes.add(entitlement(false, mayCompose && further < claims && further <= longShots));
         }
         return lanes;
     }

@@ -38,8 +38,8 @@ public sealed interface LeaderOrder extends SessionMessage {
         }
     }
 
-    /** What a task that a job waits for has met and counted so far. */
-    record Sighted(String job, String run, Sightings sightings) implements OnWork {
+    /** What a task that a job waits for has met and counted so far. It adds to what was said before, unless that is {@code retracted}. */
+    record Sighted(String job, String run, Sightings sightings, boolean retracted) implements OnWork {
         @Override
         public int cargoBytes() {
             return sightings.size();

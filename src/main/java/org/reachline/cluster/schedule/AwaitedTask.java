@@ -113,8 +113,12 @@ final class AwaitedTask {
     }
 
     void tellSightings(ScheduledJob waiter) {
+        tellSightings(waiter, false);
+    }
+
+    private void tellSightings(ScheduledJob waiter, boolean retracted) {
         if (sightings != null && waiter.driver != null) {
-            waiter.driver.send(new LeaderOrder.Sighted(waiter.id(), name(), sightings));
+            waiter.driver.send(new LeaderOrder.Sighted(waiter.id(), name(), sightings, retracted));
         }
     }
 
@@ -127,7 +131,7 @@ final class AwaitedTask {
     void distrust() {
         runs().forEach(run -> run.sightings = null);
         sightings = sightings == null ? null : new Sightings(sightings.count(), sightings.packed(), null, 0);
-        waiters.forEach(this::tellSightings);
+        waiters.forEach(waiter -> tellSightings(waiter, true));
     }
 
     /** Takes the last word of one run, and returns that of the task unless another run may do better. */

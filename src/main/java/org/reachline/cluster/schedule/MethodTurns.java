@@ -42,7 +42,7 @@ final class MethodTurns {
                 idleCores,
                 nowMillis - task.reviewedAtMillis);
         task.reviewedAtMillis = nowMillis;
-        List<Entitlement> lanes = race.decide(setbacksOf(search, composition), idleCores);
+        List<Entitlement> lanes = race.decide(circumstancesOf(search, composition), idleCores);
         if (search.ending != null && !lanes.contains(Entitlement.DUE)) {
             attempts.finish(task, task.payer(), task.lastResort());
             return;
@@ -58,15 +58,17 @@ final class MethodTurns {
         }
     }
 
-    private Set<MethodRace.Setback> setbacksOf(Run search, Run composition) {
-        Set<MethodRace.Setback> setbacks = EnumSet.allOf(MethodRace.Setback.class);
-        setbacks.removeIf(setback -> !switch (setback) {
+    private Set<MethodRace.Circumstance> circumstancesOf(Run search, Run composition) {
+        Set<MethodRace.Circumstance> circumstances = EnumSet.allOf(MethodRace.Circumstance.class);
+        circumstances.removeIf(circumstance -> !switch (circumstance) {
             case SEARCH_FAILED -> search.ending != null;
             case COMPOSITION_FAILED -> composition.ending != null;
             case SEARCH_LACKS_ROOM -> search.retries.maySpill();
+            case SEARCH_IS_SPREAD ->
+                search.attempt != null && search.attempt.seats().size() > 1 && 2 * search.history.progress().memoryBytes() < fleet.all().size() * search.attempt.coordinator().memoryBytes();
             case ROOM_FOR_ONE -> fleet.all().size() == 1 && (search.hasLackedMemory() || composition.hasLackedMemory());
         });
-        return setbacks;
+        return circumstances;
     }
 
     private void entitle(Run run, Entitlement entitlement, boolean taskHasCore, long nowMillis) {

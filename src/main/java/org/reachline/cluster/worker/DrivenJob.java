@@ -78,7 +78,8 @@ final class DrivenJob implements Engine.TaskRequests {
 
     void deliver(LeaderOrder.Sighted order) {
         if (open.containsKey(order.run())) {
-            sighted.merge(order.run(), order.sightings(), Sightings::orMore);
+            sighted.merge(
+                    order.run(), order.sightings(), (known, told) -> order.retracted() ? told : known.orMore(told));
         }
     }
 

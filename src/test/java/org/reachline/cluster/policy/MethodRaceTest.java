@@ -146,6 +146,16 @@ final class MethodRaceTest {
     }
 
     @ParameterizedTest
+    @CsvSource({"4, NONE", "8, DUE"})
+    void aLargeGroupSparesACoreForACompositionThatIsBehind(int cores, Entitlement expected) {
+        MethodRace race = race(null);
+        race.observe(search(10_000, 1_000_000_000), cores, composition(5_000, 1, false), 0, 0);
+
+        assertThat(race.decide(Set.of(MethodRace.Circumstance.SEARCH_IS_SPREAD), 0))
+                .startsWith(Entitlement.DUE, expected);
+    }
+
+    @ParameterizedTest
     @ValueSource(longs = {0, 3_600_000})
     void aSearchThatReportsNothingHoldsNoCompositionBack(long forecastMillis) {
         MethodRace race = race(new Forecast(false, forecastMillis, 1));
@@ -157,7 +167,8 @@ final class MethodRaceTest {
 
     @Test
     void withRoomForOneACompositionHasItsLastChanceAloneAndTheSearchGoesOnAfterIt() {
-        Set<MethodRace.Setback> cramped = Set.of(MethodRace.Setback.SEARCH_LACKS_ROOM, MethodRace.Setback.ROOM_FOR_ONE);
+        Set<MethodRace.Circumstance> cramped =
+                Set.of(MethodRace.Circumstance.SEARCH_LACKS_ROOM, MethodRace.Circumstance.ROOM_FOR_ONE);
         MethodRace race = race(new Forecast(false, 50_000, 40));
         List<List<Entitlement>> turns = new ArrayList<>();
         BiConsumer<Integer, Optional<Progress>> look = (searchCores, composition) -> {

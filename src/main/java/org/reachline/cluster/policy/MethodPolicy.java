@@ -141,7 +141,8 @@ record MethodPolicy(boolean timed, boolean hasClaims, Optional<Forecast> forecas
         boolean sure = standing.composed().allKnown() || millis < headStartMillis();
         double shareMillis = (sure ? SURE_SEARCH_SHARE : SEARCH_SHARE) * millis;
         return inTurn
-                ? searched < Math.max(shareMillis, standing.searchedStates() == 0 ? (double) TELLING_SEARCH_MILLIS : 0) || searched > SENIORITY * millis
+                ? searched < Math.max(shareMillis, standing.searchedStates() == 0 ? (double) TELLING_SEARCH_MILLIS : 0)
+                        || searched > SENIORITY * millis
                 : shareMillis > Math.max(LEAST_SEARCH_MILLIS, TURN_GROWTH * searched);
     }
 

@@ -65,7 +65,11 @@ final class MethodTurns {
             case COMPOSITION_FAILED -> composition.ending != null;
             case SEARCH_LACKS_ROOM -> search.retries.maySpill();
             case SEARCH_IS_SPREAD ->
-                search.attempt != null && search.attempt.seats().size() > 1 && 2 * search.history.progress().memoryBytes() < fleet.all().size() * search.attempt.coordinator().memoryBytes();
+                search.attempt != null
+                        && search.attempt.seats().size() > 1
+                        && 2 * search.history.progress().memoryBytes()
+                                < fleet.all().size()
+                                        * search.attempt.coordinator().memoryBytes();
             case ROOM_FOR_ONE -> fleet.all().size() == 1 && (search.hasLackedMemory() || composition.hasLackedMemory());
         });
         return circumstances;

@@ -11,6 +11,12 @@ import org.reachline.platform.memory.MemoryAccount;
 final class MarkingRows {
     private static final int EDGES_PER_CHARGE = 1 << 12;
 
+    /**
+     * The first thread to reach its last row makes the JVM discard the compiled code. Other threads then interpret
+     * what their present call calls, so no call may be long.
+     */
+    private static final int ROWS_PER_CALL = 1 << 12;
+
     final PackedRows rows;
     private final PackedField[] levels;
     private final MemoryAccount memory;
@@ -36,17 +42,23 @@ final class MarkingRows {
         DiagramWriter writer =
                 new DiagramWriter(Arrays.stream(levels).map(PackedField::group).toList());
         try (MemoryAccount nodes = memory.newAccount()) {
-            for (int row = 0; row < rows.size(); row++) {
-                write(row, writer);
-                if (writer.edges() * DiagramWriter.BYTES_PER_EDGE > nodes.heldBytes()) {
-                    nodes.take((long) EDGES_PER_CHARGE * DiagramWriter.BYTES_PER_EDGE);
-                }
+            for (int first = 0; first < rows.size(); first += ROWS_PER_CALL) {
+                writeSome(first, writer, nodes);
             }
             if (rows.size() > 0) {
                 writer.closeNode(0);
             }
             rows.reserve(0);
             return writer.finish(configuration, kind);
+        }
+    }
+
+    private void writeSome(int first, DiagramWriter writer, MemoryAccount nodes) {
+        for (int row = first; row < Math.min(first + ROWS_PER_CALL, rows.size()); row++) {
+            write(row, writer);
+            if (writer.edges() * DiagramWriter.BYTES_PER_EDGE > nodes.heldBytes()) {
+                nodes.take((long) EDGES_PER_CHARGE * DiagramWriter.BYTES_PER_EDGE);
+            }
         }
     }
 

@@ -24,6 +24,7 @@ packages as they were called at the time; [twelve-packages.md](twelve-packages.m
 - [What a night spends beside composing](a-nights-overheads.md)
 - [Exporting graphs](exporting-graphs.md)
 - [The graph in parts](graph-in-parts.md)
+- [Parts that stay packed](packed-parts.md)
 
 ## Properties and traces
 
@@ -84,6 +85,7 @@ packages as they were called at the time; [twelve-packages.md](twelve-packages.m
 - [Free owners](free-owners.md)
 - [One table for the threads of a node](shared-tables.md)
 - [A team's pauses and extra work](a-teams-pauses.md)
+- [One token in a wide net](one-token-in-a-wide-net.md)
 - [Exploring without barriers](exploring-without-barriers.md)
 - [Moving tables](moving-tables.md)
 - [Dealing shards without a survey](dealing-without-a-survey.md)

@@ -22,8 +22,11 @@ final class JobThreads {
     /** Enough to hide the store's round trips, and few enough that a night's first seconds do not flood it. */
     private static final int LOOKUP_THREADS = 4;
 
-    /** A job that is not done this long after its submission is no short one. */
+    /** A job that is not done after so long on this node is no short one. */
     private static final Duration FRESH = Duration.ofSeconds(5);
+
+    /** Nor is one that arrives later than a change of leader explains. */
+    private static final Duration LATEST_ARRIVAL = Duration.ofSeconds(10);
 
     private final Ticker clock;
     private final Pools forSmallModels;
@@ -51,7 +54,7 @@ final class JobThreads {
             return new OfJob(forSmallModels.drivers::forNextJob, forSmallModels.lookups);
         }
         Stopwatch watch = Stopwatch.createStarted(clock);
-        BooleanSupplier fresh = () -> watch.elapsed().plus(age).compareTo(FRESH) < 0;
+        BooleanSupplier fresh = () -> age.compareTo(LATEST_ARRIVAL) < 0 && watch.elapsed().compareTo(FRESH) < 0;
         return new OfJob(
                 onStuck -> onEither(
                         forLargeModels.drivers.forNextJob(onStuck), forFreshJobs.drivers.forUrgentJob(onStuck), fresh),

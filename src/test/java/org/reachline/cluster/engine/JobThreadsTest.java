@@ -45,6 +45,16 @@ class JobThreadsTest {
     }
 
     @Test
+    void aJobThatAChangeOfLeaderHasHeldUpStillPassesABacklog() {
+        CompletableFuture<Void> backlog = occupy(OLD);
+        try {
+            assertThat(step(Duration.ofSeconds(6), () -> {})).succeedsWithin(Duration.ofSeconds(30));
+        } finally {
+            backlog.complete(null);
+        }
+    }
+
+    @Test
     void aFreshJobKeepsItsPlaceInTheUsualQueue() {
         CompletableFuture<Void> backlog = occupy(OLD);
         CompletableFuture<Void> night = occupy(Duration.ZERO);

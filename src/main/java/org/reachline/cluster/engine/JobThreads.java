@@ -54,7 +54,8 @@ final class JobThreads {
             return new OfJob(forSmallModels.drivers::forNextJob, forSmallModels.lookups);
         }
         Stopwatch watch = Stopwatch.createStarted(clock);
-        BooleanSupplier fresh = () -> age.compareTo(LATEST_ARRIVAL) < 0 && watch.elapsed().compareTo(FRESH) < 0;
+        BooleanSupplier fresh =
+                () -> age.compareTo(LATEST_ARRIVAL) < 0 && watch.elapsed().compareTo(FRESH) < 0;
         return new OfJob(
                 onStuck -> onEither(
                         forLargeModels.drivers.forNextJob(onStuck), forFreshJobs.drivers.forUrgentJob(onStuck), fresh),

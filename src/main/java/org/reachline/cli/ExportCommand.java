@@ -9,7 +9,6 @@ import java.io.PrintWriter;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
@@ -25,7 +24,6 @@ import org.reachline.cli.checking.Checks;
 import org.reachline.cli.checking.GraphLoader;
 import org.reachline.cli.checking.GraphVenue;
 import org.reachline.cli.checking.JobWatcher;
-import org.reachline.cli.checking.Ticket;
 import org.reachline.cli.checking.Venue;
 import org.reachline.cli.exit.ExitCode;
 import org.reachline.cli.option.CheckFlags;
@@ -142,22 +140,16 @@ final class ExportCommand implements Callable<Integer> {
     private Checked check(Path file, GraphVenue graphs, CheckOptions options) {
         try (Checks checks = graphs.open(options.keepingGraph(options.method()))) {
             Supplier<Sources> sources = Suppliers.memoize(() -> constants.addTo(checks.collect(file)));
-            return new Checked(await(checks.start(file.toString(), sources)), sources);
+            return new Checked(ProgressLine.await(err(), checks.start(file.toString(), sources)), sources);
         }
     }
 
     private Checked awaitJob() throws IOException {
         try (ClusterClient client = venue.connection().open();
                 JobWatcher watcher = new JobWatcher(client)) {
-            Result result = await(watcher.await(CompletableFuture.completedFuture(job)));
+            Result result = ProgressLine.await(err(), watcher.await(CompletableFuture.completedFuture(job)));
             Sources sources = client.sources(requireNonNull(job));
             return new Checked(result, () -> sources);
-        }
-    }
-
-    private Result await(Ticket ticket) {
-        try (ProgressLine _ = ProgressLine.of(err(), List.of(ticket))) {
-            return ticket.result().join();
         }
     }
 
@@ -176,7 +168,7 @@ final class ExportCommand implements Callable<Integer> {
             Sources sources, Result.Complete result, GraphVenue graphs, CheckOptions options, ExportOutputs outputs) {
         Model checked = ModelReader.read(sources);
         try {
-            return new GraphLoader(graphs, options, this::await)
+            return new GraphLoader(graphs, options, ticket -> ProgressLine.await(err(), ticket))
                     .withGraph(sources, checked, result, manifest -> write(checked, manifest, result, graphs, outputs));
         } catch (CancellationException _) {
             throw new NoVerdictException(

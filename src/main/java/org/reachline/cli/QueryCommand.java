@@ -72,11 +72,7 @@ final class QueryCommand implements Callable<Integer> {
         Model model = ModelReader.read(sources);
         try (Checks checks = venue.open(options)) {
             Ticket ticket = checks.start(job == null ? arguments.getFirst() : sources.main(), () -> sources);
-            Result result;
-            try (ProgressLine _ = ProgressLine.of(spec.commandLine().getErr(), List.of(ticket))) {
-                result = ticket.result().join();
-            }
-            return report(result, model);
+            return report(ProgressLine.await(spec.commandLine().getErr(), ticket), model);
         }
     }
 

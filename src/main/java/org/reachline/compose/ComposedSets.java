@@ -47,7 +47,6 @@ final class ComposedSets implements ForwardSets {
     final SymbolicTask task;
     final EdgePreimages preimages;
     final SetPaths paths;
-    final CompositionTuning tuning;
 
     private final Forest forest;
     private final List<Share> shares;
@@ -62,7 +61,6 @@ final class ComposedSets implements ForwardSets {
     ComposedSets(SymbolicTask task, Reachability reachability, List<Share> shares, CompositionTuning tuning) {
         this.shares = shares;
         this.task = task;
-        this.tuning = tuning;
         forest = task.forest;
         preimages = new EdgePreimages(task, reachability);
         paths = new SetPaths(task, reachability, preimages, tuning);

@@ -23,11 +23,6 @@ public record Assignment(
         List<Member> members,
         List<Peer> spares,
         BooleanSupplier maySpill) {
-    /** Makes an attempt that ends when the memory is full. */
-    public Assignment(
-            String run, long attempt, byte[] task, CheckOptions options, List<Member> members, List<Peer> spares) {
-        this(run, attempt, task, options, members, spares, () -> false);
-    }
 
     /** A node, and how many of its threads explore. */
     public record Member(Peer peer, int threads) {}

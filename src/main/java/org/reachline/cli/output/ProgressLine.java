@@ -64,6 +64,13 @@ public final class ProgressLine implements AutoCloseable {
         erase();
     }
 
+    /** Shows one check's progress until it has its result. */
+    public static Result await(PrintWriter err, Ticket ticket) {
+        try (ProgressLine _ = of(err, List.of(ticket))) {
+            return ticket.result().join();
+        }
+    }
+
     private static Progress progressOf(Ticket ticket) {
         Progress last = ticket.progress().get();
         if (!ticket.result().isDone()) {

@@ -8,7 +8,6 @@ package org.reachline.cluster.policy;
  * @param lostTurns how many times in a row it was suspended and saved no checkpoint
  */
 public record TaskTurn(long resumingMillis, long searchedMillis, int lostTurns) {
-    public static final TaskTurn FIRST = new TaskTurn(0, 0, 0);
 
     /** A task searches for this many times as long as it took to resume, so that most of a turn is gain. */
     private static final int SEARCHING_PER_RESUMING = 3;

@@ -4,7 +4,6 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
-import org.reachline.check.Result;
 import org.reachline.cluster.ClusterStatus;
 import org.reachline.cluster.ConflictException;
 import org.reachline.cluster.EncodedResult;
@@ -40,10 +39,6 @@ public interface JobService extends TokenService {
     /** Waits at most this long for the job to end. A result that is not pending is durable and never changes. */
     CompletableFuture<EncodedResult> encodedResult(String job, Duration wait);
 
-    default CompletableFuture<Result> result(String job, Duration wait) {
-        return encodedResult(job, wait).thenApply(EncodedResult::decode);
-    }
-
     /** Returns the result of one of a job's other endings, counted from 1, or fails with {@link ConflictException}. */
     CompletableFuture<EncodedResult> otherResult(String job, int number);
 
@@ -60,10 +55,6 @@ public interface JobService extends TokenService {
 
     /** Returns a job as it was submitted. */
     CompletableFuture<JobSpec> spec(String job);
-
-    default CompletableFuture<Submission> submission(String job) {
-        return spec(job).thenApply(JobSpec::unpack);
-    }
 
     CompletableFuture<ClusterStatus> status();
 

@@ -52,10 +52,6 @@ public final class NodeExplorer implements AutoCloseable {
     private final DiskQueue queue = new DiskQueue(disk);
     private final ActorHost host = new ActorHost(new Node());
 
-    public NodeExplorer(Transport transport, Path folder, MemoryPool memory, StateSpaces spaces) {
-        this(transport, folder, memory, spaces, GraphShelf.NONE, 1);
-    }
-
     /** Its owners keep and find graphs on a shelf, and may have up to so many threads. */
     public NodeExplorer(
             Transport transport, Path folder, MemoryPool memory, StateSpaces spaces, GraphShelf shelf, int threads) {

@@ -38,11 +38,6 @@ public record ParsedModel(
         bases = Map.copyOf(bases);
     }
 
-    /** For a model whose text shows nothing more. */
-    public ParsedModel(Model model) {
-        this(model, List.of());
-    }
-
     public ParsedModel(Model model, List<Property> properties) {
         this(model, properties, List.of());
     }

@@ -57,11 +57,6 @@ public final class Nets {
         return nets.get(configuration);
     }
 
-    /** Returns how many places the largest configuration has. */
-    public int mostPlaces() {
-        return nets.stream().mapToInt(IndexedNet::placeCount).max().orElse(0);
-    }
-
     public State declared(int configuration) {
         return State.declared(task.model(), configuration);
     }

@@ -145,10 +145,6 @@ public final class KeyTable {
         return (int) ((long) slots * part / parts) * (words + 1);
     }
 
-    public void replaceValues(IntUnaryOperator replace) {
-        replaceValues(replace, 0, 1);
-    }
-
     /** Replaces the values of one of some parts. */
     public void replaceValues(IntUnaryOperator replace, int part, int parts) {
         for (int cell = startOfPart(part, parts) + words, end = startOfPart(part + 1, parts);

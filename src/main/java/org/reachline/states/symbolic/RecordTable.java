@@ -52,10 +52,6 @@ public final class RecordTable {
         return get(id, fields);
     }
 
-    int keyWord(int id, int index) {
-        return get(id, fields + 1 + index);
-    }
-
     public int[] key(int id) {
         int start = (id & PAGE_INTS - 1) + fields + 1;
         return Arrays.copyOfRange(pages[id >>> PAGE_BITS], start, start + keyLength(id));

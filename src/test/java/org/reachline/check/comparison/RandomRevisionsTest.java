@@ -122,7 +122,7 @@ final class RandomRevisionsTest {
     private static Map<String, Set<String>> edges(Model model) {
         Interpreter interpreter = new Interpreter(model);
         SetMultimap<String, String> edges = HashMultimap.create();
-        for (State state : new WholeGraph(new ParsedModel(model)).states()) {
+        for (State state : new WholeGraph(new ParsedModel(model, List.of())).states()) {
             Configuration net = model.configurations().get(state.configuration());
             String text = state + " "
                     + Lists.transform(

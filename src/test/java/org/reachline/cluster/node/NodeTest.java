@@ -30,6 +30,7 @@ import org.reachline.check.Result;
 import org.reachline.check.Status;
 import org.reachline.cluster.ClusterFile;
 import org.reachline.cluster.ConflictException;
+import org.reachline.cluster.EncodedResult;
 import org.reachline.cluster.JobPage;
 import org.reachline.cluster.JobQuery;
 import org.reachline.cluster.JobSummary;
@@ -102,7 +103,8 @@ class NodeTest {
                 new Submission("key", "bob", "pusher", Models.sources(Models.PUSHER), CheckOptions.DEFAULT);
         String job = call(0, jobs -> jobs.submit(submission));
         assertThat(NodeTest.<String>call(1, jobs -> jobs.submit(submission))).isEqualTo(job);
-        assertThat(NodeTest.<Submission>call(2, jobs -> jobs.submission(job))).isEqualTo(submission);
+        assertThat(NodeTest.<Submission>call(2, jobs -> jobs.spec(job).thenApply(JobSpec::unpack)))
+                .isEqualTo(submission);
         Result result = complete(job);
         assertThat(call(1, jobs -> jobs.cancel(job, null)).decode()).isEqualTo(result);
         assertThat(call(2, jobs -> jobs.jobs(JobQuery.newest(1_000))).jobs())
@@ -230,7 +232,7 @@ class NodeTest {
     }
 
     private static Result result(String job) {
-        return call(1, jobs -> jobs.result(job, Duration.ofHours(1)));
+        return call(1, jobs -> jobs.encodedResult(job, Duration.ofHours(1)).thenApply(EncodedResult::decode));
     }
 
     private static Result.Complete complete(String job) {

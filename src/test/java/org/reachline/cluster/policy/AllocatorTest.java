@@ -13,6 +13,7 @@ import org.reachline.model.task.Progress.Phase;
 import org.reachline.model.task.SpeedUp;
 
 class AllocatorTest {
+    private static final TaskTurn FIRST_TURN = new TaskTurn(0, 0, 0);
     private static final long BYTES_PER_CORE = 1_000_000;
     private static final long LONG_AGO_MILLIS = 60_000;
 
@@ -211,7 +212,7 @@ class AllocatorTest {
             long stateMillis,
             long steadyMillis) {
         Outlook outlook = new Outlook(expectedMillis, progress.cpuMillis(), new SpeedUp(1e-6));
-        return new Demand(owner, needed, outlook, progress, 1, heldCores, 0, stateMillis, steadyMillis, TaskTurn.FIRST);
+        return new Demand(owner, needed, outlook, progress, 1, heldCores, 0, stateMillis, steadyMillis, FIRST_TURN);
     }
 
     private static Demand waitingPerPeer(double waiting, Demand linear) {
@@ -227,7 +228,7 @@ class AllocatorTest {
                 0,
                 linear.stateMillis(),
                 linear.steadyMillis(),
-                TaskTurn.FIRST);
+                FIRST_TURN);
     }
 
     private static Demand lost(Demand running) {
@@ -241,7 +242,7 @@ class AllocatorTest {
                 running.heldCores(),
                 0,
                 0,
-                TaskTurn.FIRST);
+                FIRST_TURN);
     }
 
     private static Demand waiting(String owner, double cpuSeconds) {

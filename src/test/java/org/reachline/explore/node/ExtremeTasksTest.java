@@ -16,6 +16,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.reachline.explore.Assignment;
 import org.reachline.explore.Exploration;
+import org.reachline.explore.GraphShelf;
 import org.reachline.model.Move;
 import org.reachline.model.Property;
 import org.reachline.model.canonical.CanonicalTask;
@@ -108,15 +109,16 @@ final class ExtremeTasksTest {
     private Exploration start(String text) {
         ParsedModel parsed = ModelReader.parse(Models.sources(text));
         Task task = new Task(parsed.model(), List.of(0), false, Lists.transform(parsed.properties(), Property::claim));
-        NAMES.forEach(name ->
-                nodes.add(new NodeExplorer(measured(network.join(name)), folder.resolve(name), memory, Grids.TASKS)));
+        NAMES.forEach(name -> nodes.add(new NodeExplorer(
+                measured(network.join(name)), folder.resolve(name), memory, Grids.TASKS, GraphShelf.NONE, 1)));
         Assignment assignment = new Assignment(
                 "run",
                 1,
                 CanonicalTask.of(task).bytes(),
                 Grids.options(NAMES.size(), Long.MAX_VALUE, 3_600_000),
                 Lists.transform(NAMES, name -> new Assignment.Member(MemoryNetwork.peer(name), 1)),
-                List.of());
+                List.of(),
+                () -> false);
         return nodes.getFirst().start(assignment, new FileCheckpointLog(folder, assignment.task(), _ -> {}));
     }
 

@@ -22,6 +22,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.reachline.explore.Assignment;
 import org.reachline.explore.CheckpointLog;
 import org.reachline.explore.Exploration;
+import org.reachline.explore.GraphShelf;
 import org.reachline.explore.InterruptedAttemptException;
 import org.reachline.explore.message.Envelope;
 import org.reachline.explore.message.SearchMessage;
@@ -58,7 +59,12 @@ class NodeExplorerTest {
         return nodes.computeIfAbsent(
                 peer.name(),
                 name -> new NodeExplorer(
-                        network.join(peer), folder.resolve(name), new MemoryPool(1 << 28), Grids.TASKS));
+                        network.join(peer),
+                        folder.resolve(name),
+                        new MemoryPool(1 << 28),
+                        Grids.TASKS,
+                        GraphShelf.NONE,
+                        1));
     }
 
     private Exploration start(long attempt, String... names) {
@@ -79,7 +85,8 @@ class NodeExplorerTest {
                                 TASK,
                                 Grids.options(names.length, Long.MAX_VALUE, 3_600_000),
                                 members,
-                                spares),
+                                spares,
+                                () -> false),
                         new CheckpointLog() {
                             @Override
                             public List<byte[]> entries() {
@@ -154,7 +161,15 @@ class NodeExplorerTest {
             }
             return method.invoke(links, arguments);
         });
-        nodes.put("a", new NodeExplorer(losingDismissed, folder.resolve("a"), new MemoryPool(1 << 28), Grids.TASKS));
+        nodes.put(
+                "a",
+                new NodeExplorer(
+                        losingDismissed,
+                        folder.resolve("a"),
+                        new MemoryPool(1 << 28),
+                        Grids.TASKS,
+                        GraphShelf.NONE,
+                        1));
         Exploration exploration = start(1, "a", "b");
         awaitSomeStates(exploration);
         exploration.resize(List.of(new Assignment.Member(MemoryNetwork.peer("a"), 1)));

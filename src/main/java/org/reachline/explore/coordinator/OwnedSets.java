@@ -57,7 +57,6 @@ final class OwnedSets implements ExploredSets {
 
     private final Map<Integer, Boolean> empty = new HashMap<>();
     private boolean linked;
-    private boolean hasRival;
 
     /** Its own sets, such as stays, count downward, and so keep clear of the caller's numbers. */
     private int lastOwnSet;
@@ -165,9 +164,8 @@ final class OwnedSets implements ExploredSets {
 
     @Override
     public Optional<List<Move>> path(State start, int through, int goal, MoveFilter filter) {
-        Optional<List<Move>> guessed = !hasRival && through == ALL && filter.equals(MoveFilter.ALL)
-                ? forward.find(start, goal)
-                : Optional.empty();
+        Optional<List<Move>> guessed =
+                through == ALL && filter.equals(MoveFilter.ALL) ? forward.find(start, goal) : Optional.empty();
         return guessed.or(() -> Optional.of(pathBackwards(start, through, goal, filter)));
     }
 
@@ -190,6 +188,7 @@ final class OwnedSets implements ExploredSets {
                 break;
             }
         }
+        forward.remember(start, moves, end);
         return moves;
     }
 
@@ -199,7 +198,7 @@ final class OwnedSets implements ExploredSets {
 
     /** From now on, guesses no path. It suits goals that are sought forwards too. */
     void guessNoPaths() {
-        hasRival = true;
+        forward.stopGuessing();
     }
 
     @Override

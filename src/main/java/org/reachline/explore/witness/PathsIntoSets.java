@@ -9,6 +9,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.Queue;
+import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.reachline.explore.shard.Sighting;
@@ -21,9 +22,12 @@ import org.reachline.model.State;
 import org.reachline.model.task.Goal;
 import org.reachline.model.task.Task;
 import org.reachline.model.task.Witness;
+import org.reachline.platform.failure.OptionalWork;
 import org.reachline.platform.memory.MemoryPool;
 import org.reachline.property.ExploredSets;
+import org.reachline.semantics.interpreter.Edge;
 import org.reachline.semantics.interpreter.Interpreter;
+import org.reachline.semantics.interpreter.SearchBudget;
 
 /**
  * Seeks paths from a task's one entry into sets of its counted states, with no search through those. One thread uses it at a time.
@@ -39,12 +43,17 @@ public final class PathsIntoSets {
     /** A search backwards finds longer paths without holding their states. */
     private static final int MOST_MOVES = 10_000;
 
+    private static final int FURTHER_MOVES = 500;
+    private static final int CHOICES = 8;
+    private static final long WORK_OF_GOING_ON = 10_000_000;
+
     private final Task task;
     private final ExploredSets sets;
     private final MemoryPool memory;
     private final Interpreter interpreter;
     private final State start;
     private final Queue<List<Move>> found = EvictingQueue.create(MOST_KEPT_PATHS);
+    private final boolean guesses;
     private long visitsLeft;
 
     /** All its searches together visit at most so many markings. */
@@ -55,6 +64,7 @@ public final class PathsIntoSets {
         interpreter = new Interpreter(task.model());
         start = State.declared(task.model(), task.entries().getFirst());
         visitsLeft = task.entries().size() == 1 ? visits : 0;
+        guesses = visitsLeft > 0;
     }
 
     /** Returns a path that ends at its first state in a set, or nothing if it finds none. The set is not empty. */
@@ -83,6 +93,33 @@ public final class PathsIntoSets {
                     sample -> alike(sample, outside).anyMatch(other -> Arrays.equals(other, sample.marking())));
         }
         return Optional.empty();
+    }
+
+    /**
+     * Takes a path that was found otherwise, and goes on from its end at random. It ends where a failure has just become certain, and the
+     * failures that follow from that one mostly lie a little further on.
+     */
+    public void remember(State from, List<Move> path, State end) {
+        if (!guesses || !from.equals(start) || path.size() > start.mostAtOnce(MOST_MOVES)) {
+            return;
+        }
+        List<Move> moves = new ArrayList<>(path);
+        Interpreter limited = interpreter.within(new SearchBudget(WORK_OF_GOING_ON));
+        SplittableRandom random = new SplittableRandom(0);
+        var _ = OptionalWork.run("a longer path", () -> {
+            List<Edge> edges = limited.firstEdges(end, CHOICES);
+            while (!edges.isEmpty() && moves.size() < path.size() + FURTHER_MOVES) {
+                Edge edge = edges.get(random.nextInt(edges.size()));
+                moves.add(edge.move());
+                edges = limited.firstEdges(edge.target(), CHOICES);
+            }
+        });
+        found.add(moves);
+    }
+
+    /** From now on, tries only the paths that it has. */
+    public void stopGuessing() {
+        visitsLeft = 0;
     }
 
     /** Returns the part of a path that leads into a set. If there is none, its states are added to those {@code outside}. */

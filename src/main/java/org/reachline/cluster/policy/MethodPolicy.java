@@ -135,7 +135,7 @@ record MethodPolicy(boolean timed, boolean hasClaims, Optional<Forecast> forecas
     boolean maySearch(RaceStanding standing, boolean inTurn) {
         long millis = standing.composed().millis();
         long searched = standing.searchedMillis();
-        if (millis >= headStartMillis() && (millis >= leadMillis(standing) || hasStalled(standing.composed()))) {
+        if (!leads(standing)) {
             return true;
         }
         boolean sure = standing.composed().allKnown() || millis < headStartMillis();
@@ -156,6 +156,11 @@ record MethodPolicy(boolean timed, boolean hasClaims, Optional<Forecast> forecas
         return cores >= leastCores || (composing && standing.composed().millis() * leastCores / 2 < searched);
     }
 
+    /** Whether a composition is likely enough to get to its properties that others should help it with them. */
+    boolean deservesHelp(RaceStanding standing) {
+        return standing.composed().allKnown() || (standing.composed().millis() > DEAR_MILLIS && leads(standing));
+    }
+
     /** Whether a search on many cores promises to end before the composition that is under way. */
     boolean groupMayWin(RaceStanding standing, int cores) {
         long millis = standing.composed().millis();
@@ -171,6 +176,11 @@ record MethodPolicy(boolean timed, boolean hasClaims, Optional<Forecast> forecas
                         past -> past.composed() && millis < past.cpuMillis() && past.cpuMillis() < searchedMillis)
                 .or(() -> Optional.of(new Forecast(true, millis, 1))
                         .filter(_ -> composed.allKnown() && CHEAPER_FACTOR * millis < searchedMillis));
+    }
+
+    private boolean leads(RaceStanding standing) {
+        long millis = standing.composed().millis();
+        return millis < headStartMillis() || (millis < leadMillis(standing) && !hasStalled(standing.composed()));
     }
 
     private long headStartMillis() {

@@ -112,7 +112,8 @@ public final class MethodRace {
                         : entitlement(searches && !(roomForOne && composing), longShots > 0));
         lanes.add(entitlement(composes && !(roomForOne && searching), mayCompose && longShots > 0));
         for (int further = 1; lanes.size() < RunRole.LANES; further++) {
-            lanes.add(entitlement(false, mayCompose && further < claims && further <= longShots));
+            lanes.add(entitlement(
+                    false, mayCompose && further < claims && further <= longShots && policy.deservesHelp(standing)));
         }
         return lanes;
     }

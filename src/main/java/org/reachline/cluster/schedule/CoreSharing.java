@@ -88,9 +88,9 @@ final class CoreSharing {
 
     /** Returns those with the best chances first. None starts while every node is short of memory. */
     private List<Run> takersOfIdleCores(List<WorkerHost> usable, long nowMillis) {
-        boolean room = usable.stream().anyMatch(host -> !host.mostlyFull());
         return runs.all().stream()
-                .filter(run -> run.takesIdleCores(nowMillis) && (run.attempt == null ? room : run.holdsCores()))
+                .filter(run -> run.takesIdleCores(nowMillis)
+                        && (run.attempt == null ? usable.stream().anyMatch(run::maySpeculateOn) : run.holdsCores()))
                 .sorted(Comparator.<Run, Boolean>comparing(run -> run.entitlement != Entitlement.IDLE_CORES)
                         .thenComparingInt(run -> run.lane))
                 .toList();

@@ -92,6 +92,6 @@ final class MethodTurns {
     }
 
     private static boolean crowdsOthers(Attempt attempt) {
-        return attempt.hosts().stream().anyMatch(host -> host.attempts.size() > 1 && host.mostlyFull());
+        return attempt.hosts().stream().anyMatch(host -> host.attempts.size() > 1 && !attempt.run.maySpeculateOn(host));
     }
 }

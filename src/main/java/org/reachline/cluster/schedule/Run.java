@@ -117,6 +117,11 @@ final class Run {
                 && (attempt != null || nowMillis >= restsUntilMillis);
     }
 
+    /** Whether a node has the memory for it while it is not due. All compositions of a node share about half of that. */
+    boolean maySpeculateOn(WorkerHost host) {
+        return host.vitals.usedMemoryBytes() <= host.memoryBytes() / (composes() ? 4 : 2);
+    }
+
     boolean holdsCores() {
         return attempt != null && !attempt.guest && !attempt.suspended();
     }

@@ -75,11 +75,11 @@ class RivalRunsTest {
         cluster.time.pass(40_000);
         assertThat(lanes(running(cluster, 0))).containsExactlyInAnyOrder(0, 1, 2, 3);
 
-        submit(cluster, SimulatedTask.search(1, 1e5, 1_000));
-        cluster.time.pass(20_000);
+        cluster.submit("bob", OPTIONS, IntStream.rangeClosed(1, 98).mapToObj(id -> SimulatedTask.search(id, 1_000, 1)).toList());
+        cluster.time.pass(5_000);
 
         assertThat(running(cluster, 0)).containsExactly(cluster.attempts.getFirst());
-        assertThat(running(cluster, 1).getFirst().group.cores()).isGreaterThan(90);
+        assertThat(cluster.attempts).filteredOn(SimulatedAttempt::running).hasSize(99);
     }
 
     @Test

@@ -75,7 +75,12 @@ class RivalRunsTest {
         cluster.time.pass(40_000);
         assertThat(lanes(running(cluster, 0))).containsExactlyInAnyOrder(0, 1, 2, 3);
 
-        cluster.submit("bob", OPTIONS, IntStream.rangeClosed(1, 98).mapToObj(id -> SimulatedTask.search(id, 1_000, 1)).toList());
+        cluster.submit(
+                "bob",
+                OPTIONS,
+                IntStream.rangeClosed(1, 98)
+                        .mapToObj(id -> SimulatedTask.search(id, 1_000, 1))
+                        .toList());
         cluster.time.pass(5_000);
 
         assertThat(running(cluster, 0)).containsExactly(cluster.attempts.getFirst());

@@ -127,6 +127,7 @@ packages as they were called at the time; [twelve-packages.md](twelve-packages.m
 
 - [An oracle from the manual alone](oracle.md)
 - [Twelve packages, and one name for each class](twelve-packages.md)
+- [What the design review said could go](what-could-go.md)
 - [Running the tests in four minutes](quick-tests.md)
 - [Tests of known issues, and three loosened assertions](strict-tests.md)
 - [Checks of changed tests](changed-tests.md)

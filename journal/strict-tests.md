@@ -60,6 +60,15 @@ twice, once with 21.5 s. There two large searches stand still for over 10 s besi
 
 So the old test was right for the old rule, and the new one is as exact for the new rule. No rule is best everywhere, and to go back would have meant loosening other bounds. The fourth power stays.
 
+## A second check
+
+A further model, which wrote none of those changes, read all 50 marks. Two named only AssertJ's general wording, and now name a description of their own.
+
+- **419c9200:** confirmed. The sequence has since gone with the signal that it watched, and the race's new test asserts an exact sequence of turns.
+- **0a89728d:** confirmed. The watch allows a move's simulated cost, and the bound on nights with kills is back.
+- **90723659:** the old test was **not wrong**, and its answer is **not restored**. By the law of speed-up, 20 and 10 cores end after 17.1 and 16.8 s, and 19 and 11 after 18.0 and 15.3 s.
+  The fourth powers add up to 165,000 and 160,000, so the new assertion is exact for the new rule, which ends this case 5% later. The commit's six other changes to assertions and workloads are as strict or stricter.
+
 ## Wrong guesses
 
 - **That the fourth power would win clearly.** Over all nights it only draws with the simpler rule. It is also the cause of the slower giant that [Sizing groups](sizing-groups.md) reports.

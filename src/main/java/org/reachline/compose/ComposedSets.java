@@ -32,6 +32,7 @@ import org.reachline.model.task.Witness;
 import org.reachline.platform.concurrent.Interruption;
 import org.reachline.property.ForwardSets;
 import org.reachline.property.MoveFilter;
+import org.reachline.property.PathQuestion;
 import org.reachline.property.SetOperation;
 import org.reachline.semantics.interpreter.Edge;
 import org.reachline.semantics.interpreter.Interpreter;
@@ -49,7 +50,11 @@ final class ComposedSets implements ForwardSets {
     final SetPaths paths;
 
     private final Forest forest;
+    private final CompositionTuning tuning;
     private final List<Share> shares;
+    /** It tells little if the count was spared by reuse. */
+    private final long countWork;
+
     private final Map<Integer, TaskSet> sets = new HashMap<>();
 
     private final RememberedSearches searches;
@@ -61,13 +66,13 @@ final class ComposedSets implements ForwardSets {
     ComposedSets(SymbolicTask task, Reachability reachability, List<Share> shares, CompositionTuning tuning) {
         this.shares = shares;
         this.task = task;
+        this.tuning = tuning;
         forest = task.forest;
         preimages = new EdgePreimages(task, reachability);
         paths = new SetPaths(task, reachability, preimages, tuning);
         searches = new RememberedSearches(task, tuning.nearWitnessWork());
         sets.put(ALL, preimages.states);
-        // The count may have been spared by reuse.
-        long countWork = forest.meter.work();
+        countWork = forest.meter.work();
         stranded =
                 Suppliers.memoize(() -> new StrandedStates(task, preimages, Math.max(countWork / 4, passWork.get())));
         resting = Suppliers.memoize(() -> new TaskSet(task, this::resting));
@@ -171,19 +176,23 @@ final class ComposedSets implements ForwardSets {
     }
 
     @Override
-    public boolean tryStranded(
-            int set, int starts, List<Formula> through, List<Formula> goal, StateFormula.Fires steps) {
-        if (task.modes.stream().noneMatch(mode -> mode.dynamics().timed()) || !waitsTakeTime.get()) {
+    public boolean tryStranded(int set, int starts, PathQuestion question) {
+        if (task.modes.stream().noneMatch(mode -> mode.dynamics().timed()) || isSmall() || !waitsTakeTime.get()) {
             return false;
         }
-        try (TaskSet allowed = satisfying(preimages.moments, through);
-                TaskSet met = satisfying(preimages.moments, goal)) {
-            Optional<TaskSet> found = met.isEmpty() && !everFires(steps)
+        try (TaskSet allowed = satisfying(preimages.moments, question.through());
+                TaskSet met = satisfying(preimages.moments, question.goal())) {
+            Optional<TaskSet> found = met.isEmpty() && !everFires(question.steps())
                     ? Optional.of(new TaskSet(task, get(starts)::in))
-                    : stranded.get().someOf(get(starts), allowed, met, goal, steps);
+                    : stranded.get().someOf(get(starts), allowed, met, question);
             found.ifPresent(states -> put(set, states));
             return found.isPresent();
         }
+    }
+
+    /** A small task can afford to find all stranded states, and its traces then end at the nearest. */
+    private boolean isSmall() {
+        return Math.max(countWork, passWork.get()) < tuning.nearWitnessWork();
     }
 
     @Override

@@ -43,6 +43,10 @@ final class EdgePreimages implements AutoCloseable {
         return new EdgePreimages(this, filter);
     }
 
+    MoveFilter moves() {
+        return actions.filter;
+    }
+
     @Override
     public void close() {
         actions.close();

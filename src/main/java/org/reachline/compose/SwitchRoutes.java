@@ -18,11 +18,13 @@ final class SwitchRoutes {
     private static final int MOST_WIDENINGS = 3;
 
     private final SymbolicTask task;
+    private final MoveFilter allowed;
     private final BitSet taken = new BitSet();
     private int widenings;
 
     /** Both tests get the index of a configuration. */
-    SwitchRoutes(SymbolicTask task, IntPredicate hasGoal, IntPredicate passable) {
+    SwitchRoutes(SymbolicTask task, MoveFilter allowed, IntPredicate hasGoal, IntPredicate passable) {
+        this.allowed = allowed;
         this.task = task;
         ListMultimap<Integer, SymbolicSwitch> entering = Multimaps.index(task.passages, SymbolicSwitch::target);
         BitSet nearer = new BitSet();
@@ -46,7 +48,7 @@ final class SwitchRoutes {
 
     /** Returns all steps, and these switches. */
     MoveFilter moves() {
-        return MoveFilter.stepsAnd(task.model, taken::get);
+        return MoveFilter.stepsAnd(task.model, index -> taken.get(index) && allowed.takesSwitch(index));
     }
 
     /** Returns some configurations, and all that these switches lead to from them. */

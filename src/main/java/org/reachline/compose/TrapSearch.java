@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.ToIntBiFunction;
 import java.util.function.ToIntFunction;
+import org.reachline.compose.diagram.Counter;
 import org.reachline.compose.diagram.Forest;
 import org.reachline.compose.diagram.LabelledPaths;
 import org.reachline.compose.diagram.Relations;
@@ -26,18 +27,25 @@ final class TrapSearch {
     /** After so many rounds in a row that rule out no further move, it searches backwards. */
     private static final int MOST_IDLE_ROUNDS = 4;
 
+    /** A round stops about one station, so a very long line is better searched backwards too. */
+    private static final int MOST_ROUNDS = 32;
+
     private final SymbolicTask task;
     private final Forest forest;
     private final EdgePreimages all;
     private final TaskSet open;
     private final TaskSet goal;
     private final Fires steps;
+    private final List<Fires> live;
 
     /**
+     * @param all takes every step, and the switches that a path may take
      * @param open the moments with some markings. A move to any other counts as impossible.
      * @param goal likewise, within those. It is also met where one of the steps is possible.
+     * @param live each end of all the moves is known to fire one of each of these
      */
-    TrapSearch(SymbolicTask task, EdgePreimages all, TaskSet open, TaskSet goal, Fires steps) {
+    TrapSearch(SymbolicTask task, EdgePreimages all, TaskSet open, TaskSet goal, Fires steps, List<Fires> live) {
+        this.live = live;
         this.task = task;
         this.all = all;
         this.open = open;
@@ -53,6 +61,7 @@ final class TrapSearch {
     TaskSet after(TaskSet starts) {
         SwitchRoutes routes = new SwitchRoutes(
                 task,
+                all.moves(),
                 mode -> goal.in(mode) != Forest.EMPTY
                         || !steps.transitions().get(mode).isEmpty(),
                 mode -> open.in(mode) != Forest.EMPTY);
@@ -78,11 +87,14 @@ final class TrapSearch {
         TaskSet left = lackingGoal(moments);
         try (EdgePreimages preimages = all.taking(moves)) {
             MoveFilter known = moves;
-            for (int idle = 0; idle < MOST_IDLE_ROUNDS && !left.isEmpty(); ) {
+            for (int round = 0, idle = 0; round < MOST_ROUNDS && idle < MOST_IDLE_ROUNDS && !left.isEmpty(); round++) {
                 if (idle > 0) {
                     dropLeaving(left, preimages, idle > 1);
                 }
                 MoveFilter possible = possibleMoves(left, moves);
+                if (hasNoEnd(possible, moves)) {
+                    left.removeAll(left);
+                }
                 RepeatableMoves repeatable = new RepeatableMoves(task, possible);
                 idle = repeatable.moves.equals(known) ? idle + 1 : 0;
                 known = repeatable.moves;
@@ -126,6 +138,14 @@ final class TrapSearch {
         }
     }
 
+    private boolean hasNoEnd(MoveFilter possible, MoveFilter moves) {
+        return task.modes.stream().allMatch(mode -> task.leaving(mode, moves).equals(task.leaving(mode, all.moves())))
+                && live.stream()
+                        .anyMatch(needed -> task.modes.stream()
+                                .allMatch(mode -> possible.avoidedIn(mode.index())
+                                        .containsAll(needed.transitions().get(mode.index()))));
+    }
+
     private TaskSet lackingGoal(ToIntFunction<SymbolicConfiguration> moments) {
         return new TaskSet(task, mode -> {
             int unmet = forest.difference(forest.intersection(moments.applyAsInt(mode), open.in(mode)), goal.in(mode));
@@ -144,8 +164,11 @@ final class TrapSearch {
     /** Returns the switches that are possible in some of these moments. */
     private BitSet switchesFrom(TaskSet moments) {
         BitSet switches = new BitSet();
-        task.passages.forEach(passage ->
-                switches.set(passage.index(), passage.carry().isPresent() && taking(passage, moments) != Forest.EMPTY));
+        task.passages.forEach(passage -> switches.set(
+                passage.index(),
+                passage.carry().isPresent()
+                        && all.moves().takesSwitch(passage.index())
+                        && taking(passage, moments) != Forest.EMPTY));
         return switches;
     }
 
@@ -179,11 +202,7 @@ final class TrapSearch {
     private MoveFilter possibleMoves(TaskSet left, MoveFilter moves) {
         List<List<Integer>> impossible = new ArrayList<>();
         for (SymbolicConfiguration mode : task.modes) {
-            BitSet fired = new BitSet();
-            try (Relations scratch = new Relations(forest)) {
-                var _ = task.counter.pairs(
-                        left.in(mode), scratch.test(mode.dynamics().step(), (_, value) -> value), fired);
-            }
+            BitSet fired = Counter.labels(forest, left.in(mode), mode.dynamics().step());
             fired.flip(0, mode.configuration().transitions().size());
             impossible.add(fired.stream().boxed().toList());
         }

@@ -60,8 +60,8 @@ final class FormulaSets {
                 && !satisfying.containsKey(formula)
                 && algebra.sets instanceof ForwardSets) {
             int asked = maker.intersection(among, parts.size() == 1 ? states : satisfying(parts.getFirst()));
-            if (denied instanceof StateFormula.ExistsUntil until && !scope.isLocal()) {
-                some = algebra.someStranded(asked, until.through(), until.goal());
+            if (denied instanceof StateFormula.ExistsUntil until) {
+                some = algebra.someStranded(asked, until.through(), until.goal(), moves);
             } else if (denied instanceof StateFormula.AllUntil until) {
                 some = forward.someFailing(asked, until);
             }
@@ -122,7 +122,7 @@ final class FormulaSets {
                 || until.through().equals(StateFormula.truth())) {
             return satisfying(formula);
         }
-        if (moves.equals(MoveFilter.ALL) && algebra.surelyLead(asked, until.through(), until.goal())) {
+        if (algebra.surelyLead(asked, until.through(), until.goal(), moves)) {
             return asked;
         }
         int goal = satisfying(until.goal());

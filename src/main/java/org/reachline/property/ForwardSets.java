@@ -20,13 +20,10 @@ public interface ForwardSets extends SampledSets {
     Optional<Waits> follow(int starts, @Nullable MoveFilter beginning, List<Formula> waiting, MoveFilter moves);
 
     /**
-     * Tries to make a set with some of the starts that have no path to a goal, whose states before the last all satisfy {@code
-     * through}. It is empty only if all have one. Returns false, and makes no set, if it cannot tell.
-     *
-     * @param goal for each configuration, the markings that meet it
-     * @param steps a state also meets it if it has an edge that fires one of these. Unless there are none, all states satisfy {@code through}.
+     * Tries to make a set with some of the starts that have no such path. It is empty only if all have one. Returns false, and makes no
+     * set, if it cannot tell.
      */
-    boolean tryStranded(int set, int starts, List<Formula> through, List<Formula> goal, StateFormula.Fires steps);
+    boolean tryStranded(int set, int starts, PathQuestion question);
 
     /** Tells whether any state satisfies a formula, if that is known without making its set. */
     Optional<Boolean> holdsSomewhere(StateFormula formula);

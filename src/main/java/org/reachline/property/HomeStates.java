@@ -137,7 +137,7 @@ final class HomeStates implements AutoCloseable {
                 try (SetAlgebra scratch = own.scratch()) {
                     StateFormula.Marking here = requireNonNull(states);
                     stranded = own.complement(
-                            scratch.surelyLead(ReachableSets.ALL, StateFormula.truth(), here)
+                            scratch.surelyLead(ReachableSets.ALL, StateFormula.truth(), here, MoveFilter.ALL)
                                     ? ReachableSets.ALL
                                     : scratch.somePath(ReachableSets.ALL, scratch.where(here), MoveFilter.ALL));
                 }

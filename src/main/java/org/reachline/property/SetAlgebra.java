@@ -1,6 +1,5 @@
 package org.reachline.property;
 
-import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -10,9 +9,7 @@ import java.util.Set;
 import java.util.function.IntConsumer;
 import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
-import org.reachline.model.Formula;
 import org.reachline.model.StateFormula;
-import org.reachline.model.StateFormula.Fires;
 
 /** Makes the set of each operation once, and releases all that it has made when it is closed. */
 final class SetAlgebra implements AutoCloseable {
@@ -90,50 +87,22 @@ final class SetAlgebra implements AutoCloseable {
     }
 
     /** Returns false if it cannot tell. */
-    boolean surelyLead(int starts, StateFormula through, StateFormula goal) {
-        return someStranded(starts, through, goal).stream().anyMatch(sets::isEmpty);
+    boolean surelyLead(int starts, StateFormula through, StateFormula goal, MoveFilter moves) {
+        return someStranded(starts, through, goal, moves).stream().anyMatch(sets::isEmpty);
     }
 
     /** See {@link ForwardSets#tryStranded}. Other sets and other formulas give nothing. */
-    OptionalInt someStranded(int starts, StateFormula through, StateFormula goal) {
-        if (!(sets instanceof ForwardSets forward)
-                || !(through instanceof StateFormula.Marking || through.equals(StateFormula.truth()))) {
+    OptionalInt someStranded(int starts, StateFormula through, StateFormula goal, MoveFilter moves) {
+        PathQuestion question = PathQuestion.of(through, goal, moves).orElse(null);
+        if (!(sets instanceof ForwardSets forward) || question == null) {
             return OptionalInt.empty();
         }
-        return stranded.computeIfAbsent(List.of(starts, through, goal), _ -> switch (goal) {
-            case StateFormula.Marking ends ->
-                stranded(
-                        forward,
-                        starts,
-                        through,
-                        ends,
-                        new Fires(Collections.nCopies(ends.formulas().size(), List.of())));
-            case StateFormula _ when !through.equals(StateFormula.truth()) -> OptionalInt.empty();
-            case Fires steps ->
-                stranded(
-                        forward,
-                        starts,
-                        through,
-                        StateFormula.in(steps.transitions().size(), _ -> false),
-                        steps);
-            case StateFormula.Not(StateFormula.And(List<StateFormula> unmet))
-            when unmet.size() == 2
-                    && unmet.getFirst() instanceof StateFormula.Marking others
-                    && unmet.getLast() instanceof StateFormula.Not(Fires steps) ->
-                stranded(forward, starts, through, (StateFormula.Marking) StateFormula.not(others), steps);
-            default -> OptionalInt.empty();
+        return stranded.computeIfAbsent(List.of(starts, question), _ -> {
+            int set = numbers.getAsInt();
+            return forward.tryStranded(set, starts, question) && live.add(set)
+                    ? OptionalInt.of(set)
+                    : OptionalInt.empty();
         });
-    }
-
-    private OptionalInt stranded(
-            ForwardSets forward, int starts, StateFormula through, StateFormula.Marking goal, Fires steps) {
-        List<Formula> allowed = through instanceof StateFormula.Marking(List<Formula> formulas)
-                ? formulas
-                : Collections.nCopies(goal.formulas().size(), Formula.always());
-        int set = numbers.getAsInt();
-        return forward.tryStranded(set, starts, allowed, goal.formulas(), steps) && live.add(set)
-                ? OptionalInt.of(set)
-                : OptionalInt.empty();
     }
 
     int everyPath(int through, int goal, MoveFilter moves) {

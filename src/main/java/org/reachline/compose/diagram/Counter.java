@@ -14,7 +14,15 @@ public final class Counter {
     /** A count that fits no long is kept here, and stands as a negative number below the cache's mark for a miss. */
     private final List<BigInteger> large = new ArrayList<>();
 
+    /** Otherwise it only tells none from some, and so never has to keep a large count. */
+    private final boolean exact;
+
     public Counter(Forest forest) {
+        this(forest, true);
+    }
+
+    private Counter(Forest forest, boolean exact) {
+        this.exact = exact;
         this.forest = forest;
         counting = forest.cache.newOperations(1);
     }
@@ -32,6 +40,15 @@ public final class Counter {
         return decode(count(set, relation, labels));
     }
 
+    /** Returns the labels on all pairs that a relation has for the vectors of a set. */
+    public static BitSet labels(Forest forest, int set, Relation relation) {
+        BitSet labels = new BitSet();
+        try (Relations scratch = new Relations(forest)) {
+            var _ = new Counter(forest, false).count(set, scratch.test(relation, (_, value) -> value), labels);
+        }
+        return labels;
+    }
+
     /** Returns the size of the largest set that is under construction now. */
     public BigInteger largestUnfinished() {
         return forest.unfinished().stream()
@@ -40,8 +57,8 @@ public final class Counter {
     }
 
     private long count(int set) {
-        if (set <= Forest.UNIT) {
-            return set == Forest.UNIT ? 1 : 0;
+        if (set <= Forest.UNIT || !exact) {
+            return set == Forest.EMPTY ? 0 : 1;
         }
         long sum = forest.cache.getLong(counting, set);
         if (sum == ResultCache.MISSING) {
@@ -73,7 +90,7 @@ public final class Counter {
                         arc.counted = true;
                         arc.labels.forEach(labels::set);
                     }
-                    sum = add(sum, pairs);
+                    sum = exact ? add(sum, pairs) : sum | pairs;
                 }
             }
             forest.cache.putLong(operation, set, sum);
@@ -86,9 +103,9 @@ public final class Counter {
         if ((left | right | sum) >= 0 || left == 0 || right == 0) {
             return sum;
         }
-        BigInteger exact = decode(left).add(decode(right));
-        forest.meter.allocate(BYTES_PER_LARGE_COUNT + exact.bitLength() / Byte.SIZE);
-        large.add(exact);
+        BigInteger total = decode(left).add(decode(right));
+        forest.meter.allocate(BYTES_PER_LARGE_COUNT + total.bitLength() / Byte.SIZE);
+        large.add(total);
         return ResultCache.MISSING - (long) large.size();
     }
 

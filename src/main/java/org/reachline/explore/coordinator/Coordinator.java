@@ -1,5 +1,6 @@
 package org.reachline.explore.coordinator;
 
+import org.reachline.check.Findings;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
@@ -430,7 +431,7 @@ public final class Coordinator extends Actor {
 
     /** A worker has run out of memory. Returns whether the search should go back to its checkpoint, with more room. */
     private boolean findsMoreMemory() {
-        if (scouting.yieldMemory() || kept.giveUp()) {
+        if (scouting.yieldMemory() || (spill.spilling() && afterCount == null && kept.giveUp())) {
             return true;
         }
         Optional<Crowding> roomier = roomOnOtherNodes();
@@ -438,7 +439,7 @@ public final class Coordinator extends Actor {
             crowding = roomier.orElseThrow();
             return true;
         }
-        return afterCount == null ? spill.ranOutOfMemory() : spill.ranOutOfMemoryAfterCount();
+        return afterCount == null && kept.graph().isEmpty() ? spill.ranOutOfMemory() : spill.ranOutOfMemoryAfterCount();
     }
 
     private Optional<Crowding> roomOnOtherNodes() {

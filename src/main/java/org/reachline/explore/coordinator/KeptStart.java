@@ -12,7 +12,7 @@ import org.reachline.states.part.GraphManifest;
 
 /**
  * Tells whether a task with claims can take its states from a kept graph, so that its owners load them and search nothing. If a part is
- * lost or memory runs out, the task is searched after all. Used by the coordinator's thread.
+ * lost, or too large to load even with the states on disk, the task is searched after all. Used by the coordinator's thread.
  */
 final class KeptStart {
     /** Fewer parts than these are not worth an owner. */

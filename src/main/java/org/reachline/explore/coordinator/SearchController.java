@@ -203,7 +203,7 @@ final class SearchController {
         long nodes = memberNodes();
         Progress progress = parts.handle().progress();
         // Thin sets show no pending work, however wide their frontier is.
-        if (nodes == 1 || (!balancer.canSpread() && progress.showsChain())) {
+        if (nodes == 1 || (!balancer.canSpread() && parts.kept().graph().isEmpty() && progress.showsChain())) {
             return Optional.empty();
         }
         if (crowding == Crowding.NONE
@@ -310,15 +310,17 @@ final class SearchController {
             poller.afterPause(this::search);
             return;
         }
-        parts.waves()
-                .send(
-                        current.owners(),
-                        new WaveOrder.Survey(balancer.sampleSize(available.size())),
-                        status -> move(new WaveOrder.Assign(
-                                current.epoch() + 1,
-                                available,
-                                parts.spill().divide(status.notesOf(Note.Surveyed.class), states, available.size()))));
-    }
+        divideByBits(available, this::search);
+}
+
+private void divideByBits(List<SearchParty> owners, Runnable then) {
+WaveOrder.Assign current = balancer.current();
+long states = parts.ledger().heldStates();
+parts.waves().send(current.owners(), new WaveOrder.Survey(balancer.sampleSize(owners.size())), status -> {
+ShardMap map = parts.spill().divide(status.notesOf(Note.Surveyed.class), states, owners.size());
+move(new WaveOrder.Assign(current.epoch() + 1, owners, map), then);
+});
+}
 
     private void survey(List<SearchParty> wanted) {
         WaveOrder.Survey order = new WaveOrder.Survey(balancer.sampleSize(wanted.size()));
@@ -330,10 +332,10 @@ final class SearchController {
                                         wanted,
                                         status.notesOf(Note.Surveyed.class),
                                         parts.ledger().busyNanos())
-                                .ifPresentOrElse(this::move, this::search));
+                                .ifPresentOrElse(better -> move(better, this::search), this::search));
     }
 
-    private void move(WaveOrder.Assign assignment) {
+    private void move(WaveOrder.Assign assignment, Runnable then) {
         long heldNanos = session.nanoTime();
         poller.settle(before -> {
             moving = true;
@@ -348,9 +350,8 @@ final class SearchController {
                                         Arrays.equals(before.states(), after.states()), "states were lost in a move");
                                 balancer.adopt(
                                         assignment,
-                                        session.nanoTime() - heldNanos,
-                                        parts.ledger().busyNanos());
-                                search();
+                                        session.nanoTime() - heldNanos, parts.ledger().busyNanos());
+then.run();
                             }));
         });
     }
@@ -442,8 +443,11 @@ final class SearchController {
     }
 
     private void listAndCount() {
-        if (options.reuse()) {
-            List<SearchParty> owners = balancer.current().owners();
+List<SearchParty> owners = balancer.current().owners();
+if (parts.spill().spilling() && owners.size() > 1 && balancer.current().map().function().length == 0) {
+// States that were only loaded are still divided by a hash, so nearly every step backwards would leave its slice.
+divideByBits(owners, this::listAndCount);
+} else if (options.reuse()) {
             parts.waves()
                     .send(
                             owners,

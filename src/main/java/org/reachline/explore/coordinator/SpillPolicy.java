@@ -59,7 +59,7 @@ final class SpillPolicy {
         return true;
     }
 
-    /** Does the same for a lack of memory after the count. */
+    /** Does the same once all states are known, from the count or from a kept graph. */
     boolean ranOutOfMemoryAfterCount() {
         if (fineness == FINEST || !(spilling || hasAllMemory())) {
             return false;

@@ -1,5 +1,7 @@
 package org.reachline.explore.disk;
 
+import org.reachline.states.part.PlacedPart;
+import java.util.function.Consumer;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
@@ -69,7 +71,12 @@ public final class SpilledShards implements Shards {
     }
 
     @Override
-    public boolean expand() {
+public Consumer<PlacedPart> beginLoading() {
+return swapper.beginLoading();
+}
+
+@Override
+public boolean expand() {
         return swapper.advance(true);
     }
 

@@ -1,5 +1,7 @@
 package org.reachline.explore.disk;
 
+import org.reachline.states.part.PlacedPart;
+import java.util.function.Consumer;
 import java.util.Collection;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
@@ -38,7 +40,11 @@ final class Swapper implements AutoCloseable {
     private BitCensus census = BitCensus.empty(0);
     private @Nullable SliceTurn turn;
     private SliceTree parts = UNDIVIDED;
-    private long sampledBytes;
+    
+/** Whether its states come from parts, so that the tables must seek the goals as they count. */
+private boolean loading;
+
+private long sampledBytes;
     private long censusBytes;
 
     /** How many unsorted batches a turn takes in. What it only passes on fills its tables too, and no split helps that. */
@@ -67,9 +73,19 @@ final class Swapper implements AutoCloseable {
     }
 
     void addEntries() {
+addUnsorted(MemoryShards::addEntries);
+}
+
+/** See {@link SpilledShards#beginLoading}. */
+Consumer<PlacedPart> beginLoading() {
+loading = true;
+return part -> addUnsorted(tables -> tables.beginLoading().accept(part));
+}
+
+private void addUnsorted(Consumer<MemoryShards> addStates) {
         try (MemoryShards tables = newTables.get()) {
             slices.disown(tables);
-            tables.addEntries();
+            addStates.accept(tables);
             while (tables.hasOutgoing()) {
                 tables.drain((_, batch) -> slices.unsorted.add(store.put(batch)));
             }
@@ -101,11 +117,11 @@ final class Swapper implements AutoCloseable {
     /** Loads a counted slice, which stays in memory until the next is loaded. */
     Iterator<PackedPart> parts(Slice slice) {
         endTurn();
-        SliceTurn loading = new SliceTurn(slice, true, 0, newTables.get(), slices, store);
-        turn = loading;
-        slices.confine(loading.tables, slice);
-        slice.saved.forEach(batch -> loading.tables.reload(store.read(batch)));
-        return loading.tables.parts();
+        SliceTurn reading = new SliceTurn(slice, true, 0, newTables.get(), slices, store);
+        turn = reading;
+        slices.confine(reading.tables, slice);
+        slice.saved.forEach(batch -> reading.tables.reload(store.read(batch)));
+        return reading.tables.parts();
     }
 
     private void begin(Slice slice, boolean counting) {
@@ -114,6 +130,9 @@ final class Swapper implements AutoCloseable {
         try {
             turn = new SliceTurn(slice, counting, mostSorted, newTables.get(), slices, store);
             slices.confine(turn.tables, slice);
+if (loading) {
+var _ = turn.tables.beginLoading();
+}
         } catch (NoVerdictException failure) {
             endTurn();
             if (failure.reason() != NoVerdictException.Reason.OUT_OF_MEMORY || !budget.payForRetry(0)) {

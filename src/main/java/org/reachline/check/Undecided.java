@@ -4,7 +4,6 @@ import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import org.reachline.model.Claim;
 import org.reachline.model.Location;
 import org.reachline.model.Property;
 import org.reachline.model.language.pnml.UnreadToolData;
@@ -26,9 +25,7 @@ public record Undecided(
 
     /** Returns what keeps the job of a query from passing for a check of its model, or nothing for any other job. */
     public static Stream<Undecided> ofQuery(List<Property> asked) {
-        return asked.stream()
-                .filter(property -> property.claim() instanceof Claim.Count)
-                .map(query -> ofQuery(query.location()));
+        return asked.stream().filter(Property::isQuery).map(query -> ofQuery(query.location()));
     }
 
     public static Undecided ofQuery(Location query) {

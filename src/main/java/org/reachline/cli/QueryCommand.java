@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import org.reachline.check.Result;
@@ -20,8 +21,8 @@ import org.reachline.cli.option.CheckFlags;
 import org.reachline.cli.option.ConstantValues;
 import org.reachline.cli.output.ProgressLine;
 import org.reachline.cluster.web.ClusterClient;
-import org.reachline.model.Model;
 import org.reachline.model.language.ModelReader;
+import org.reachline.model.language.ParsedModel;
 import org.reachline.model.language.Sources;
 import org.reachline.model.task.CheckOptions;
 import picocli.CommandLine.Command;
@@ -34,7 +35,8 @@ import picocli.CommandLine.Spec;
 @Command(
         name = "query",
         customSynopsis = "reachline query [OPTIONS] (MODEL | --job ID) FORMULA",
-        description = "Count the reachable states that satisfy a formula, and show a trace to one.")
+        description =
+                "Count the reachable states that satisfy a formula, and show a trace to one. Or judge one property.")
 final class QueryCommand implements Callable<Integer> {
     @Spec
     private CommandSpec spec;
@@ -43,7 +45,8 @@ final class QueryCommand implements Callable<Integer> {
             arity = "1..2",
             paramLabel = "[MODEL] FORMULA",
             hideParamSyntax = true,
-            description = "A .tnces or .pnml file, and a CTL formula such as 'in Slow and not EF ctl.idle'.")
+            description =
+                    "A .tnces or .pnml file, and a CTL formula such as 'in Slow and not EF ctl.idle', a 'live' or a 'leads to'.")
     private List<String> arguments;
 
     @Option(names = "--job", paramLabel = "ID", description = "Ask about the model of this job, instead of a file.")
@@ -69,10 +72,10 @@ final class QueryCommand implements Callable<Integer> {
         Sources sources = constants
                 .addTo(job == null ? Sources.collect(Path.of(arguments.getFirst())) : sourcesOf(job))
                 .withQuery(arguments.getLast());
-        Model model = ModelReader.read(sources);
+        ParsedModel parsed = ModelReader.parse(sources);
         try (Checks checks = venue.open(options)) {
             Ticket ticket = checks.start(job == null ? arguments.getFirst() : sources.main(), () -> sources);
-            return report(ProgressLine.await(spec.commandLine().getErr(), ticket), model);
+            return report(ProgressLine.await(spec.commandLine().getErr(), ticket), parsed);
         }
     }
 
@@ -82,15 +85,21 @@ final class QueryCommand implements Callable<Integer> {
         }
     }
 
-    private int report(Result result, Model model) {
+    private int report(Result result, ParsedModel parsed) {
         PrintWriter out = spec.commandLine().getOut();
-        if (result instanceof Result.Complete complete) {
-            QueryReport report = QueryReport.of(complete, arguments.getLast());
-            out.println(json ? Json.write(report) : report.text(() -> model));
+        Optional<QueryReport> answer = result instanceof Result.Complete complete
+                ? QueryReport.of(
+                        complete,
+                        arguments.getLast(),
+                        parsed.properties().getFirst().claim())
+                : Optional.empty();
+        if (answer.isPresent()) {
+            QueryReport report = answer.orElseThrow();
+            out.println(json ? Json.write(report) : report.text(parsed::model));
             return ExitCode.CLEAN;
         }
         (json ? out : spec.commandLine().getErr())
-                .println(json ? Json.write(result) : TextReport.of(result, () -> model));
-        return ExitCode.of(result);
+                .println(json ? Json.write(result) : TextReport.of(result, parsed::model));
+        return result instanceof Result.Complete ? ExitCode.NO_VERDICT : ExitCode.of(result);
     }
 }

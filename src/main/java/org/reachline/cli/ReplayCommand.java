@@ -19,6 +19,7 @@ import org.reachline.check.report.Step;
 import org.reachline.cli.exit.ExitCode;
 import org.reachline.cli.option.ConstantValues;
 import org.reachline.cli.option.FormulaFile;
+import org.reachline.model.Claim;
 import org.reachline.model.Model;
 import org.reachline.model.Property;
 import org.reachline.model.language.ModelReader;
@@ -76,8 +77,8 @@ final class ReplayCommand implements Callable<Integer> {
                             + " it speaks of all paths from a state, and those have too many states to list. Run check to judge it.");
             return ExitCode.NO_VERDICT;
         }
-        print("The trace holds. "
-                + (file.query() == null ? Endings.title(claim) : "Its last state satisfies the formula") + ":");
+        boolean counts = file.query() != null && parsed.properties().getFirst().claim() instanceof Claim.Count;
+        print("The trace holds. " + (counts ? "Its last state satisfies the formula" : Endings.title(claim)) + ":");
         Endings.explain(model, claim, end.state()).forEach(reason -> print("  " + reason));
         return ExitCode.CLEAN;
     }

@@ -17,8 +17,15 @@ public record Property(
     /** The name of the one property of a model that is queried. */
     public static final String QUERY = "query";
 
+    /** No name in a model's text can have it, since a word comes before each. */
+    public static final Location QUERY_LOCATION = new Location(QUERY, 1, 1);
+
     public Property(String name, Claim claim, Location location) {
         this(name, claim, location, "", null);
+    }
+
+    public boolean isQuery() {
+        return location.equals(QUERY_LOCATION);
     }
 
     /** Returns its name, with its configuration if it has one. */

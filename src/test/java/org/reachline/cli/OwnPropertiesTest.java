@@ -147,6 +147,24 @@ final class OwnPropertiesTest {
         CommandRun.of("replay", model, write("answer.json", answer)).expect(0);
     }
 
+    @ParameterizedTest
+    @ValueSource(
+            strings = {"live ctl", "ctl.waiting leads to ctl.holding", "ctl.waiting leads to ctl.holding within 1"})
+    void aQueryJudgesAPropertyAsACheckDoes(String property) throws IOException {
+        Path model = write("model.tnces", Models.PUSHER + PROPERTIES + "property asked : " + property);
+        PropertyResult checked = own(check(model, "--json")).getLast();
+
+        String answer = CommandRun.of("query", "--cluster=", "--data=" + folder, "--json", model, property)
+                .expect(0)
+                .out();
+
+        assertThat(answer)
+                .contains("\"holds\":" + checked.holds()
+                        + (checked.value() == null ? "," : ",\"value\":" + checked.value()))
+                .doesNotContain("\"states\"");
+        CommandRun.of("replay", model, write("answer.json", answer)).expect(checked.holds() ? 2 : 0);
+    }
+
     private CommandRun check(Path model, String... options) {
         return CommandRun.of(Stream.concat(
                         Stream.of("check", "--cluster=", "--threads=2", "--data=" + folder.resolve("data"), model),

@@ -97,6 +97,10 @@ final class Conclusion {
     List<FollowUps.Question> nextQuestions() {
         List<FollowUps.Question> first = hasAsked ? List.of() : firstQuestions();
         hasAsked = true;
+        if (parsed.properties().stream().anyMatch(Property::isQuery)) {
+            first.forEach(question -> question.unanswered().accept("a query does not judge it"));
+            return exchanged.nextRound();
+        }
         return Stream.concat(exchanged.nextRound().stream(), first.stream()).toList();
     }
 

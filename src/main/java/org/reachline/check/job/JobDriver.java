@@ -348,9 +348,6 @@ final class JobDriver implements Job {
                             .toList());
             var _ = graphKept.thenRun(() -> step(() -> {}));
         }
-        if (agenda.isQuery()) {
-            followUps.abandon("a query does not judge it");
-        }
     }
 
     private Result complete() {

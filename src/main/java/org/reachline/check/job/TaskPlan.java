@@ -113,11 +113,6 @@ final class TaskPlan {
         return withClaims == null ? Optional.ofNullable(whyClaimsAreUndecided) : withClaims.whyClaimsAreUndecided();
     }
 
-    /** Whether the job only counts the states of a formula. */
-    boolean isQuery() {
-        return isQuery;
-    }
-
     PartCutter cutter() {
         return cutter;
     }

@@ -1,13 +1,13 @@
 package org.reachline.check.report;
 
-import static java.util.Objects.requireNonNull;
-
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonPropertyOrder;
 import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import com.google.common.base.Suppliers;
 import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -16,13 +16,16 @@ import org.reachline.check.JobWork;
 import org.reachline.check.PropertyResult;
 import org.reachline.check.Result;
 import org.reachline.check.Status;
+import org.reachline.model.Claim;
 import org.reachline.model.Model;
+import org.reachline.model.Property;
 
 /**
  * The answer to a query. As JSON it is also a trace file, if it has a trace.
  *
- * @param states how many reachable states satisfy the formula
- * @param witness leads to one of them; null if there is none
+ * @param states how many reachable states satisfy the formula; null for a {@code live} or a {@code leads to}
+ * @param holds the verdict on one of those, whose times are as in a {@link PropertyResult}
+ * @param witness leads to one of the states, or shows the failure; null if there is none
  */
 @JsonPropertyOrder({"model", "job", "status"})
 public record QueryReport(
@@ -30,31 +33,57 @@ public record QueryReport(
         String job,
         Status status,
         String formula,
-        BigInteger states,
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable BigInteger states,
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Boolean holds,
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable BigInteger value,
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable BigInteger least,
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String message,
         BigInteger reachableStates,
         @JsonUnwrapped @Nullable Counterexample witness,
         JobWork work) {
-    /** Takes the result of a model that was checked with this query. */
-    public static QueryReport of(Result.Complete result, String formula) {
-        PropertyResult counted = result.properties().getLast();
-        return new QueryReport(
-                result.model(),
-                result.job(),
-                result.status(),
-                formula,
-                requireNonNull(counted.value()),
-                result.states(),
-                counted.counterexample(),
-                result.work());
+    /** Takes the result of a model that was checked with this query, which makes that claim. Returns nothing if it is undecided. */
+    public static Optional<QueryReport> of(Result.Complete result, String formula, Claim claim) {
+        boolean counts = claim instanceof Claim.Count;
+        return result.properties().stream()
+                .filter(answer -> answer.name().equals(Property.QUERY))
+                .findFirst()
+                .map(answer -> new QueryReport(
+                        result.model(),
+                        result.job(),
+                        result.status(),
+                        formula,
+                        counts ? answer.value() : null,
+                        counts ? null : answer.holds(),
+                        counts ? null : answer.value(),
+                        answer.least(),
+                        counts ? null : answer.message(),
+                        result.states(),
+                        answer.counterexample(),
+                        result.work()));
+    }
+
+    private String answer() {
+        String all = Wording.count(reachableStates, "state");
+        if (states != null) {
+            return Wording.number(states) + " of " + all;
+        }
+        if (message != null) {
+            return "FAILS among " + all + ": " + message;
+        }
+        return "holds among " + all + (value == null ? "" : ", longest time " + Wording.number(value))
+                + (least == null ? "" : ", shortest time " + Wording.number(least));
     }
 
     /** The model is asked for only if there is a trace to tell. */
     public String text(Supplier<Model> checked) {
         List<String> lines = new ArrayList<>();
-        lines.add("%s: %s of %s".formatted(model, Wording.number(states), Wording.count(reachableStates, "state")));
+        lines.add(model + ": " + answer());
         if (witness != null) {
             lines.add("");
-            lines.add("  " + CounterexampleText.heading("One in " + witness.configuration(), witness) + ":");
+            lines.add("  "
+                    + CounterexampleText.heading(
+                            (states == null ? "It fails in " : "One in ") + witness.configuration(), witness)
+                    + ":");
             CounterexampleText.lines(Suppliers.memoize(() -> new Playback(checked.get())), witness)
                     .forEach(line -> lines.add("    " + line));
         }

@@ -311,16 +311,16 @@ final class SearchController {
             return;
         }
         divideByBits(available, this::search);
-}
+    }
 
-private void divideByBits(List<SearchParty> owners, Runnable then) {
-WaveOrder.Assign current = balancer.current();
-long states = parts.ledger().heldStates();
-parts.waves().send(current.owners(), new WaveOrder.Survey(balancer.sampleSize(owners.size())), status -> {
-ShardMap map = parts.spill().divide(status.notesOf(Note.Surveyed.class), states, owners.size());
-move(new WaveOrder.Assign(current.epoch() + 1, owners, map), then);
-});
-}
+    private void divideByBits(List<SearchParty> owners, Runnable then) {
+        WaveOrder.Assign current = balancer.current();
+        long states = parts.ledger().heldStates();
+        parts.waves().send(current.owners(), new WaveOrder.Survey(balancer.sampleSize(owners.size())), status -> {
+            ShardMap map = parts.spill().divide(status.notesOf(Note.Surveyed.class), states, owners.size());
+            move(new WaveOrder.Assign(current.epoch() + 1, owners, map), then);
+        });
+    }
 
     private void survey(List<SearchParty> wanted) {
         WaveOrder.Survey order = new WaveOrder.Survey(balancer.sampleSize(wanted.size()));
@@ -350,8 +350,9 @@ move(new WaveOrder.Assign(current.epoch() + 1, owners, map), then);
                                         Arrays.equals(before.states(), after.states()), "states were lost in a move");
                                 balancer.adopt(
                                         assignment,
-                                        session.nanoTime() - heldNanos, parts.ledger().busyNanos());
-then.run();
+                                        session.nanoTime() - heldNanos,
+                                        parts.ledger().busyNanos());
+                                then.run();
                             }));
         });
     }
@@ -443,11 +444,14 @@ then.run();
     }
 
     private void listAndCount() {
-List<SearchParty> owners = balancer.current().owners();
-if (parts.spill().spilling() && owners.size() > 1 && balancer.current().map().function().length == 0) {
-// States that were only loaded are still divided by a hash, so nearly every step backwards would leave its slice.
-divideByBits(owners, this::listAndCount);
-} else if (options.reuse()) {
+        List<SearchParty> owners = balancer.current().owners();
+        if (parts.spill().spilling()
+                && owners.size() > 1
+                && balancer.current().map().function().length == 0) {
+            // States that were only loaded are still divided by a hash, so nearly every step backwards would leave its
+            // slice.
+            divideByBits(owners, this::listAndCount);
+        } else if (options.reuse()) {
             parts.waves()
                     .send(
                             owners,

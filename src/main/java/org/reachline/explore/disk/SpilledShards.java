@@ -1,7 +1,5 @@
 package org.reachline.explore.disk;
 
-import org.reachline.states.part.PlacedPart;
-import java.util.function.Consumer;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
@@ -11,6 +9,7 @@ import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.reachline.explore.shard.BackwardShards;
@@ -25,6 +24,7 @@ import org.reachline.explore.shard.SpillFiles;
 import org.reachline.explore.shard.StoredSlices;
 import org.reachline.states.graph.Tally;
 import org.reachline.states.part.PackedPart;
+import org.reachline.states.part.PlacedPart;
 
 /**
  * An owner's markings in files, of which one {@link Slice} at a time is in tables of another kind.
@@ -71,12 +71,12 @@ public final class SpilledShards implements Shards {
     }
 
     @Override
-public Consumer<PlacedPart> beginLoading() {
-return swapper.beginLoading();
-}
+    public Consumer<PlacedPart> beginLoading() {
+        return swapper.beginLoading();
+    }
 
-@Override
-public boolean expand() {
+    @Override
+    public boolean expand() {
         return swapper.advance(true);
     }
 

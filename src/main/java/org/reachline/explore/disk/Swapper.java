@@ -1,12 +1,11 @@
 package org.reachline.explore.disk;
 
-import org.reachline.states.part.PlacedPart;
-import java.util.function.Consumer;
 import java.util.Collection;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
@@ -18,6 +17,7 @@ import org.reachline.explore.shard.SliceTree;
 import org.reachline.model.task.Goal;
 import org.reachline.platform.failure.NoVerdictException;
 import org.reachline.states.part.PackedPart;
+import org.reachline.states.part.PlacedPart;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -40,11 +40,11 @@ final class Swapper implements AutoCloseable {
     private BitCensus census = BitCensus.empty(0);
     private @Nullable SliceTurn turn;
     private SliceTree parts = UNDIVIDED;
-    
-/** Whether its states come from parts, so that the tables must seek the goals as they count. */
-private boolean loading;
 
-private long sampledBytes;
+    /** Whether its states come from parts, so that the tables must seek the goals as they count. */
+    private boolean loading;
+
+    private long sampledBytes;
     private long censusBytes;
 
     /** How many unsorted batches a turn takes in. What it only passes on fills its tables too, and no split helps that. */
@@ -73,16 +73,16 @@ private long sampledBytes;
     }
 
     void addEntries() {
-addUnsorted(MemoryShards::addEntries);
-}
+        addUnsorted(MemoryShards::addEntries);
+    }
 
-/** See {@link SpilledShards#beginLoading}. */
-Consumer<PlacedPart> beginLoading() {
-loading = true;
-return part -> addUnsorted(tables -> tables.beginLoading().accept(part));
-}
+    /** See {@link SpilledShards#beginLoading}. */
+    Consumer<PlacedPart> beginLoading() {
+        loading = true;
+        return part -> addUnsorted(tables -> tables.beginLoading().accept(part));
+    }
 
-private void addUnsorted(Consumer<MemoryShards> addStates) {
+    private void addUnsorted(Consumer<MemoryShards> addStates) {
         try (MemoryShards tables = newTables.get()) {
             slices.disown(tables);
             addStates.accept(tables);
@@ -130,9 +130,9 @@ private void addUnsorted(Consumer<MemoryShards> addStates) {
         try {
             turn = new SliceTurn(slice, counting, mostSorted, newTables.get(), slices, store);
             slices.confine(turn.tables, slice);
-if (loading) {
-var _ = turn.tables.beginLoading();
-}
+            if (loading) {
+                var _ = turn.tables.beginLoading();
+            }
         } catch (NoVerdictException failure) {
             endTurn();
             if (failure.reason() != NoVerdictException.Reason.OUT_OF_MEMORY || !budget.payForRetry(0)) {

@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
+import org.reachline.model.ClaimScope;
 import org.reachline.model.Location;
 import org.reachline.model.Model;
 import org.reachline.model.Property;
@@ -72,7 +73,7 @@ public final class ModelReader {
         PnmlReader.ReadNet net = readPnml(main, questions);
         List<Property> properties = List.of();
         if (query != null) {
-            properties = List.of(new PropertyResolver(net.model()).query(query));
+            properties = List.of(new PropertyResolver(net.model()).query(query, ClaimScope.WHOLE_GRAPH));
         } else if (formulas != null) {
             SourceFile file = files.find(formulas)
                     .orElseThrow(() -> new ModelException(formulas, "the formula file is not among the model's files"));

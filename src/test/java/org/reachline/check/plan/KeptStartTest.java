@@ -1,9 +1,8 @@
 package org.reachline.check.plan;
 
-import org.reachline.model.language.ParsedModel;
-import com.google.common.collect.Lists;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Lists;
 import com.google.common.primitives.Ints;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -23,6 +22,7 @@ import org.reachline.model.Model;
 import org.reachline.model.Property;
 import org.reachline.model.canonical.CanonicalTask;
 import org.reachline.model.language.ModelReader;
+import org.reachline.model.language.ParsedModel;
 import org.reachline.model.task.CheckOptions;
 import org.reachline.model.task.Outcome;
 import org.reachline.model.task.Task;
@@ -84,28 +84,31 @@ class KeptStartTest {
     }
 
     @Test
-void aGraphThatIsLargerThanTheMemoryIsLoadedOntoTheDisk() {
-ParsedModel parsed = ModelReader.parse(Models.sources("""
+    void aGraphThatIsLargerThanTheMemoryIsLoadedOntoTheDisk() {
+        ParsedModel parsed = ModelReader.parse(Models.sources("""
                 module Order { place todo = 50, done  anytime transition make : todo -> done }
                 configuration A { instance a : Order  instance b : Order  instance c : Order
                   invariant even : a.done + b.todo < 100 }
                 property ends : AG EF deadlock
                 property answers : a.done == 49 leads to b.todo
                 """));
-Task asking = new Task(parsed.model(), List.of(0), false, Lists.transform(parsed.properties(), Property::claim));
-keepGraphOf(asking, graph -> graph);
-byte[] bytes = CanonicalTask.of(asking).bytes();
+        Task asking =
+                new Task(parsed.model(), List.of(0), false, Lists.transform(parsed.properties(), Property::claim));
+        keepGraphOf(asking, graph -> graph);
+        byte[] bytes = CanonicalTask.of(asking).bytes();
 
-try (LocalExplorer small = new LocalExplorer(folder.resolve("small"), new MemoryPool(2 << 20), new TaskSpaces(), graphs, Integer.MAX_VALUE)) {
-Outcome outcome = small.start(bytes, CheckOptions.DEFAULT, 1).outcome().join();
+        try (LocalExplorer small = new LocalExplorer(
+                folder.resolve("small"), new MemoryPool(2 << 20), new TaskSpaces(), graphs, Integer.MAX_VALUE)) {
+            Outcome outcome =
+                    small.start(bytes, CheckOptions.DEFAULT, 1).outcome().join();
 
-assertThat(outcome.work().exploredStates()).isZero();
-Outcomes.assertRight(CanonicalTask.decode(bytes), outcome);
-}
-}
+            assertThat(outcome.work().exploredStates()).isZero();
+            Outcomes.assertRight(CanonicalTask.decode(bytes), outcome);
+        }
+    }
 
-@Test
-void aGraphThatHasLostAPartIsSearchedAndKeptAgain() {
+    @Test
+    void aGraphThatHasLostAPartIsSearchedAndKeptAgain() {
         Task asking = RandomClaims.task(Models.parse(Models.PUSHER), 1);
         keepGraphOf(
                 asking,

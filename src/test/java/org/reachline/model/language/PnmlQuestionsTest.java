@@ -9,6 +9,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.reachline.model.ClaimScope;
 import org.reachline.model.Property;
 import org.reachline.model.language.diagnostic.ModelException;
 import org.reachline.model.language.pnml.FormulaReader;
@@ -83,7 +84,7 @@ class PnmlQuestionsTest {
 
     private static Property query(String id) {
         return new PropertyResolver(Models.parse("<pnml><net id='n'><place id='" + id + "'/></net></pnml>"))
-                .query('"' + DECOMPOSED + '"');
+                .query('"' + DECOMPOSED + '"', ClaimScope.WHOLE_GRAPH);
     }
 
     private static String file(String formula) {

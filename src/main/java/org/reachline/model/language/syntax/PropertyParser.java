@@ -20,20 +20,22 @@ public final class PropertyParser {
         this.tokens = tokens;
     }
 
-    /** Parses a text that is one formula. Throws {@link ModelException} at the first fault. */
-    public static PropertyExpression query(String label, String text) {
-        Tokens tokens = new Tokens(label, text.getBytes(StandardCharsets.UTF_8));
+    /** Parses a text that is one formula, or a property without its name. Throws {@link ModelException} at the first fault. */
+    public static Declaration.Property query(Name name, String text) {
+        Tokens tokens = new Tokens(name.text(), text.getBytes(StandardCharsets.UTF_8));
         PropertyParser parser = new PropertyParser(tokens);
-        PropertyExpression formula = parser.implication(0);
+        Declaration.Property asked = parser.property(name);
         if (!tokens.at(SourceToken.Kind.END)) {
             throw parser.misplaced("the end of the formula");
         }
-        return formula;
+        return asked;
     }
 
     /** Reads what follows the word {@code property}, up to the end of the file or one of the words that start a declaration. */
     Declaration.Property property(List<String> keywords) {
-        Declaration.Property property = property();
+        Name name = tokens.name();
+        tokens.expect(":");
+        Declaration.Property property = property(name);
         if (!tokens.at(SourceToken.Kind.END) && keywords.stream().noneMatch(tokens::at)) {
             throw misplaced("the end of the property");
         }
@@ -47,9 +49,7 @@ public final class PropertyParser {
                         + "while 'live x' and 'p leads to q within n' are whole properties");
     }
 
-    private Declaration.Property property() {
-        Name name = tokens.name();
-        tokens.expect(":");
+    private Declaration.Property property(Name name) {
         if (acceptPrefix("live")) {
             return new Declaration.Property(name, new PropertyExpression.Live(path()), null, null, null);
         }

@@ -103,7 +103,7 @@ public final class ModelBuilder {
         waivers.forEach(waiver -> assumptions.add(new Assumption(
                 "allow " + waiver.name().text(),
                 requireNonNull(waiver.configuration()).text())));
-        return query == null ? all : List.of(resolver.query(query));
+        return query == null ? all : List.of(resolver.query(query, scope));
     }
 
     /** They are known once the {@link #properties} are. */

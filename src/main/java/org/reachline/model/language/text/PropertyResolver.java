@@ -18,7 +18,6 @@ import org.reachline.model.ClaimScope;
 import org.reachline.model.Configuration;
 import org.reachline.model.Formula;
 import org.reachline.model.Instance;
-import org.reachline.model.Location;
 import org.reachline.model.Model;
 import org.reachline.model.Property;
 import org.reachline.model.StateFormula;
@@ -31,6 +30,7 @@ import org.reachline.model.language.syntax.Declaration;
 import org.reachline.model.language.syntax.Expression;
 import org.reachline.model.language.syntax.Name;
 import org.reachline.model.language.syntax.Operand;
+import org.reachline.model.language.syntax.PropertyExpression;
 import org.reachline.model.language.syntax.PropertyParser;
 import org.reachline.model.language.syntax.Reference;
 
@@ -60,13 +60,13 @@ public final class PropertyResolver implements PropertyNames {
         this.constants = constants;
     }
 
-    /** Returns the property that counts the states of a formula. */
-    public Property query(String text) {
+    /** Returns the property that counts the states of a formula, or that judges a {@code live} or a {@code leads to}. */
+    public Property query(String text, ClaimScope fairness) {
         Limit.TEXT_BYTES.check(text.length(), Property.QUERY);
-        return new Property(
-                Property.QUERY,
-                new Claim.Count(resolve(PropertyParser.query(Property.QUERY, text))),
-                new Location(Property.QUERY, 1, 1));
+        Declaration.Property asked = PropertyParser.query(new Name(Property.QUERY, Property.QUERY_LOCATION), text);
+        return asked.response() != null || asked.formula() instanceof PropertyExpression.Live
+                ? resolve(asked, fairness)
+                : new Property(Property.QUERY, new Claim.Count(resolve(asked.formula())), Property.QUERY_LOCATION);
     }
 
     Property resolve(Declaration.Property declared, ClaimScope fairness) {

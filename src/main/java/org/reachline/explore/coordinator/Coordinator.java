@@ -1,6 +1,5 @@
 package org.reachline.explore.coordinator;
 
-import org.reachline.check.Findings;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;

@@ -438,7 +438,9 @@ public final class Coordinator extends Actor {
             crowding = roomier.orElseThrow();
             return true;
         }
-        return (afterCount == null && kept.graph().isEmpty()) ? spill.ranOutOfMemory() : spill.ranOutOfMemoryAfterCount();
+        return (afterCount == null && kept.graph().isEmpty())
+                ? spill.ranOutOfMemory()
+                : spill.ranOutOfMemoryAfterCount();
     }
 
     private Optional<Crowding> roomOnOtherNodes() {

@@ -75,6 +75,9 @@ record MethodPolicy(boolean timed, boolean hasClaims, Optional<Forecast> forecas
 
     private static final int LEAST_FORECAST_GROUP = 24;
 
+    /** An edit can multiply a search's time and leave a composition's as it was. So this part of a forecast is staked on one trial. */
+    private static final double STAKE = 0.03;
+
     /** Trying orders costs little beside this much work. */
     private static final long LONG_MILLIS = 15_000;
 
@@ -116,7 +119,7 @@ record MethodPolicy(boolean timed, boolean hasClaims, Optional<Forecast> forecas
 
     /** Whether a composition starts, after the longest so far was given up at {@code givenUpMillis}. */
     boolean mayStartComposing(RaceStanding standing, long givenUpMillis, boolean searchLacksRoom) {
-        return (searchLacksRoom || standing.searchedMillis() >= startMillis())
+        return (searchLacksRoom || standing.searchedMillis() >= (stakeMillis() > DEAR_MILLIS ? TELLING_SEARCH_MILLIS : startMillis()))
                 && (allowedMillis(standing, searchLacksRoom) >= TURN_GROWTH * givenUpMillis
                         || leadMillis(standing) >= REGAINED_LEAD * givenUpMillis);
     }
@@ -135,7 +138,7 @@ record MethodPolicy(boolean timed, boolean hasClaims, Optional<Forecast> forecas
     boolean maySearch(RaceStanding standing, boolean inTurn) {
         long millis = standing.composed().millis();
         long searched = standing.searchedMillis();
-        if (!leads(standing)) {
+        if (searched < startMillis() || !leads(standing)) {
             return true;
         }
         boolean sure = standing.composed().allKnown() || millis < headStartMillis();
@@ -183,6 +186,11 @@ record MethodPolicy(boolean timed, boolean hasClaims, Optional<Forecast> forecas
         return millis < headStartMillis() || (millis < leadMillis(standing) && !hasStalled(standing.composed()));
     }
 
+    /** Returns what a line that was searched may spend on finding out whether its composition is now far cheaper. */
+    private double stakeMillis() {
+        return forecast.filter(past -> !past.composed()).map(past -> STAKE * past.cpuMillis()).orElse(0.0);
+    }
+
     private long headStartMillis() {
         return Math.max(QUICK_MILLIS, toleratedMillis(true));
     }
@@ -218,6 +226,7 @@ record MethodPolicy(boolean timed, boolean hasClaims, Optional<Forecast> forecas
         return Doubles.max(
                 (double) headStartMillis(),
                 leadMillis(standing),
+                stakeMillis(),
                 (standing.searchedStates() == 0 ? 1 : compositionShare()) * searched,
                 searchLacksRoom ? lastChance : 0);
     }

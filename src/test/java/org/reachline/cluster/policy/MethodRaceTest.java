@@ -104,6 +104,14 @@ final class MethodRaceTest {
     }
 
     @Test
+    void aLineThatWasSearchedForLongStakesALittleOnComposition() {
+        Forecast searched = new Forecast(false, 1_000_000, 100);
+
+        assertThat(new Race(5e9, NEVER, 1_000_000).cost(searched)).isLessThan(1_050_000);
+        assertThat(new Race(5e10, 40_000, 10_000_000).cost(searched)).isLessThan(100_000);
+    }
+
+    @Test
     void aLineThatWasComposedIsComposedThoughItShowsFewStates() {
         assertThat(new Race(1e6, 6_000, 20_000).cost(new Forecast(true, 5_000, 1)))
                 .isEqualTo(6_000);

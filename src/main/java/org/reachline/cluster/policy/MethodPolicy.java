@@ -119,7 +119,9 @@ record MethodPolicy(boolean timed, boolean hasClaims, Optional<Forecast> forecas
 
     /** Whether a composition starts, after the longest so far was given up at {@code givenUpMillis}. */
     boolean mayStartComposing(RaceStanding standing, long givenUpMillis, boolean searchLacksRoom) {
-        return (searchLacksRoom || standing.searchedMillis() >= (stakeMillis() > DEAR_MILLIS ? TELLING_SEARCH_MILLIS : startMillis()))
+        return (searchLacksRoom
+                        || standing.searchedMillis()
+                                >= (stakeMillis() > DEAR_MILLIS ? TELLING_SEARCH_MILLIS : startMillis()))
                 && (allowedMillis(standing, searchLacksRoom) >= TURN_GROWTH * givenUpMillis
                         || leadMillis(standing) >= REGAINED_LEAD * givenUpMillis);
     }
@@ -188,7 +190,9 @@ record MethodPolicy(boolean timed, boolean hasClaims, Optional<Forecast> forecas
 
     /** Returns what a line that was searched may spend on finding out whether its composition is now far cheaper. */
     private double stakeMillis() {
-        return forecast.filter(past -> !past.composed()).map(past -> STAKE * past.cpuMillis()).orElse(0.0);
+        return forecast.filter(past -> !past.composed())
+                .map(past -> STAKE * past.cpuMillis())
+                .orElse(0.0);
     }
 
     private long headStartMillis() {

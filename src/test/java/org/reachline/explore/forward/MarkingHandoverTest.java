@@ -1,5 +1,6 @@
 package org.reachline.explore.forward;
 
+import org.reachline.states.graph.OutgrownException;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.reachline.explore.forward.Owners.deliverAll;
 import static org.reachline.explore.forward.Owners.takeTurn;
@@ -38,8 +39,11 @@ class MarkingHandoverTest {
     private static final Task LOOP = Task.of(Models.parse(Models.PALLET_LOOP));
     private static final Share EXPECTED =
             PlainExplorer.explore(LOOP, 1_000_000).shares().getFirst();
-    private static final ClockSetSpace LOOP_SPACE = new ClockSetSpace(LOOP, new WorkLimits(1 << 11, 1 << 8));
+    private static final Encoded LOOP_SPACE = new Encoded(new ClockSetSpace(LOOP, new WorkLimits(1 << 11, 1 << 8)), new byte[0]);
     private static final int OWNERS = 3;
+
+    @SuppressWarnings("ArrayRecordComponent") // It is never changed or compared.
+    private record Encoded(ClockSetSpace sets, byte[] encoding) {}
 
     /** The owners that restore a checkpoint never see the steps that fired only before it. */
     @ParameterizedTest
@@ -99,8 +103,20 @@ class MarkingHandoverTest {
     /** @param listed by configuration and kind, the size of the diagrams */
     private record Findings(Set<Goal> goals, Map<List<Object>, BigInteger> listed, long edges) {}
 
+    /** Starts again with wider counters whenever one overflows, as a coordinator does. */
     private static Findings search(Task task, SplittableRandom random, boolean disturbed) {
         ClockSetSpace space = new ClockSetSpace(task, new WorkLimits(1, 1 << 6));
+        for (byte[] encoding = {}; ; ) {
+            try {
+                return search(new Encoded(space, encoding), random, disturbed);
+            } catch (OutgrownException outgrown) {
+                encoding = space.widen(encoding, outgrown.source());
+            }
+        }
+    }
+
+    private static Findings search(Encoded space, SplittableRandom random, boolean disturbed) {
+        Task task = space.sets().task();
         Set<Goal> goals = new HashSet<>();
         Consumer<Shards> hear = owner -> owner.takeSightings().forEach(sighting -> goals.add(sighting.goal()));
         List<Shards> owners = newOwners(space, deal(random, 0));
@@ -149,9 +165,9 @@ class MarkingHandoverTest {
         return new ShardMap(new byte[0], owners);
     }
 
-    private static List<Shards> newOwners(ClockSetSpace space, ShardMap map) {
+    private static List<Shards> newOwners(Encoded space, ShardMap map) {
         List<Shards> owners = IntStream.range(0, OWNERS)
-                .<Shards>mapToObj(self -> space.newShards(new byte[0], new MemoryPool(256 << 20), self))
+                .<Shards>mapToObj(self -> space.sets().newShards(space.encoding(), new MemoryPool(256 << 20), self))
                 .toList();
         move(owners, map);
         return owners;
@@ -164,7 +180,7 @@ class MarkingHandoverTest {
 
     /** Any owner reads any file, in any order. */
     private static List<Shards> restored(
-            ClockSetSpace space, List<Shards> saving, ShardMap map, SplittableRandom random) {
+            Encoded space, List<Shards> saving, ShardMap map, SplittableRandom random) {
         List<byte[]> files = new ArrayList<>();
         saving.forEach(owner -> owner.snapshot().forEachRemaining(files::add));
         Collections.shuffle(files, random);

@@ -1,5 +1,7 @@
 package org.reachline.explore.coordinator;
 
+import org.reachline.explore.Assignment;
+import org.reachline.explore.message.WaveReport;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -33,7 +35,15 @@ final class Balancer {
     private static final double GROWTH_AT_ONCE = 1.5;
     private static final double LEAST_GROWTH_OF_STRETCHES = 1.25;
     private static final double BALANCED_UTILISATION = 0.8;
-    private static final double LEAST_GAIN = 1.15;
+    
+    /** A move that adds no owner must save this part of the group's time. Rounds that are mostly messages gain little by balance. */
+    private static final double LEAST_SAVING = 0.1;
+
+    /** One that saves this much, as when a processor has slowed down, does not wait for its turn. */
+    private static final double URGENT_SAVING = 0.25;
+
+    /** Shorter surveys would show where the work happens to be, and not where it stays. */
+    private static final double LEAST_PART_SURVEYED = 0.15;
 
     /**
      * A move costs more the more has been stored, and the new owners must compute their tables again. So one that adds no
@@ -48,8 +58,6 @@ final class Balancer {
     private static final int SAMPLES_PER_OWNER = 60;
     private static final int LEAST_SAMPLES = 2_000;
     private static final int MOST_SAMPLES = 10_000;
-    private static final double SLOWEST = 0.5;
-    private static final double FASTEST = 1.5;
 
     private final SearchSession session;
     private final StateSpace space;
@@ -58,6 +66,9 @@ final class Balancer {
     private final Crowding crowding;
     private WaveOrder.Assign current;
     private long memoryBytes;
+ private long usedNanos;
+ private long machines;
+ private long movedNanos;
     private long wideNanos;
     private double peakPending;
     private long peakNanos;
@@ -81,7 +92,7 @@ final class Balancer {
         peakPending = (double) pendingWork;
         peakNanos = session.nanoTime();
         surveyedNanos = peakNanos;
-        startNanos = peakNanos;
+        startNanos = peakNanos; movedNanos = peakNanos;
         wideNanos = peakNanos;
     }
 
@@ -94,13 +105,15 @@ final class Balancer {
                 && (current.map().hasFreeOwners() || stretches.isPresent() || !space.needsRounds());
     }
 
-    void observe(long pendingWork, long heldBytes) {
+    void observe(WaveReport status, long busyNanos, List<Assignment.Member> members) {
         long now = session.nanoTime();
         peakPending =
-                Math.max((double) pendingWork, peakPending * Math.pow(0.5, (now - peakNanos) / PEAK_HALF_LIFE_NANOS));
+                Math.max((double) status.pendingWork(), peakPending * Math.pow(0.5, (now - peakNanos) / PEAK_HALF_LIFE_NANOS));
         peakNanos = now;
-        memoryBytes = heldBytes;
-        int useful = usefulOwners();
+        memoryBytes = status.memoryBytes();
+ usedNanos = busyNanos;
+ machines = RoundChoice.machinesOf(members.stream().map(Assignment.Member::peer));
+ int useful = width();
         if (useful > 1 && useful * (long) EXCESS_TO_SHRINK > current.owners().size()) {
             wideNanos = now;
         }
@@ -111,6 +124,11 @@ final class Balancer {
     }
 
     int usefulOwners() {
+        return stretches.isPresent() ? width() : roundChoice().usefulOwners(width(), current.map().hasFreeOwners(), machines);
+    }
+
+    /** Returns how many owners are useful unless they leave their rounds. */
+    private int width() {
         return stretches.map(Stretches::usefulOwners).orElseGet(() -> space.usefulOwners((long) peakPending));
     }
 
@@ -131,8 +149,12 @@ final class Balancer {
         return stretches.isEmpty() && !dealsEqually();
     }
 
+    private RoundChoice roundChoice() {
+        return new RoundChoice(space, session.environment().limits().mostMachinesInRounds(), crowding, usedNanos);
+    }
+
     private byte[] functionFor(List<SearchParty> owners) {
-        return new RoundChoice(space, session.environment().limits().mostMachinesInRounds(), crowding)
+        return roundChoice()
                 .functionFor(
                         owners,
                         current.owners().size(),
@@ -147,7 +169,8 @@ final class Balancer {
     /** Returns those of the available workers that should own shards. {@code all} overrides a modest frontier. */
     List<SearchParty> choose(List<SearchParty> available, boolean all) {
         int present = current.owners().size();
-        int useful = usefulOwners();
+        List<SearchParty> most = available.subList(0, Math.min(usefulOwners(), available.size()));
+        int useful = Arrays.equals(functionFor(most), ShardMap.functionForFreeOwners()) ? usefulOwners() : width();
         boolean narrow = isLong(session.nanoTime() - wideNanos);
         boolean shrinks = narrow && waited() && !isLarge();
         int count = (all && useful > 1) || needsAllMembers()
@@ -174,16 +197,21 @@ final class Balancer {
         if (current.map().hasFreeOwners() && functionFor(owners).length == 0) {
             return waited();
         }
-        double utilisation = (double) (busyNanos - busyNanosAtSurvey) / (sinceSurveyNanos() + 1) / owners.size();
+        
         return owners.size() > 1
                 && !dealsEqually()
                 && waited()
-                && isLong(sinceSurveyNanos())
+                && (ownersRunFreely() ? isLong(sinceSurveyNanos()) : sinceSurveyNanos() > LEAST_PART_SURVEYED * (session.nanoTime() - startNanos))
                 && !(space.lendsWork()
                         && sinceSurveyNanos()
                                 < PATIENCE_OF_LENDERS
                                         * session.environment().limits().surveyNanos())
-                && utilisation < BALANCED_UTILISATION;
+                && utilisation(busyNanos) < BALANCED_UTILISATION;
+    }
+
+    /** Returns for which part of the time since the last survey an owner was busy. */
+    private double utilisation(long busyNanos) {
+        return (double) (busyNanos - busyNanosAtSurvey) / (sinceSurveyNanos() + 1) / current.owners().size();
     }
 
     /** Returns how many edges each owner should sample. */
@@ -195,9 +223,8 @@ final class Balancer {
 
     /** Returns the next assignment, to some owners, unless the present one is about as good. */
     Optional<WaveOrder.Assign> propose(List<SearchParty> owners, List<Note.Surveyed> surveys, long busyNanos) {
-        surveyedNanos = session.nanoTime();
-        busyNanosAtSurvey = busyNanos;
-        ShardMap map = current.map();
+ double utilisation = utilisation(busyNanos);
+ surveyedNanos = session.nanoTime(); busyNanosAtSurvey = busyNanos; ShardMap map = current.map();
         byte[] function = functionFor(owners);
         if (owners.size() == 1) {
             return Optional.of(new WaveOrder.Assign(current.epoch() + 1, owners, ShardMap.even(function, 1)));
@@ -225,12 +252,12 @@ final class Balancer {
         if (!sameShards) {
             Arrays.fill(present, ShardDealer.NOBODY);
         }
-        double[] speeds = speeds(owners, surveys);
+        double[] speeds = OwnerSpeeds.of(owners, surveys);
         short[] dealt = ShardDealer.deal(division, speeds, present);
         boolean aboutAsGood = sameShards
                 && owners.equals(current.owners())
-                && ShardDealer.makespan(division.shares(), speeds, present)
-                        < LEAST_GAIN * ShardDealer.makespan(division.shares(), speeds, dealt);
+                && utilisation * (ShardDealer.makespan(division.shares(), speeds, present)
+ - ShardDealer.makespan(division.shares(), speeds, dealt)) < (isLong(surveyedNanos - movedNanos) ? LEAST_SAVING : URGENT_SAVING);
         return aboutAsGood
                 ? Optional.empty()
                 : Optional.of(
@@ -245,8 +272,7 @@ final class Balancer {
                 assignment.owners().size(),
                 heldNanos / 1_000_000);
         current = assignment;
-        pauseNanos = heldNanos;
-        surveyedNanos = session.nanoTime();
+        pauseNanos = heldNanos; surveyedNanos = session.nanoTime(); movedNanos = surveyedNanos;
         busyNanosAtSurvey = busyNanos;
     }
 
@@ -275,21 +301,4 @@ final class Balancer {
         return session.nanoTime() - surveyedNanos;
     }
 
-    /** Returns each owner's part of the group's speed. One that has done little counts as average. */
-    private static double[] speeds(List<SearchParty> owners, List<Note.Surveyed> surveys) {
-        double work =
-                surveys.stream().mapToLong(survey -> survey.sample().work()).sum() + 1.0;
-        double nanos = surveys.stream().mapToLong(Note.Surveyed::busyNanos).sum() + 1.0;
-        double prior = 1.0 / (2 * Math.max(1, surveys.size()));
-        Map<Integer, Double> byWorker = new HashMap<>();
-        for (Note.Surveyed survey : surveys) {
-            double speed = (survey.sample().work() / work + prior) / (survey.busyNanos() / nanos + prior);
-            byWorker.put(survey.worker(), Math.clamp(speed, SLOWEST, FASTEST));
-        }
-        double[] speeds = owners.stream()
-                .mapToDouble(owner -> byWorker.getOrDefault(owner.number(), 1.0))
-                .toArray();
-        double sum = Arrays.stream(speeds).sum();
-        return Arrays.stream(speeds).map(speed -> speed / sum).toArray();
-    }
 }

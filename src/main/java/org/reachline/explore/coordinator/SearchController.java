@@ -117,7 +117,7 @@ final class SearchController {
         }
         boolean weighed = from.ranges().isEmpty() || !from.weights().isEmpty();
         StateSpace space = session.space().under(from.encoding());
-        byte[] function = new RoundChoice(space, session.environment().limits().mostMachinesInRounds(), crowding)
+        byte[] function = new RoundChoice(space, session.environment().limits().mostMachinesInRounds(), crowding, from.busyNanos())
                 .functionFor(
                         parts.roster().ready(),
                         from.weights().size(),
@@ -238,7 +238,7 @@ final class SearchController {
     }
 
     private void observe(WaveReport status) {
-        balancer.observe(status.pendingWork(), status.memoryBytes());
+        balancer.observe(status, parts.ledger().busyNanos(), parts.handle().members());
         team.observe(status);
         spacing.observe(status.pendingMarkings());
         if (!moving) {

@@ -1,5 +1,6 @@
 package org.reachline.explore.coordinator;
 
+import java.util.stream.Stream;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -21,13 +22,29 @@ final class ShardDealer {
 
     private static final double SLACK = 1.03;
 
+    /** A piece that would take its owner beyond this many times its part is halved. That happens where owners are nearly as many as groups. */
+    private static final double MOST_OVERLOAD = 1.25;
+
     /** Some shards in a row, which are dealt together. */
-    private record Piece(int first, int count, double share) {}
+    private record Piece(int first, int count, double share) {
+        static final Comparator<Piece> LARGEST_FIRST = Comparator.comparingDouble(Piece::share).reversed().thenComparingInt(Piece::first);
+
+ static Piece of(double[] shares, int first, int count) {
+            double share = 0;
+            for (int shard = first; shard < first + count; shard++) {
+                share += shares[shard];
+            }
+            return new Piece(first, count, share); }
+
+        List<Piece> halves(double[] shares) {
+            return List.of(of(shares, first, count / 2), of(shares, first + count / 2, count / 2));
+        }
+    }
 
     private ShardDealer() {}
 
     /**
-     * A group of shards is halved only while it is more than an owner's part, since its halves repeat each other's work.
+     * A group of shards is halved only while no owner has room for it, since its halves repeat each other's work.
      * The pieces that have shown no work are dealt out apart from the others, since the work will move on to them.
      *
      * @param speeds each owner's part of the group's speed
@@ -37,17 +54,16 @@ final class ShardDealer {
         double least = Arrays.stream(division.shares()).min().orElseThrow();
         List<Piece> quiet = new ArrayList<>();
         List<Piece> busy = new ArrayList<>();
-        double largest = 1.0 / speeds.length;
+        
         for (int first = 0; first < ShardMap.SHARDS; first += division.groupSize()) {
             double most = Arrays.stream(division.shares(), first, first + division.groupSize())
                     .max()
                     .orElseThrow();
-            divide(division.shares(), first, division.groupSize(), largest, most > least ? busy : quiet);
+            cut(Piece.of(division.shares(), first, division.groupSize()), division.shares(), 1.0 / speeds.length).forEach((most > least ? busy : quiet)::add);
         }
-        busy.sort(Comparator.comparingDouble(Piece::share).reversed());
+        
         short[] owners = present.clone();
-        deal(quiet, speeds, owners);
-        deal(busy, speeds, owners);
+        deal(quiet, division.shares(), speeds, owners); deal(busy, division.shares(), speeds, owners);
         return owners;
     }
 
@@ -114,27 +130,19 @@ final class ShardDealer {
                 .orElseThrow();
     }
 
-    private static void divide(double[] shares, int first, int count, double largest, List<Piece> pieces) {
-        double share = 0;
-        for (int shard = first; shard < first + count; shard++) {
-            share += shares[shard];
-        }
-        if (share <= largest || count == 1) {
-            pieces.add(new Piece(first, count, share));
-        } else {
-            divide(shares, first, count / 2, largest, pieces);
-            divide(shares, first + count / 2, count / 2, largest, pieces);
-        }
+    private static Stream<Piece> cut(Piece piece, double[] shares, double largest) {
+        return piece.share() <= largest || piece.count() == 1 ? Stream.of(piece) : piece.halves(shares).stream().flatMap(half -> cut(half, shares, largest));
     }
 
-    private static void deal(List<Piece> pieces, double[] speeds, short[] owners) {
+    private static void deal(List<Piece> pieces, double[] shares, double[] speeds, short[] owners) {
         double total = pieces.stream().mapToDouble(Piece::share).sum();
         double[] loads = new double[speeds.length];
-        List<Piece> moving = new ArrayList<>();
+        PriorityQueue<Piece> moving = new PriorityQueue<>(Piece.LARGEST_FIRST);
+ pieces.sort(Piece.LARGEST_FIRST);
         for (Piece piece : pieces) {
             int owner = owners[piece.first()];
             if (owner != NOBODY
-                    && (loads[owner] == 0 || loads[owner] + piece.share() <= SLACK * total * speeds[owner])) {
+                    && ((loads[owner] == 0 && piece.share() <= MOST_OVERLOAD * speeds[owner]) || loads[owner] + piece.share() <= SLACK * total * speeds[owner])) {
                 give(piece, owner, loads, owners);
             } else {
                 moving.add(piece);
@@ -144,9 +152,8 @@ final class ShardDealer {
                 new PriorityQueue<>(Comparator.<Integer>comparingDouble(owner -> loads[owner] / speeds[owner])
                         .thenComparingDouble(owner -> -speeds[owner]));
         IntStream.range(0, speeds.length).forEach(leastLoaded::add);
-        for (Piece piece : moving) {
-            int owner = leastLoaded.remove();
-            give(piece, owner, loads, owners);
+        for (Piece piece; (piece = moving.poll()) != null; ) { int owner = leastLoaded.remove();
+ if (piece.count() > 1 && loads[owner] + piece.share() > MOST_OVERLOAD * speeds[owner]) { moving.addAll(piece.halves(shares)); } else { give(piece, owner, loads, owners); }
             leastLoaded.add(owner);
         }
     }

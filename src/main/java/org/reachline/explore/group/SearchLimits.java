@@ -21,5 +21,5 @@ public record SearchLimits(
         int freeSwaps,
         long forwardPathNanos) {
     public static final SearchLimits DEFAULT =
-            new SearchLimits(8 << 20, 20, 40, 150_000_000, 1_000_000_000, 6, 3_000_000_000L);
+            new SearchLimits(8 << 20, 20, 48, 150_000_000, 1_000_000_000, 6, 3_000_000_000L);
 }

@@ -1,5 +1,9 @@
 package org.reachline.explore.coordinator;
 
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.reachline.explore.message.Note;
+import org.reachline.explore.shard.Sample;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Streams;
@@ -30,11 +34,36 @@ class ShardDealerTest {
         assertThat(IntStream.range(1, ShardMap.SHARDS / GROUP)).allMatch(group -> ownersOfGroup(owners, group) == 1);
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {200, 300, 400, 500, 1_000})
+    void ownersThatAreNearlyAsManyAsTheGroupsGetEvenParts(int count) {
+        Division division = even();
+        double[] speeds = new double[count];
+        Arrays.fill(speeds, 1.0 / count);
+
+        assertThat(ShardDealer.makespan(division.shares(), speeds, ShardDealer.dealAnew(division, count).owners()))
+                .isLessThanOrEqualTo(1.25);
+    }
+
+    @Test
+    void afterOneSurveyAnOwnerAtHalfSpeedCostsLittleMoreThanItsShare() {
+        Division division = even();
+        List<SearchParty> owners = IntStream.range(0, 8).mapToObj(number -> new SearchParty(number, MemoryNetwork.peer("n" + number))).toList();
+        List<Note.Surveyed> surveys = IntStream.range(0, 8)
+                .mapToObj(number -> new Note.Surveyed(number, new Sample(1_000_000, new byte[0]), number == 3 ? 2_000_000 : 1_000_000))
+                .toList();
+        double[] trueSpeeds = IntStream.range(0, 8).mapToDouble(number -> (number == 3 ? 0.5 : 1) / 7.5).toArray();
+        short[] before = ShardDealer.dealAnew(division, 8).owners();
+
+        short[] after = ShardDealer.deal(division, OwnerSpeeds.of(owners, surveys), before);
+
+        assertThat(ShardDealer.makespan(division.shares(), trueSpeeds, after)).isLessThan(1.1);
+        assertThat(IntStream.range(0, ShardMap.SHARDS)).allMatch(shard -> before[shard] == 3 || before[shard] == after[shard]);
+    }
+
     @Test
     void evenShardsStayWhereTheyAre() {
-        double[] shares = new double[ShardMap.SHARDS];
-        Arrays.fill(shares, 1.0 / ShardMap.SHARDS);
-        Division division = new Division(new byte[0], shares, GROUP);
+        Division division = even();
         short[] present = ShardDealer.deal(division, SPEEDS, unowned());
 
         assertThat(ShardDealer.deal(division, SPEEDS, present)).isEqualTo(present);
@@ -61,7 +90,10 @@ class ShardDealerTest {
                 .hasSize(ShardMap.SHARDS / 4);
     }
 
-    private static Division withHalfOfTheWorkInTheFirstGroup() {
+    private static Division even() {
+ double[] shares = new double[ShardMap.SHARDS]; Arrays.fill(shares, 1.0 / ShardMap.SHARDS); return new Division(new byte[0], shares, GROUP); }
+
+ private static Division withHalfOfTheWorkInTheFirstGroup() {
         double[] shares = new double[ShardMap.SHARDS];
         Arrays.fill(shares, 0, ShardMap.SHARDS - GROUP, 0.5 / (ShardMap.SHARDS - 2 * GROUP));
         Arrays.fill(shares, 0, GROUP, 0.5 / GROUP);

@@ -59,13 +59,25 @@ final class Hysteresis {
         freeCores = capacity.cores() - Grant.coresOf(admitted);
     }
 
-    /** Cores that are not worth a move to the group that they are due to go to any other that they help. */
+    
     static void settle(List<Grant> admitted, Capacity capacity) {
         Hysteresis hysteresis = new Hysteresis(admitted, capacity);
         hysteresis.shrinkUntilFree(hysteresis.donors, 0);
         admitted.forEach(hysteresis::restore);
         hysteresis.targets.stream().filter(target -> target.surplus() < 0).forEach(hysteresis::growToTarget);
-        hysteresis.targets.forEach(target -> hysteresis.grow(target.grant, target.grant.usefulCores, List.of()));
+        hysteresis.spreadFreeCores();
+    }
+
+    /**
+     * Cores that are not worth a move to the group that they are due to go to any other that they help. Those that move anyway come first, and
+     * among them the donors. Else a donor's surplus would make the next group a donor, and be passed round for ever.
+     */
+    private void spreadFreeCores() {
+        List<Grant> latestFirst = targets.stream().map(Target::grant).toList();
+        
+        List<Grant> moving = latestFirst.stream().filter(grant -> grant.demand.needed() && movesAnyway(grant)).toList();
+        freeCores = Widening.spread(moving, freeCores, capacity);
+        latestFirst.forEach(grant -> grow(grant, grant.usefulCores, List.of()));
     }
 
     /** A group that a fault has ended forms again, as far as its cores are still free. */

@@ -27,7 +27,10 @@ public record Outlook(long expectedMillis, long doneMillis, SpeedUp speedUp) {
     /** A search that can use n cores is taken to need n² times this, since a wide graph is also a deep one. */
     private static final double MILLIS_PER_SQUARED_CORE = 30;
 
-    /** But no more than this many times what it has taken so far. */
+    /** A greater width is that of another engine, or of a passing peak. Its end would make a task seem ten times shorter at once. */
+    private static final int MOST_TELLING_CORES = 200;
+
+    /** Nor does a width tell of more than this many times what a search has taken so far. */
     private static final int MOST_FACTOR_BY_WIDTH = 100;
 
     /**
@@ -39,7 +42,7 @@ public record Outlook(long expectedMillis, long doneMillis, SpeedUp speedUp) {
         double byOverrun = OVERRUN_FACTOR * (doneMillis - (double) FORECAST_TOLERANCE * expectedMillis);
         double byWidth = phase == Progress.Phase.SEARCHING
                 ? Math.min(
-                        MILLIS_PER_SQUARED_CORE * usefulCores * usefulCores, (double) MOST_FACTOR_BY_WIDTH * doneMillis)
+                        MILLIS_PER_SQUARED_CORE * Math.pow(Math.min(usefulCores, MOST_TELLING_CORES), 2), (double) MOST_FACTOR_BY_WIDTH * doneMillis)
                 : 0;
         return Math.max(Math.max(LEAST_REMAINING_MILLIS, byForecast), Math.max(byOverrun, byWidth));
     }

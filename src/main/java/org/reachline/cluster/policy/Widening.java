@@ -48,6 +48,13 @@ final class Widening {
         widening.fill(admitted, grant -> grant.usefulCores);
     }
 
+    /** Gives some more cores to those of some tasks that gain most, and returns how many none of them can use. */
+    static int spread(List<Grant> grants, int cores, Capacity capacity) {
+        Widening widening = new Widening(capacity, cores);
+        widening.fill(grants, grant -> grant.usefulCores);
+        return widening.freeCores;
+    }
+
     private void fill(List<Grant> grants, ToIntFunction<Grant> mostCores) {
         Queue<Candidate> bestFirst = new PriorityQueue<>(Comparator.comparingDouble(candidate -> -candidate.gain()));
         grants.forEach(grant -> offer(bestFirst, grant, mostCores));

@@ -81,6 +81,14 @@ class AllocatorTest {
     }
 
     @Test
+    void aDonorKeepsTheCoresThatNoOtherGroupWouldMoveFor() {
+        Demand resting = demand("ann", true, 1_000_000, progress(0, 64, 0), 15, LONG_AGO_MILLIS, 0);
+
+        assertThat(allocate(90, searching("ann", 1_000, 56), searching("ann", 1_000, 4), resting, resting))
+                .containsExactly(30, 30, 15, 15);
+    }
+
+    @Test
     void anUnknownTaskOvertakesAKnownOneAsItAges() {
         int[] young = allocate(60, unknown(0.5), searching("ann", 100, 1));
         int[] old = allocate(60, unknown(200), searching("ann", 100, 1));

@@ -1,5 +1,6 @@
 package org.reachline.explore.forward;
 
+import org.reachline.states.clocks.Prefetch;
 import static org.reachline.states.clocks.Sets.EMPTY;
 
 import java.nio.ByteBuffer;
@@ -46,8 +47,10 @@ final class Router implements ClockSets.Roots {
     private final MarkingHandover handover;
     private final Offers offers = new Offers();
 
-    /** The images for other owners that wait to be interned together. Their markings lie among those of the offers. */
+    /** The sets for other owners that are not interned, until they are written together. Their markings lie among those of the offers. */
     private final Offers departures = new Offers();
+
+ private final int[] departureOwners = new int[Prefetch.AT_ONCE]; private final int[] departureLabels = new int[Prefetch.AT_ONCE];
 
     private final StateSets arrived;
     private final int[] arrivedVisited = new int[StateSets.CAPACITY];
@@ -160,8 +163,7 @@ final class Router implements ClockSets.Roots {
                 }
                 route(index * words, arrivedHashes[index], arrivedVisited[index], arrived.sets[index], depth > 0);
             }
-            store.offer(offers);
-            sets.diagrams().tidy();
+            passOnDepartures(); store.offer(offers); sets.diagrams().tidy();
         }
     }
 
@@ -250,18 +252,11 @@ final class Router implements ClockSets.Roots {
     }
 
     private void passOnDepartures() {
-        sets.diagrams().internAll(departures.sets, departures.size);
         for (int index = 0; index < departures.size; index++) {
-            int at = departures.starts[index];
-            int shard = departures.shards[index];
-            outbox.add(
-                    ownerOf(at, shard),
-                    offers.markings,
-                    at,
-                    EMPTY,
-                    departures.sets[index],
-                    MailLabels.of(store, shard));
+            departureOwners[index] = ownerOf(departures.starts[index], departures.shards[index]);
+            departureLabels[index] = MailLabels.of(store, departures.shards[index]);
         }
-        departures.size = 0;
+        departures.markings = offers.markings;
+        outbox.addAll(departures, departureOwners, departureLabels);
     }
 }

@@ -24,7 +24,10 @@ public final class BatchReader implements ClockSets.Roots {
     private final IntArrayList knownLayouts = new IntArrayList();
     private final IntSupplier readLayout = this::readLayout;
     private int lastLabel;
-    private boolean ofTable;
+    private int kind;
+
+    /** The length of a run whose count has been read, and which has had no room yet. */
+    private int nextRun;
     private NumberReader in = new NumberReader(new byte[0]);
 
     BatchReader(LabelledSets store, int words) {
@@ -35,40 +38,52 @@ public final class BatchReader implements ClockSets.Roots {
     }
 
     /** Turns to a batch whose beginning has been read. */
-    void open(NumberReader batch, boolean isOfTable) {
-        in = batch;
-        ofTable = isOfTable;
+    void open(NumberReader batch, int itsKind) { in = batch; kind = itsKind;
     }
 
     public boolean hasMore() {
         return !in.atEnd();
     }
 
-    /** Replaces some markings by the next few of the batch, with their pending sets and their visited sets, all interned. */
+    /** Replaces some markings by the next few of the batch, with their pending sets and their visited sets. Those are interned, unless the batch is of runs. */
     public void readSome(StateSets into, int[] visited) {
         readSome(into, visited, null);
     }
 
     /** Does the same, and also gives their labels. */
     public void readSome(StateSets into, int[] visited, int @Nullable [] labels) {
-        long before = diagrams.work();
-        for (into.size = 0;
-                into.size < into.capacity() && !in.atEnd() && diagrams.work() - before < WORK_AT_ONCE;
-                into.size++) {
-            for (int word = 0; word < words; word++) {
-                into.markings[into.size * words + word] = in.readWord();
+        long mostWork = diagrams.work() + WORK_AT_ONCE;
+        into.size = 0;
+        while (!in.atEnd() && diagrams.work() < mostWork) {
+            nextRun = nextRun > 0 ? nextRun : kind == BatchWriter.OF_RUNS ? in.readInt() : 1;
+            if (into.size + nextRun > into.capacity()) {
+                break;
             }
-            int change = ofTable ? 0 : in.readInt();
-            lastLabel += change >>> 1 ^ -(change & 1);
-            if (labels != null) {
-                labels[into.size] = lastLabel;
+            for (; nextRun > 0; nextRun--) {
+                readOne(into, visited, labels);
             }
-            visited[into.size] = sets.readLabelled(in, readLayout);
-            into.sets[into.size] = ofTable ? Sets.EMPTY : sets.readLabelled(in, readLayout);
         }
-        diagrams.internAll(visited, into.size);
-        diagrams.internAll(into.sets, into.size);
-        sets.internKnown();
+        if (kind == BatchWriter.OF_RUNS) {
+            sets.forget();
+        } else {
+            diagrams.internAll(visited, into.size);
+            diagrams.internAll(into.sets, into.size);
+            sets.internKnown();
+        }
+    }
+
+    private void readOne(StateSets into, int[] visited, int @Nullable [] labels) {
+        boolean ofTable = kind == BatchWriter.OF_TABLE;
+        for (int word = 0; word < words; word++) {
+            into.markings[into.size * words + word] = in.readWord();
+        }
+        int change = ofTable ? 0 : in.readInt();
+        lastLabel += change >>> 1 ^ -(change & 1);
+        if (labels != null) {
+            labels[into.size] = lastLabel;
+        }
+        visited[into.size] = sets.readLabelled(in, readLayout);
+        into.sets[into.size++] = ofTable ? Sets.EMPTY : sets.readLabelled(in, readLayout);
     }
 
     @Override

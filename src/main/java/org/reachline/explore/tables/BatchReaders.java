@@ -29,7 +29,7 @@ public final class BatchReaders implements ClockSets.Roots {
         if (sender != BatchWriter.ALONE) {
             bySender.put(sender, reader);
         }
-        reader.open(in, kind == BatchWriter.OF_TABLE);
+        reader.open(in, kind);
         return reader;
     }
 

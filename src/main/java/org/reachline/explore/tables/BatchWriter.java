@@ -15,14 +15,18 @@ import org.reachline.states.symbolic.SetGraph;
  * <p>A batch begins with its sender plus 1, or 0 if it stands alone, and its kind. Then come, for
  * each marking, its words, its label, its visited set and its pending set. A label is a number below 2^30 that means something to the caller. It takes a byte if it is close to the one before.
  * A batch of a table has only the words and the visited set.
+ *
+ * <p>A batch of <i>runs</i> is for sets that are not interned, and so are soon gone at both ends. Each run is a count and so many markings,
+ * and names no node of an earlier run.
  */
 public final class BatchWriter {
     public static final int ALONE = -1;
 
-    // The kinds of batches. One of a table stands alone.
+    // The kinds of batches. One of a table or of runs stands alone.
     static final int LATER = 0;
     static final int FIRST = 1;
     static final int OF_TABLE = 2;
+ static final int OF_RUNS = 3;
 
     private final ClockLayouts layouts;
     private final SetWriter sets;
@@ -33,17 +37,17 @@ public final class BatchWriter {
     private NumberWriter out;
     private int lastLabel;
 
-    public BatchWriter(LabelledSets store, int words, int sender) {
+    BatchWriter(LabelledSets store, int words, int sender, int kind) {
         this.words = words;
         this.sender = sender;
         layouts = store.layouts();
         sets = store.diagrams().newWriter();
-        out = new NumberWriter().write(sender + 1).write(FIRST);
+        out = new NumberWriter().write(sender + 1).write(kind);
     }
 
     /** Returns a writer whose batch stands alone. */
     public static BatchWriter alone(SetGraph graph) {
-        return new BatchWriter(graph.sets(), graph.codec().words(), ALONE);
+        return new BatchWriter(graph.sets(), graph.codec().words(), ALONE, FIRST);
     }
 
     /** The marking's words begin at {@code at}. */
@@ -85,8 +89,25 @@ public final class BatchWriter {
     /** Ends a batch, and begins the next. */
     public byte[] finish() {
         byte[] batch = out.toBytes();
-        out = new NumberWriter().write(sender + 1).write(LATER);
-        return batch;
+        out.clear().write(sender + 1).write(LATER); return batch; }
+
+    /** Makes the next batch a first one, which names nothing from before. No marking has been added to it. */
+    void restart() {
+        sets.forget();
+        layoutNumbers.clear();
+        lastLabel = 0;
+        out.clear().write(sender + 1).write(FIRST);
+    }
+
+    /** So many markings follow, at most {@link org.reachline.states.symbolic.StateSets#CAPACITY}. */
+    void beginRun(int markings) {
+        sets.forget();
+        out.write(markings);
+    }
+
+    /** A pending set is about to be added. */
+    void prefetch(int pending) {
+        sets.prefetch(pending);
     }
 
     private void writeLayout(int layout) {

@@ -1,5 +1,6 @@
 package org.reachline.explore.tables;
 
+import org.reachline.states.clocks.Sets;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.List;
@@ -10,9 +11,19 @@ import org.reachline.platform.memory.MemoryAccount;
 import org.reachline.states.clocks.ClockSets;
 import org.reachline.states.symbolic.LabelledSets;
 
-/** The states that are to leave for other owners. One thread uses it at a time. */
+/**
+ * The states that are to leave for other owners. One thread uses it at a time.
+ *
+ * <p>Interned sets recur, so they wait as references, and each link spells each out once. Other sets are mostly large, and are needed only until
+ * they are united with their markings' own. Interning them at both ends would cost more than computing them, so they are written at once, in runs.
+ */
 public final class SetOutbox implements ClockSets.Roots {
     private static final int BATCHES_PER_DRAIN = 4;
+
+    /** A larger array would go straight to the heap's old part, and each collection of that holds up a whole group. */
+    private static final int SHORT_LIVED_BYTES = 96 << 10;
+
+    private static final int PREFETCHED = 32;
 
     /** About what a marking and the names of its sets take in a batch. */
     private static final int BYTES_PER_MARKING = 16;
@@ -29,6 +40,7 @@ public final class SetOutbox implements ClockSets.Roots {
     private final List<Link> links = new ArrayList<>();
     private int self = BatchWriter.ALONE;
     private int size;
+ private long runBytes;
     private int nextOwner;
 
     /** The way to one owner. A record's two ints are its visited and its pending set. */
@@ -39,7 +51,12 @@ public final class SetOutbox implements ClockSets.Roots {
         @Nullable
         BatchWriter writer;
 
-        Link(RecordQueue waiting) {
+ @Nullable BatchWriter runs;
+
+ /** While markings are added: how many of them make the run that is yet to begin. */
+ int nextRun;
+
+ Link(RecordQueue waiting) {
             this.waiting = waiting;
         }
     }
@@ -59,11 +76,11 @@ public final class SetOutbox implements ClockSets.Roots {
     }
 
     public boolean isEmpty() {
-        return size == 0;
+        return size == 0 && runBytes == 0;
     }
 
     public boolean isLarge() {
-        return size >= batchBytes / BYTES_PER_MARKING;
+        return size + runBytes / BYTES_PER_MARKING >= batchBytes / BYTES_PER_MARKING;
     }
 
     public void add(int owner, int[] markings, int at, int visited, int pending) {
@@ -72,27 +89,50 @@ public final class SetOutbox implements ClockSets.Roots {
 
     /** See {@link BatchWriter} for the label. */
     public void add(int owner, int[] markings, int at, int visited, int pending, int label) {
-        while (links.size() <= owner) {
-            links.add(new Link(new RecordQueue(words, memory)));
-        }
-        links.get(owner).waiting.add(markings, at, visited, pending);
-        links.get(owner).labels.add(label);
+        Link link = linkTo(owner);
+        link.waiting.add(markings, at, visited, pending);
+        link.labels.add(label);
         size++;
     }
 
-    /** Writes at most one batch for each owner. They take turns if not all fit. */
+    /** Takes some offers whose sets need not be interned, each with its owner and its label. */
+    public void addAll(Offers offers, int[] owners, int[] labels) {
+        for (int index = 0; index < offers.size; index++) {
+            linkTo(owners[index]).nextRun++;
+        }
+        for (int index = 0; index < offers.size; index++) {
+            Link link = links.get(owners[index]);
+            if (link.runs == null) {
+                link.runs = new BatchWriter(sets, words, BatchWriter.ALONE, BatchWriter.OF_RUNS);
+            } else {
+                runBytes -= link.runs.length();
+            }
+            if (link.nextRun > 0) {
+                link.runs.beginRun(link.nextRun);
+                link.nextRun = 0;
+            }
+            link.runs.add(offers.markings, offers.starts[index], Sets.EMPTY, offers.sets[index], labels[index]);
+            runBytes += link.runs.length();
+        }
+        offers.size = 0;
+    }
+
+    private Link linkTo(int owner) {
+        while (links.size() <= owner) {
+            links.add(new Link(new RecordQueue(words, memory)));
+        }
+        return links.get(owner);
+    }
+
+    /** Writes a few full batches' worth. The owners take turns if not all fits. */
     public void drain(Shards.Outlet outlet) {
-        long bytes = 0;
-        long mostRemembered = Math.min(MOST_REMEMBERED, memory.roomBytes() / ROOM_PER_REMEMBERED) / (links.size() + 1);
-        for (int turn = 0; turn < links.size() && bytes < (long) BATCHES_PER_DRAIN * batchBytes; turn++) {
+        long leftBytes = (long) BATCHES_PER_DRAIN * batchBytes;
+        for (int turn = 0; turn < links.size() && leftBytes > 0; turn++) {
             nextOwner = (nextOwner + 1) % links.size();
             Link link = links.get(nextOwner);
-            if (!link.waiting.isEmpty()) {
-                int sender = outlet.keepsOrder() ? self : BatchWriter.ALONE;
-                BatchWriter writer = link.writer != null ? link.writer : new BatchWriter(sets, words, sender);
-                byte[] batch = write(link, writer);
-                link.writer = sender != BatchWriter.ALONE && writer.remembered() <= mostRemembered ? writer : null;
-                bytes += batch.length;
+            while (leftBytes > 0 && (link.runs != null || !link.waiting.isEmpty())) {
+                byte[] batch = nextBatch(link, outlet.keepsOrder() ? self : BatchWriter.ALONE);
+                leftBytes -= batch.length;
                 outlet.send(nextOwner, batch);
             }
         }
@@ -101,16 +141,42 @@ public final class SetOutbox implements ClockSets.Roots {
     @Override
     public void update(IntUnaryOperator keep) {
         for (Link link : links) {
-            link.writer = null;
+            if (link.writer != null && link.writer.remembered() > 0) {
+                link.writer.restart();
+            }
             link.waiting.replace(0, keep);
             link.waiting.replace(1, keep);
         }
     }
 
-    private byte[] write(Link link, BatchWriter writer) {
+    private byte[] nextBatch(Link link, int sender) {
+        BatchWriter runs = link.runs;
+        if (runs != null) {
+            link.runs = null;
+            runBytes -= runs.length();
+            return runs.finish();
+        }
+        if (sender == BatchWriter.ALONE) {
+            return write(link, new BatchWriter(sets, words, sender, BatchWriter.FIRST), batchBytes);
+        }
+        BatchWriter writer = link.writer != null ? link.writer : new BatchWriter(sets, words, sender, BatchWriter.FIRST);
+        byte[] batch = write(link, writer, Math.min(batchBytes, SHORT_LIVED_BYTES));
+        long mostRemembered = Math.min(MOST_REMEMBERED, memory.roomBytes() / ROOM_PER_REMEMBERED) / (links.size() + 1);
+        // One huge set would leave a writer with more room than a link may keep.
+        link.writer = writer.remembered() <= 2 * mostRemembered && batch.length <= 2 * SHORT_LIVED_BYTES ? writer : null;
+        if (writer.remembered() > mostRemembered) {
+            writer.restart();
+        }
+        return batch;
+    }
+
+    private byte[] write(Link link, BatchWriter writer, int fullBytes) {
         RecordQueue waiting = link.waiting;
         int written = 0;
         do {
+            for (int ahead = written % PREFETCHED == 0 ? Math.min(PREFETCHED, waiting.size()) : 0; ahead > 0; ahead--) {
+                writer.prefetch(waiting.second(waiting.get(ahead - 1)));
+            }
             int record = waiting.remove();
             writer.add(
                     waiting.cells,
@@ -118,7 +184,7 @@ public final class SetOutbox implements ClockSets.Roots {
                     waiting.first(record),
                     waiting.second(record),
                     link.labels.getInt(written++));
-        } while (!waiting.isEmpty() && writer.length() < batchBytes);
+        } while (!waiting.isEmpty() && writer.length() < fullBytes);
         size -= written;
         link.labels.removeElements(0, written);
         waiting.trim();

@@ -38,6 +38,12 @@ public final class SetReader implements ClockSets.Roots {
         }
     }
 
+    /** Does the same if no later set will name a node that it has read. */
+    public void forget() {
+        known.clear();
+        internedCount = 0;
+    }
+
     /** After {@link #internKnown}, it goes on after a collection in which it was a root. */
     @Override
     public void update(IntUnaryOperator keep) {

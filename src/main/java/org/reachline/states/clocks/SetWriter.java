@@ -8,13 +8,13 @@ import static org.reachline.states.clocks.Sets.UNIT;
 import static org.reachline.states.clocks.Sets.child;
 import static org.reachline.states.clocks.Sets.end;
 
-import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import java.util.function.IntConsumer;
 import org.reachline.platform.store.NumberWriter;
 
 /**
- * Writes interned sets as numbers, for one {@link SetReader} that reads all of them in order. A node or labelled set that
- * was written before is named by how long ago that was. It is of no use after a collection.
+ * Writes sets as numbers, for one {@link SetReader} that reads all of them in order. A node or labelled set that
+ * was written before is named by how long ago that was. It must {@link #forget} after a collection, and after a
+ * {@link ClockSets#tidy} if any set was not interned.
  */
 public final class SetWriter {
     static final int KIND_BITS = 2;
@@ -29,7 +29,7 @@ public final class SetWriter {
     private final NodeStore store;
 
     /** Counts from 1. A labelled set is negated here, since it may equal a node whose level is a clock's. */
-    private final Int2IntOpenHashMap numbers = new Int2IntOpenHashMap();
+    private final NodeNumbers numbers = new NodeNumbers();
 
     SetWriter(NodeStore store) {
         this.store = store;
@@ -42,9 +42,11 @@ public final class SetWriter {
 
     /** Begins anew, for another reader. It keeps room for about as many nodes. */
     public void forget() {
-        int size = numbers.size();
-        numbers.clear();
-        numbers.trim(4 * size);
+        numbers.clear(); }
+
+    /** Fetches what tells whether a labelled set was written before. See {@link Prefetch}. */
+    public void prefetch(int labelled) {
+        numbers.prefetch(-labelled);
     }
 
     /** Writes the empty set or a {@link ClockSets#label labelled} one. Labels differ between stores, so the caller writes them. */
@@ -56,7 +58,7 @@ public final class SetWriter {
             out.write(LABELLED << KIND_BITS | TERMINAL);
             writeLabel.accept((int) end(entry) - 1);
             write(child(entry), out);
-            numbers.put(-set, numbers.size() + 1);
+            numbers.add(-set);
         }
     }
 
@@ -71,7 +73,7 @@ public final class SetWriter {
     }
 
     private boolean writeIfKnown(int key, NumberWriter out) {
-        int number = numbers.get(key);
+        int number = numbers.of(key);
         if (number != 0) {
             out.write((long) (numbers.size() - number) << KIND_BITS | EARLIER);
         }
@@ -92,6 +94,6 @@ public final class SetWriter {
             }
             from = end(entry);
         }
-        numbers.put(address, numbers.size() + 1);
+        numbers.add(address);
     }
 }

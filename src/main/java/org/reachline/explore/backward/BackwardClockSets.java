@@ -1,5 +1,6 @@
 package org.reachline.explore.backward;
 
+import org.reachline.explore.shard.RoundAdmission;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.reachline.explore.shard.BatchStore;
@@ -61,7 +62,7 @@ public final class BackwardClockSets extends CountedShards {
     }
 
     @Override
-    public void beginRound(boolean admit) {
+    public void beginRound(RoundAdmission.Newcomers admitted) {
         owner.beginRound();
     }
 

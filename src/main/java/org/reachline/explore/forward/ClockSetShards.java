@@ -1,5 +1,6 @@
 package org.reachline.explore.forward;
 
+import org.reachline.explore.shard.RoundAdmission;
 import java.nio.ByteBuffer;
 import java.util.Deque;
 import java.util.Iterator;
@@ -244,9 +245,9 @@ final class ClockSetShards implements MemoryShards {
     }
 
     @Override
-    public void beginRound(boolean admit) {
+    public void beginRound(RoundAdmission.Newcomers admitted) {
         inRounds = true;
-        store.frontier.beginRound(admit);
+        store.frontier.beginRound(admitted);
     }
 
     @Override

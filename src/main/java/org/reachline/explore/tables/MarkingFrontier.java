@@ -134,10 +134,9 @@ public final class MarkingFrontier {
         return Math.clamp(ready.size() / READY_PER_TAKEN, 1, most);
     }
 
-    public void beginRound(boolean admit) {
+    public void beginRound(RoundAdmission.Newcomers admitted) {
         alone = false;
-        admitting = admit;
-        turnRound(admit);
+        admitting = admitted == RoundAdmission.Newcomers.ALL; turnRound(admitted != RoundAdmission.Newcomers.NONE);
     }
 
     /** Takes the lowest depth first from now on. */

@@ -103,7 +103,7 @@ final class ClockSetShards implements MemoryShards {
         this.portions = portions;
         this.memory = memory;
         graph = new SetGraph(codec, memory);
-        diagrams = graph.sets().diagrams();
+        graph.sets().weighMemosAfter(portions.work()); diagrams = graph.sets().diagrams();
         store = new MarkingStore(graph, seed, portions.batchBytes(), memory);
         expander = new Expander(graph, store, store.visits, growth, Math.min(WorkLimits.WORK_AT_ONCE, portions.work()));
         counting = expander.counting;

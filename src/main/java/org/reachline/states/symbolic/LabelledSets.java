@@ -73,6 +73,11 @@ public final class LabelledSets {
         crew().resize(family.siblings().size());
     }
 
+    /** Says after how many new questions it asks whether its memos pay. */
+    public void weighMemosAfter(long misses) {
+        policy.tellingMisses = misses;
+    }
+
     public ClockSets diagrams() {
         return sets;
     }

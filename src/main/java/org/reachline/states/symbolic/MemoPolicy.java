@@ -5,10 +5,13 @@ package org.reachline.states.symbolic;
  * stretch in which most questions were new, the memos are passed by for a longer one. One thread uses it at a time.
  */
 final class MemoPolicy {
-    private static final long TELLING_MISSES = 1 << 15;
+    
     private static final int BYPASSES_PER_QUESTION = 8;
 
-    private long questions;
+    /** A stretch ends after so many new questions. */
+ long tellingMisses = 1 << 15;
+
+ private long questions;
     private long misses;
     private long bypassesLeft;
 
@@ -24,7 +27,7 @@ final class MemoPolicy {
         }
         questions += asked;
         misses += computed;
-        if (misses > TELLING_MISSES) {
+        if (misses > tellingMisses) {
             bypassesLeft = 3 * misses > 2 * questions ? BYPASSES_PER_QUESTION * questions : 0;
             questions = 0;
             misses = 0;

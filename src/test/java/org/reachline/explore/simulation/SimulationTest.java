@@ -48,7 +48,7 @@ class SimulationTest {
             Map.entry(Coverage.Feature.LEFT_OR_ENTERED_ROUNDS, 3),
             Map.entry(Coverage.Feature.SCOUTED, 2),
             Map.entry(Coverage.Feature.KEPT_GROUPS_WHOLE_ON_RESUMING, 9),
-            Map.entry(Coverage.Feature.USED_GRID, 9),
+            Map.entry(Coverage.Feature.USED_GRID, 9), Map.entry(Coverage.Feature.SENT_RUNS, 5),
             Map.entry(Coverage.Feature.WITHHELD_CREDIT, 9),
             Map.entry(Coverage.Feature.LOST_A_FILE, 1),
             Map.entry(Coverage.Feature.LED_WITHOUT_THREADS, 30),

@@ -69,14 +69,13 @@ final class Hysteresis {
     }
 
     /**
-     * Cores that are not worth a move to the group that they are due to go to any other that they help. Those that move anyway come first, and
-     * among them the donors. Else a donor's surplus would make the next group a donor, and be passed round for ever.
+     * Cores that are not worth a move to the group that they are due to go to any other that they help. But donors first keep what was not
+ * needed. Else a donor's surplus would make the next group a donor, and be passed round for ever.
      */
     private void spreadFreeCores() {
         List<Grant> latestFirst = targets.stream().map(Target::grant).toList();
         
-        List<Grant> moving = latestFirst.stream().filter(grant -> grant.demand.needed() && movesAnyway(grant)).toList();
-        freeCores = Widening.spread(moving, freeCores, capacity);
+        List<Grant> shrinking = latestFirst.stream().filter(grant -> grant.demand.needed() && grant.cores < grant.demand.heldCores()).toList(); freeCores = Widening.spread(shrinking, freeCores, capacity);
         latestFirst.forEach(grant -> grow(grant, grant.usefulCores, List.of()));
     }
 

@@ -84,8 +84,8 @@ class AllocatorTest {
     void aDonorKeepsTheCoresThatNoOtherGroupWouldMoveFor() {
         Demand resting = demand("ann", true, 1_000_000, progress(0, 64, 0), 15, LONG_AGO_MILLIS, 0);
 
-        assertThat(allocate(90, searching("ann", 1_000, 56), searching("ann", 1_000, 4), resting, resting))
-                .containsExactly(30, 30, 15, 15);
+        assertThat(allocate(80, searching("ann", 1_000, 46), searching("ann", 1_000, 4), resting, resting))
+                .containsExactly(30, 20, 15, 15);
     }
 
     @Test

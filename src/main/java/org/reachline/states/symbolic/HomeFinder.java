@@ -17,13 +17,8 @@ public final class HomeFinder {
     private final boolean hasCounters;
     private final StateSets open;
     private final Moves moves;
-    private final RecentHomes recentClocks;
-    private final RecentHomes recentWholes;
 
-    /** For each walk: how many markings it has passed on its way home, or 0 if it has not got there. */
-    private final int[] lengths = new int[StateSets.CAPACITY];
-
-    // For each open marking: the number of its walk, and its next step.
+    // For each open marking: the index of the one that it has come from, and its next step.
     private final int[] origins = new int[StateSets.CAPACITY];
     private final int[] chosen = new int[StateSets.CAPACITY];
 
@@ -31,7 +26,7 @@ public final class HomeFinder {
         this.graph = graph;
         hasCounters = graph.codec().hasCounters();
         open = graph.newSources(StateSets.CAPACITY);
-        moves = graph.newMoves(); recentClocks = new RecentHomes(open.words); recentWholes = new RecentHomes(open.words);
+        moves = graph.newMoves();
     }
 
     /**
@@ -48,47 +43,25 @@ public final class HomeFinder {
     }
 
     private int find(int[] markings, int count, int[] hashes, boolean whole) {
-        RecentHomes recent = whole ? recentWholes : recentClocks;
         int passed = 0;
-        for (int first = 0; first < count; first += open.capacity()) {
-            for (open.size = 0; open.size < Math.min(open.capacity(), count - first); ) {
-                origins[open.size] = open.size;
-                lengths[open.size] = 0;
-                open.add(markings, (first + open.size) * open.words, EMPTY);
+        for (int next = 0; next < count; ) {
+            for (open.size = 0; open.size < open.capacity() && next < count; next++) {
+                origins[open.size] = next;
+                open.add(markings, next * open.words, EMPTY);
             }
-            for (int steps = 0; steps < MOST_STEPS && endKnownWalks(recent, steps, hashes, first); steps++) {
+            for (int steps = 0; steps < MOST_STEPS && open.size > 0; steps++) {
                 graph.findSingleSteps(open, moves);
-                chooseSteps();
                 for (int index = 0; index < open.size; index++) {
-                    hashes[first + origins[index]] = whole
+                    hashes[origins[index]] = whole
                             ? (int) (graph.codec().hash(open.markings, index * open.words) >>> Integer.SIZE)
                             : open.clockHash(index);
-                    lengths[origins[index]] = chosen[index] == StepLists.NONE ? steps + 1 : 0;
-                    recent.pass(open.markings, index * open.words, origins[index], steps);
                 }
                 passed += open.size;
+                chooseSteps();
                 takeChosenSteps();
             }
-            recent.learn(hashes, first, lengths);
         }
         return passed;
-    }
-
-    /** Ends the walks that have met an earlier one, unless they would be cut short before its home. Returns whether any is left. */
-    private boolean endKnownWalks(RecentHomes recent, int steps, int[] hashes, int first) {
-        int count = open.size;
-        open.size = 0;
-        for (int index = 0; index < count; index++) {
-            int slot = recent.find(open.markings, index * open.words);
-            if (slot != RecentHomes.UNKNOWN && steps + recent.lengthFrom(slot) <= MOST_STEPS) {
-                hashes[first + origins[index]] = recent.hashIn(slot);
-                lengths[origins[index]] = steps + recent.lengthFrom(slot);
-            } else {
-                origins[open.size] = origins[index];
-                open.add(open.markings, index * open.words, EMPTY);
-            }
-        }
-        return open.size > 0;
     }
 
     private void chooseSteps() {

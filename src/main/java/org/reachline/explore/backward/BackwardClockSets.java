@@ -1,6 +1,5 @@
 package org.reachline.explore.backward;
 
-import org.reachline.explore.shard.RoundAdmission;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.reachline.explore.shard.BatchStore;
@@ -62,7 +61,7 @@ public final class BackwardClockSets extends CountedShards {
     }
 
     @Override
-    public void beginRound(RoundAdmission.Newcomers admitted) {
+    public void beginRound(boolean admit) {
         owner.beginRound();
     }
 

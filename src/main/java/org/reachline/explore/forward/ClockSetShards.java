@@ -1,6 +1,5 @@
 package org.reachline.explore.forward;
 
-import org.reachline.explore.shard.RoundAdmission;
 import java.nio.ByteBuffer;
 import java.util.Deque;
 import java.util.Iterator;
@@ -245,9 +244,9 @@ final class ClockSetShards implements MemoryShards {
     }
 
     @Override
-    public void beginRound(RoundAdmission.Newcomers admitted) {
+    public void beginRound(boolean admit) {
         inRounds = true;
-        store.frontier.beginRound(admitted);
+        store.frontier.beginRound(admit);
     }
 
     @Override

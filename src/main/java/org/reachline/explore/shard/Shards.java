@@ -110,7 +110,7 @@ public interface Shards extends AutoCloseable {
      * Until the next {@link #assign}, expands only what is pending or is absorbed, and its successors in the same group of shards. Markings that were
      * never expanded wait for a round that admits them.
      */
-    default void beginRound(RoundAdmission.Newcomers admitted) {}
+    default void beginRound(boolean admit) {}
 
     /** Returns the work since the round began. */
     default RoundWork roundWork() {

@@ -134,9 +134,10 @@ public final class MarkingFrontier {
         return Math.clamp(ready.size() / READY_PER_TAKEN, 1, most);
     }
 
-    public void beginRound(RoundAdmission.Newcomers admitted) {
+    public void beginRound(boolean admit) {
         alone = false;
-        admitting = admitted == RoundAdmission.Newcomers.ALL; turnRound(admitted != RoundAdmission.Newcomers.NONE);
+        admitting = admit;
+        turnRound(admit);
     }
 
     /** Takes the lowest depth first from now on. */

@@ -129,7 +129,7 @@ final class RoundKeeper {
         if (lastSummary.collect()) {
             shards.collectGarbage();
         }
-        shards.beginRound(admission.next(lastSummary.mostWork()));
+        shards.beginRound(admission.admitsAfter(lastSummary.mostWork()));
         running = true;
         stage = EXPANDING;
         sinceNanos = nowNanos;

@@ -1,6 +1,5 @@
 package org.reachline.explore.forward;
 
-import org.reachline.explore.shard.RoundAdmission;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 import static org.reachline.explore.forward.Owners.deliverAll;
@@ -167,7 +166,7 @@ class ClockSetShardsTest {
             for (int sender = 0; sender < owners.size(); sender++) {
                 Shards owner = owners.get(sender);
                 List<Deque<Runnable>> own = links.subList(sender * owners.size(), (sender + 1) * owners.size());
-                owner.beginRound(switch (random.nextInt(8)) { case 0 -> RoundAdmission.Newcomers.ALL; case 1 -> RoundAdmission.Newcomers.WAITING; default -> RoundAdmission.Newcomers.NONE; });
+                owner.beginRound(random.nextInt(4) == 0);
                 while (owner.expand()) {}
                 while (owner.hasOutgoing()) {
                     owner.drain(new OrderedOutlet(owners, own));

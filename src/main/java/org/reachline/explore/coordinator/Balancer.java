@@ -201,12 +201,13 @@ final class Balancer {
         return owners.size() > 1
                 && !dealsEqually()
                 && waited()
-                && (ownersRunFreely() ? isLong(sinceSurveyNanos()) : sinceSurveyNanos() > LEAST_PART_SURVEYED * (session.nanoTime() - startNanos))
+                && (ownersRunFreely() && !current.map().hasFreeOwners() ? isLong(sinceSurveyNanos()) : sinceSurveyNanos() > LEAST_PART_SURVEYED * (session.nanoTime() - startNanos))
                 && !(space.lendsWork()
                         && sinceSurveyNanos()
                                 < PATIENCE_OF_LENDERS
                                         * session.environment().limits().surveyNanos())
-                && utilisation(busyNanos) < BALANCED_UTILISATION;
+                // Free owners keep busy with the crumbs of one that has fallen behind.
+ && (current.map().hasFreeOwners() || utilisation(busyNanos) < BALANCED_UTILISATION);
     }
 
     /** Returns for which part of the time since the last survey an owner was busy. */
@@ -271,8 +272,9 @@ final class Balancer {
                 assignment.epoch(),
                 assignment.owners().size(),
                 heldNanos / 1_000_000);
-        current = assignment;
-        pauseNanos = heldNanos; surveyedNanos = session.nanoTime(); movedNanos = surveyedNanos;
+        // Markings that were sorted anew have been dealt out unweighed, so the next survey does not wait.
+ pauseNanos = assignment.map().hasFreeOwners() == current.map().hasFreeOwners() ? heldNanos : 0;
+ current = assignment; surveyedNanos = session.nanoTime(); movedNanos = surveyedNanos;
         busyNanosAtSurvey = busyNanos;
     }
 

@@ -17,9 +17,10 @@ import org.reachline.platform.transport.Peer;
  * @param busyNanos the processor time that the search has taken so far
  */
 record RoundChoice(StateSpace space, int mostMachinesInRounds, Crowding crowding, long busyNanos) {
-    // Pending work for each owner. The two lie apart, since every marking moves when the function changes.
+    // Pending work for each owner. The two lie apart, since every marking moves when the function changes, and
+ // one late owner's backlog can double the pending work.
     private static final double MOST_WORK_TO_LEAVE = 250_000;
-    private static final double LEAST_WORK_TO_RETURN = 400_000;
+    private static final double LEAST_WORK_TO_RETURN = 1_000_000;
 
     /** Sorting all markings again takes half as long as finding them did, so only a search this young leaves its rounds. */
     private static final long MOST_NANOS_TO_LEAVE = TimeUnit.SECONDS.toNanos(60);

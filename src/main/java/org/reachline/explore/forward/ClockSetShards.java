@@ -405,7 +405,7 @@ final class ClockSetShards implements MemoryShards {
     @Override
     public Sample takeSample(int size) {
         if (!graph.codec().hasRegions()) {
-            team.gatherMeters();
+            team.gatherMeters(); expander.meter.recordBacklog(store.frontier);
             return expander.meter.take();
         }
         // An owner that is short of memory lets go of anything.

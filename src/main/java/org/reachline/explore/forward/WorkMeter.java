@@ -1,5 +1,6 @@
 package org.reachline.explore.forward;
 
+import org.reachline.explore.tables.MarkingFrontier;
 import java.util.Arrays;
 import java.util.List;
 import org.reachline.explore.shard.Sample;
@@ -21,6 +22,11 @@ final class WorkMeter {
 
     void record(int shard, long done) {
         work[shard] += done;
+    }
+
+    /** An owner that cannot keep up does no more than the others, so only its backlog shows that it has too much. */
+    void recordBacklog(MarkingFrontier frontier) {
+        frontier.addBacklog(work);
     }
 
     /** Adds another's work, which then begins anew. */

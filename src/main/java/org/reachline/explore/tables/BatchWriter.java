@@ -89,15 +89,7 @@ public final class BatchWriter {
     /** Ends a batch, and begins the next. */
     public byte[] finish() {
         byte[] batch = out.toBytes();
-        out.clear().write(sender + 1).write(LATER); return batch; }
-
-    /** Makes the next batch a first one, which names nothing from before. No marking has been added to it. */
-    void restart() {
-        sets.forget();
-        layoutNumbers.clear();
-        lastLabel = 0;
-        out.clear().write(sender + 1).write(FIRST);
-    }
+        out = new NumberWriter().write(sender + 1).write(LATER); return batch; }
 
     /** So many markings follow, at most {@link org.reachline.states.symbolic.StateSets#CAPACITY}. */
     void beginRun(int markings) {

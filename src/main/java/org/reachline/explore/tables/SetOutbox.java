@@ -20,8 +20,7 @@ import org.reachline.states.symbolic.LabelledSets;
 public final class SetOutbox implements ClockSets.Roots {
     private static final int BATCHES_PER_DRAIN = 4;
 
-    /** A larger array would go straight to the heap's old part, and each collection of that holds up a whole group. */
-    private static final int SHORT_LIVED_BYTES = 96 << 10;
+    
 
     private static final int PREFETCHED = 32;
 
@@ -141,9 +140,7 @@ public final class SetOutbox implements ClockSets.Roots {
     @Override
     public void update(IntUnaryOperator keep) {
         for (Link link : links) {
-            if (link.writer != null && link.writer.remembered() > 0) {
-                link.writer.restart();
-            }
+            link.writer = null;
             link.waiting.replace(0, keep);
             link.waiting.replace(1, keep);
         }
@@ -156,21 +153,14 @@ public final class SetOutbox implements ClockSets.Roots {
             runBytes -= runs.length();
             return runs.finish();
         }
-        if (sender == BatchWriter.ALONE) {
-            return write(link, new BatchWriter(sets, words, sender, BatchWriter.FIRST), batchBytes);
-        }
         BatchWriter writer = link.writer != null ? link.writer : new BatchWriter(sets, words, sender, BatchWriter.FIRST);
-        byte[] batch = write(link, writer, Math.min(batchBytes, SHORT_LIVED_BYTES));
+        byte[] batch = write(link, writer);
         long mostRemembered = Math.min(MOST_REMEMBERED, memory.roomBytes() / ROOM_PER_REMEMBERED) / (links.size() + 1);
-        // One huge set would leave a writer with more room than a link may keep.
-        link.writer = writer.remembered() <= 2 * mostRemembered && batch.length <= 2 * SHORT_LIVED_BYTES ? writer : null;
-        if (writer.remembered() > mostRemembered) {
-            writer.restart();
-        }
+        link.writer = sender != BatchWriter.ALONE && writer.remembered() <= mostRemembered ? writer : null;
         return batch;
     }
 
-    private byte[] write(Link link, BatchWriter writer, int fullBytes) {
+    private byte[] write(Link link, BatchWriter writer) {
         RecordQueue waiting = link.waiting;
         int written = 0;
         do {
@@ -184,7 +174,7 @@ public final class SetOutbox implements ClockSets.Roots {
                     waiting.first(record),
                     waiting.second(record),
                     link.labels.getInt(written++));
-        } while (!waiting.isEmpty() && writer.length() < fullBytes);
+        } while (!waiting.isEmpty() && writer.length() < batchBytes);
         size -= written;
         link.labels.removeElements(0, written);
         waiting.trim();

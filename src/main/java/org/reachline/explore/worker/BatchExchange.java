@@ -25,8 +25,7 @@ import org.reachline.explore.shard.Shards;
  * the next one leave together: in a stage of {@link RoundKeeper}, or else in bursts, by its {@link Pacing}.
  */
 final class BatchExchange implements Shards.Outlet {
-    /** A larger message would go straight to the heap's old part at both ends, and each collection of that holds up the whole group. */
-    private static final int FULL_BUNDLE_BYTES = 180 << 10;
+    private static final int FULL_BUNDLE_BYTES = 4 << 20;
 
     /** Outside rounds a batch of this size goes straight to its owner, since its bytes then cost more than a message. */
     private static final int LARGE_BATCH_BYTES = 32 << 10;
@@ -204,7 +203,7 @@ final class BatchExchange implements Shards.Outlet {
         int from = 0;
         for (int end = 1; end < batches.size(); end++) {
             bytes += batches.get(end - 1).content().length;
-            if (bytes + batches.get(end).content().length > FULL_BUNDLE_BYTES) {
+            if (bytes >= FULL_BUNDLE_BYTES) {
                 network.accept(hop, new SearchMessage.Bundle(epoch, round, batches.subList(from, end), null));
                 from = end;
                 bytes = 0;

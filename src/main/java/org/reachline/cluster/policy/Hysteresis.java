@@ -59,7 +59,6 @@ final class Hysteresis {
         freeCores = capacity.cores() - Grant.coresOf(admitted);
     }
 
-    
     static void settle(List<Grant> admitted, Capacity capacity) {
         Hysteresis hysteresis = new Hysteresis(admitted, capacity);
         hysteresis.shrinkUntilFree(hysteresis.donors, 0);
@@ -70,12 +69,15 @@ final class Hysteresis {
 
     /**
      * Cores that are not worth a move to the group that they are due to go to any other that they help. But donors first keep what was not
- * needed. Else a donor's surplus would make the next group a donor, and be passed round for ever.
+     * needed. Else a donor's surplus would make the next group a donor, and be passed round for ever.
      */
     private void spreadFreeCores() {
         List<Grant> latestFirst = targets.stream().map(Target::grant).toList();
-        
-        List<Grant> shrinking = latestFirst.stream().filter(grant -> grant.demand.needed() && grant.cores < grant.demand.heldCores()).toList(); freeCores = Widening.spread(shrinking, freeCores, capacity);
+
+        List<Grant> shrinking = latestFirst.stream()
+                .filter(grant -> grant.demand.needed() && grant.cores < grant.demand.heldCores())
+                .toList();
+        freeCores = Widening.spread(shrinking, freeCores, capacity);
         latestFirst.forEach(grant -> grow(grant, grant.usefulCores, List.of()));
     }
 

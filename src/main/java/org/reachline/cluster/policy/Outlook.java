@@ -42,7 +42,8 @@ public record Outlook(long expectedMillis, long doneMillis, SpeedUp speedUp) {
         double byOverrun = OVERRUN_FACTOR * (doneMillis - (double) FORECAST_TOLERANCE * expectedMillis);
         double byWidth = phase == Progress.Phase.SEARCHING
                 ? Math.min(
-                        MILLIS_PER_SQUARED_CORE * Math.pow(Math.min(usefulCores, MOST_TELLING_CORES), 2), (double) MOST_FACTOR_BY_WIDTH * doneMillis)
+                        MILLIS_PER_SQUARED_CORE * Math.pow(Math.min(usefulCores, MOST_TELLING_CORES), 2),
+                        (double) MOST_FACTOR_BY_WIDTH * doneMillis)
                 : 0;
         return Math.max(Math.max(LEAST_REMAINING_MILLIS, byForecast), Math.max(byOverrun, byWidth));
     }

@@ -1,18 +1,16 @@
 package org.reachline.explore.coordinator;
 
-import org.reachline.explore.Assignment;
-import org.reachline.explore.message.WaveReport;
 import java.util.Arrays;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
+import org.reachline.explore.Assignment;
 import org.reachline.explore.group.SearchSession;
 import org.reachline.explore.message.Note;
 import org.reachline.explore.message.SearchParty;
 import org.reachline.explore.message.WaveOrder;
+import org.reachline.explore.message.WaveReport;
 import org.reachline.explore.shard.Division;
 import org.reachline.explore.shard.Sample;
 import org.reachline.explore.shard.ShardMap;
@@ -35,7 +33,7 @@ final class Balancer {
     private static final double GROWTH_AT_ONCE = 1.5;
     private static final double LEAST_GROWTH_OF_STRETCHES = 1.25;
     private static final double BALANCED_UTILISATION = 0.8;
-    
+
     /** A move that adds no owner must save this part of the group's time. Rounds that are mostly messages gain little by balance. */
     private static final double LEAST_SAVING = 0.1;
 
@@ -66,9 +64,9 @@ final class Balancer {
     private final Crowding crowding;
     private WaveOrder.Assign current;
     private long memoryBytes;
- private long usedNanos;
- private long machines;
- private long movedNanos;
+    private long usedNanos;
+    private long machines;
+    private long movedNanos;
     private long wideNanos;
     private double peakPending;
     private long peakNanos;
@@ -92,7 +90,8 @@ final class Balancer {
         peakPending = (double) pendingWork;
         peakNanos = session.nanoTime();
         surveyedNanos = peakNanos;
-        startNanos = peakNanos; movedNanos = peakNanos;
+        startNanos = peakNanos;
+        movedNanos = peakNanos;
         wideNanos = peakNanos;
     }
 
@@ -107,13 +106,13 @@ final class Balancer {
 
     void observe(WaveReport status, long busyNanos, List<Assignment.Member> members) {
         long now = session.nanoTime();
-        peakPending =
-                Math.max((double) status.pendingWork(), peakPending * Math.pow(0.5, (now - peakNanos) / PEAK_HALF_LIFE_NANOS));
+        peakPending = Math.max(
+                (double) status.pendingWork(), peakPending * Math.pow(0.5, (now - peakNanos) / PEAK_HALF_LIFE_NANOS));
         peakNanos = now;
         memoryBytes = status.memoryBytes();
- usedNanos = busyNanos;
- machines = RoundChoice.machinesOf(members.stream().map(Assignment.Member::peer));
- int useful = width();
+        usedNanos = busyNanos;
+        machines = RoundChoice.machinesOf(members.stream().map(Assignment.Member::peer));
+        int useful = width();
         if (useful > 1 && useful * (long) EXCESS_TO_SHRINK > current.owners().size()) {
             wideNanos = now;
         }
@@ -124,7 +123,9 @@ final class Balancer {
     }
 
     int usefulOwners() {
-        return stretches.isPresent() ? width() : roundChoice().usefulOwners(width(), current.map().hasFreeOwners(), machines);
+        return stretches.isPresent()
+                ? width()
+                : roundChoice().usefulOwners(width(), current.map().hasFreeOwners(), machines);
     }
 
     /** Returns how many owners are useful unless they leave their rounds. */
@@ -197,22 +198,26 @@ final class Balancer {
         if (current.map().hasFreeOwners() && functionFor(owners).length == 0) {
             return waited();
         }
-        
+
         return owners.size() > 1
                 && !dealsEqually()
                 && waited()
-                && (ownersRunFreely() && !current.map().hasFreeOwners() ? isLong(sinceSurveyNanos()) : sinceSurveyNanos() > LEAST_PART_SURVEYED * (session.nanoTime() - startNanos))
+                && (ownersRunFreely() && !current.map().hasFreeOwners()
+                        ? isLong(sinceSurveyNanos())
+                        : sinceSurveyNanos() > LEAST_PART_SURVEYED * (session.nanoTime() - startNanos))
                 && !(space.lendsWork()
                         && sinceSurveyNanos()
                                 < PATIENCE_OF_LENDERS
                                         * session.environment().limits().surveyNanos())
                 // Free owners keep busy with the crumbs of one that has fallen behind.
- && (current.map().hasFreeOwners() || utilisation(busyNanos) < BALANCED_UTILISATION);
+                && (current.map().hasFreeOwners() || utilisation(busyNanos) < BALANCED_UTILISATION);
     }
 
     /** Returns for which part of the time since the last survey an owner was busy. */
     private double utilisation(long busyNanos) {
-        return (double) (busyNanos - busyNanosAtSurvey) / (sinceSurveyNanos() + 1) / current.owners().size();
+        return (double) (busyNanos - busyNanosAtSurvey)
+                / (sinceSurveyNanos() + 1)
+                / current.owners().size();
     }
 
     /** Returns how many edges each owner should sample. */
@@ -224,8 +229,10 @@ final class Balancer {
 
     /** Returns the next assignment, to some owners, unless the present one is about as good. */
     Optional<WaveOrder.Assign> propose(List<SearchParty> owners, List<Note.Surveyed> surveys, long busyNanos) {
- double utilisation = utilisation(busyNanos);
- surveyedNanos = session.nanoTime(); busyNanosAtSurvey = busyNanos; ShardMap map = current.map();
+        double utilisation = utilisation(busyNanos);
+        surveyedNanos = session.nanoTime();
+        busyNanosAtSurvey = busyNanos;
+        ShardMap map = current.map();
         byte[] function = functionFor(owners);
         if (owners.size() == 1) {
             return Optional.of(new WaveOrder.Assign(current.epoch() + 1, owners, ShardMap.even(function, 1)));
@@ -257,8 +264,10 @@ final class Balancer {
         short[] dealt = ShardDealer.deal(division, speeds, present);
         boolean aboutAsGood = sameShards
                 && owners.equals(current.owners())
-                && utilisation * (ShardDealer.makespan(division.shares(), speeds, present)
- - ShardDealer.makespan(division.shares(), speeds, dealt)) < (isLong(surveyedNanos - movedNanos) ? LEAST_SAVING : URGENT_SAVING);
+                && utilisation
+                                * (ShardDealer.makespan(division.shares(), speeds, present)
+                                        - ShardDealer.makespan(division.shares(), speeds, dealt))
+                        < (isLong(surveyedNanos - movedNanos) ? LEAST_SAVING : URGENT_SAVING);
         return aboutAsGood
                 ? Optional.empty()
                 : Optional.of(
@@ -273,8 +282,10 @@ final class Balancer {
                 assignment.owners().size(),
                 heldNanos / 1_000_000);
         // Markings that were sorted anew have been dealt out unweighed, so the next survey does not wait.
- pauseNanos = assignment.map().hasFreeOwners() == current.map().hasFreeOwners() ? heldNanos : 0;
- current = assignment; surveyedNanos = session.nanoTime(); movedNanos = surveyedNanos;
+        pauseNanos = assignment.map().hasFreeOwners() == current.map().hasFreeOwners() ? heldNanos : 0;
+        current = assignment;
+        surveyedNanos = session.nanoTime();
+        movedNanos = surveyedNanos;
         busyNanosAtSurvey = busyNanos;
     }
 
@@ -302,5 +313,4 @@ final class Balancer {
     private long sinceSurveyNanos() {
         return session.nanoTime() - surveyedNanos;
     }
-
 }

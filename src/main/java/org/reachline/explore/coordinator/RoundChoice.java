@@ -18,7 +18,7 @@ import org.reachline.platform.transport.Peer;
  */
 record RoundChoice(StateSpace space, int mostMachinesInRounds, Crowding crowding, long busyNanos) {
     // Pending work for each owner. The two lie apart, since every marking moves when the function changes, and
- // one late owner's backlog can double the pending work.
+    // one late owner's backlog can double the pending work.
     private static final double MOST_WORK_TO_LEAVE = 250_000;
     private static final double LEAST_WORK_TO_RETURN = 1_000_000;
 
@@ -50,7 +50,8 @@ record RoundChoice(StateSpace space, int mostMachinesInRounds, Crowding crowding
     int usefulOwners(int width, boolean free, long machines) {
         boolean asks = width >= LEAST_WIDTH_TO_ASK && 2 * machines >= width && busyNanos < MOST_NANOS_TO_LEAVE;
         return space.canLeaveRounds() && width > 1 && (free || asks)
-                ? Math.clamp(Math.max(2L * width, 4L * mostMachinesInRounds / 3), width, Math.max(width, ShardMap.SHARDS))
+                ? Math.clamp(
+                        Math.max(2L * width, 4L * mostMachinesInRounds / 3), width, Math.max(width, ShardMap.SHARDS))
                 : width;
     }
 

@@ -117,7 +117,8 @@ final class SearchController {
         }
         boolean weighed = from.ranges().isEmpty() || !from.weights().isEmpty();
         StateSpace space = session.space().under(from.encoding());
-        byte[] function = new RoundChoice(space, session.environment().limits().mostMachinesInRounds(), crowding, from.busyNanos())
+        byte[] function = new RoundChoice(
+                        space, session.environment().limits().mostMachinesInRounds(), crowding, from.busyNanos())
                 .functionFor(
                         parts.roster().ready(),
                         from.weights().size(),

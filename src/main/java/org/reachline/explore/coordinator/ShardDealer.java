@@ -1,6 +1,5 @@
 package org.reachline.explore.coordinator;
 
-import java.util.stream.Stream;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -10,6 +9,7 @@ import java.util.Map;
 import java.util.PriorityQueue;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.reachline.explore.message.SearchParty;
 import org.reachline.explore.shard.Division;
 import org.reachline.explore.shard.ShardMap;
@@ -27,14 +27,16 @@ final class ShardDealer {
 
     /** Some shards in a row, which are dealt together. */
     private record Piece(int first, int count, double share) {
-        static final Comparator<Piece> LARGEST_FIRST = Comparator.comparingDouble(Piece::share).reversed().thenComparingInt(Piece::first);
+        static final Comparator<Piece> LARGEST_FIRST =
+                Comparator.comparingDouble(Piece::share).reversed().thenComparingInt(Piece::first);
 
- static Piece of(double[] shares, int first, int count) {
+        static Piece of(double[] shares, int first, int count) {
             double share = 0;
             for (int shard = first; shard < first + count; shard++) {
                 share += shares[shard];
             }
-            return new Piece(first, count, share); }
+            return new Piece(first, count, share);
+        }
 
         List<Piece> halves(double[] shares) {
             return List.of(of(shares, first, count / 2), of(shares, first + count / 2, count / 2));
@@ -54,16 +56,18 @@ final class ShardDealer {
         double least = Arrays.stream(division.shares()).min().orElseThrow();
         List<Piece> quiet = new ArrayList<>();
         List<Piece> busy = new ArrayList<>();
-        
+
         for (int first = 0; first < ShardMap.SHARDS; first += division.groupSize()) {
             double most = Arrays.stream(division.shares(), first, first + division.groupSize())
                     .max()
                     .orElseThrow();
-            cut(Piece.of(division.shares(), first, division.groupSize()), division.shares(), 1.0 / speeds.length).forEach((most > least ? busy : quiet)::add);
+            cut(Piece.of(division.shares(), first, division.groupSize()), division.shares(), 1.0 / speeds.length)
+                    .forEach((most > least ? busy : quiet)::add);
         }
-        
+
         short[] owners = present.clone();
-        deal(quiet, division.shares(), speeds, owners); deal(busy, division.shares(), speeds, owners);
+        deal(quiet, division.shares(), speeds, owners);
+        deal(busy, division.shares(), speeds, owners);
         return owners;
     }
 
@@ -131,18 +135,21 @@ final class ShardDealer {
     }
 
     private static Stream<Piece> cut(Piece piece, double[] shares, double largest) {
-        return piece.share() <= largest || piece.count() == 1 ? Stream.of(piece) : piece.halves(shares).stream().flatMap(half -> cut(half, shares, largest));
+        return piece.share() <= largest || piece.count() == 1
+                ? Stream.of(piece)
+                : piece.halves(shares).stream().flatMap(half -> cut(half, shares, largest));
     }
 
     private static void deal(List<Piece> pieces, double[] shares, double[] speeds, short[] owners) {
         double total = pieces.stream().mapToDouble(Piece::share).sum();
         double[] loads = new double[speeds.length];
         PriorityQueue<Piece> moving = new PriorityQueue<>(Piece.LARGEST_FIRST);
- pieces.sort(Piece.LARGEST_FIRST);
+        pieces.sort(Piece.LARGEST_FIRST);
         for (Piece piece : pieces) {
             int owner = owners[piece.first()];
             if (owner != NOBODY
-                    && ((loads[owner] == 0 && piece.share() <= MOST_OVERLOAD * speeds[owner]) || loads[owner] + piece.share() <= SLACK * total * speeds[owner])) {
+                    && ((loads[owner] == 0 && piece.share() <= MOST_OVERLOAD * speeds[owner])
+                            || loads[owner] + piece.share() <= SLACK * total * speeds[owner])) {
                 give(piece, owner, loads, owners);
             } else {
                 moving.add(piece);
@@ -152,8 +159,13 @@ final class ShardDealer {
                 new PriorityQueue<>(Comparator.<Integer>comparingDouble(owner -> loads[owner] / speeds[owner])
                         .thenComparingDouble(owner -> -speeds[owner]));
         IntStream.range(0, speeds.length).forEach(leastLoaded::add);
-        for (Piece piece; (piece = moving.poll()) != null; ) { int owner = leastLoaded.remove();
- if (piece.count() > 1 && loads[owner] + piece.share() > MOST_OVERLOAD * speeds[owner]) { moving.addAll(piece.halves(shares)); } else { give(piece, owner, loads, owners); }
+        for (Piece piece; (piece = moving.poll()) != null; ) {
+            int owner = leastLoaded.remove();
+            if (piece.count() > 1 && loads[owner] + piece.share() > MOST_OVERLOAD * speeds[owner]) {
+                moving.addAll(piece.halves(shares));
+            } else {
+                give(piece, owner, loads, owners);
+            }
             leastLoaded.add(owner);
         }
     }

@@ -102,7 +102,8 @@ final class ClockSetShards implements MemoryShards {
         this.portions = portions;
         this.memory = memory;
         graph = new SetGraph(codec, memory);
-        graph.sets().weighMemosAfter(portions.work()); diagrams = graph.sets().diagrams();
+        graph.sets().weighMemosAfter(portions.work());
+        diagrams = graph.sets().diagrams();
         store = new MarkingStore(graph, seed, portions.batchBytes(), memory);
         expander = new Expander(graph, store, store.visits, growth, Math.min(WorkLimits.WORK_AT_ONCE, portions.work()));
         counting = expander.counting;
@@ -405,7 +406,8 @@ final class ClockSetShards implements MemoryShards {
     @Override
     public Sample takeSample(int size) {
         if (!graph.codec().hasRegions()) {
-            team.gatherMeters(); expander.meter.recordBacklog(store.frontier);
+            team.gatherMeters();
+            expander.meter.recordBacklog(store.frontier);
             return expander.meter.take();
         }
         // An owner that is short of memory lets go of anything.

@@ -1,6 +1,5 @@
 package org.reachline.explore.forward;
 
-import org.reachline.states.clocks.Prefetch;
 import static org.reachline.states.clocks.Sets.EMPTY;
 
 import java.nio.ByteBuffer;
@@ -24,6 +23,7 @@ import org.reachline.explore.tables.SetOutbox;
 import org.reachline.explore.tables.ShardFunction;
 import org.reachline.platform.memory.MemoryAccount;
 import org.reachline.states.clocks.ClockSets;
+import org.reachline.states.clocks.Prefetch;
 import org.reachline.states.symbolic.LabelledSets;
 import org.reachline.states.symbolic.Moves;
 import org.reachline.states.symbolic.SetGraph;
@@ -50,7 +50,8 @@ final class Router implements ClockSets.Roots {
     /** The sets for other owners that are not interned, until they are written together. Their markings lie among those of the offers. */
     private final Offers departures = new Offers();
 
- private final int[] departureOwners = new int[Prefetch.AT_ONCE]; private final int[] departureLabels = new int[Prefetch.AT_ONCE];
+    private final int[] departureOwners = new int[Prefetch.AT_ONCE];
+    private final int[] departureLabels = new int[Prefetch.AT_ONCE];
 
     private final StateSets arrived;
     private final int[] arrivedVisited = new int[StateSets.CAPACITY];
@@ -163,7 +164,9 @@ final class Router implements ClockSets.Roots {
                 }
                 route(index * words, arrivedHashes[index], arrivedVisited[index], arrived.sets[index], depth > 0);
             }
-            passOnDepartures(); store.offer(offers); sets.diagrams().tidy();
+            passOnDepartures();
+            store.offer(offers);
+            sets.diagrams().tidy();
         }
     }
 

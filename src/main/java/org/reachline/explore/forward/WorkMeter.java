@@ -1,10 +1,10 @@
 package org.reachline.explore.forward;
 
-import org.reachline.explore.tables.MarkingFrontier;
 import java.util.Arrays;
 import java.util.List;
 import org.reachline.explore.shard.Sample;
 import org.reachline.explore.shard.ShardMap;
+import org.reachline.explore.tables.MarkingFrontier;
 import org.reachline.platform.store.NumberReader;
 import org.reachline.platform.store.NumberWriter;
 

@@ -28,6 +28,7 @@ public final class BatchReader implements ClockSets.Roots {
 
     /** The length of a run whose count has been read, and which has had no room yet. */
     private int nextRun;
+
     private NumberReader in = new NumberReader(new byte[0]);
 
     BatchReader(LabelledSets store, int words) {
@@ -38,7 +39,9 @@ public final class BatchReader implements ClockSets.Roots {
     }
 
     /** Turns to a batch whose beginning has been read. */
-    void open(NumberReader batch, int itsKind) { in = batch; kind = itsKind;
+    void open(NumberReader batch, int itsKind) {
+        in = batch;
+        kind = itsKind;
     }
 
     public boolean hasMore() {

@@ -26,7 +26,7 @@ public final class BatchWriter {
     static final int LATER = 0;
     static final int FIRST = 1;
     static final int OF_TABLE = 2;
- static final int OF_RUNS = 3;
+    static final int OF_RUNS = 3;
 
     private final ClockLayouts layouts;
     private final SetWriter sets;
@@ -89,7 +89,9 @@ public final class BatchWriter {
     /** Ends a batch, and begins the next. */
     public byte[] finish() {
         byte[] batch = out.toBytes();
-        out = new NumberWriter().write(sender + 1).write(LATER); return batch; }
+        out = new NumberWriter().write(sender + 1).write(LATER);
+        return batch;
+    }
 
     /** So many markings follow, at most {@link org.reachline.states.symbolic.StateSets#CAPACITY}. */
     void beginRun(int markings) {

@@ -1,6 +1,5 @@
 package org.reachline.explore.tables;
 
-import org.reachline.states.clocks.Sets;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.List;
@@ -9,6 +8,7 @@ import org.jspecify.annotations.Nullable;
 import org.reachline.explore.shard.Shards;
 import org.reachline.platform.memory.MemoryAccount;
 import org.reachline.states.clocks.ClockSets;
+import org.reachline.states.clocks.Sets;
 import org.reachline.states.symbolic.LabelledSets;
 
 /**
@@ -19,8 +19,6 @@ import org.reachline.states.symbolic.LabelledSets;
  */
 public final class SetOutbox implements ClockSets.Roots {
     private static final int BATCHES_PER_DRAIN = 4;
-
-    
 
     private static final int PREFETCHED = 32;
 
@@ -39,7 +37,7 @@ public final class SetOutbox implements ClockSets.Roots {
     private final List<Link> links = new ArrayList<>();
     private int self = BatchWriter.ALONE;
     private int size;
- private long runBytes;
+    private long runBytes;
     private int nextOwner;
 
     /** The way to one owner. A record's two ints are its visited and its pending set. */
@@ -50,12 +48,13 @@ public final class SetOutbox implements ClockSets.Roots {
         @Nullable
         BatchWriter writer;
 
- @Nullable BatchWriter runs;
+        @Nullable
+        BatchWriter runs;
 
- /** While markings are added: how many of them make the run that is yet to begin. */
- int nextRun;
+        /** While markings are added: how many of them make the run that is yet to begin. */
+        int nextRun;
 
- Link(RecordQueue waiting) {
+        Link(RecordQueue waiting) {
             this.waiting = waiting;
         }
     }
@@ -153,7 +152,8 @@ public final class SetOutbox implements ClockSets.Roots {
             runBytes -= runs.length();
             return runs.finish();
         }
-        BatchWriter writer = link.writer != null ? link.writer : new BatchWriter(sets, words, sender, BatchWriter.FIRST);
+        BatchWriter writer =
+                link.writer != null ? link.writer : new BatchWriter(sets, words, sender, BatchWriter.FIRST);
         byte[] batch = write(link, writer);
         long mostRemembered = Math.min(MOST_REMEMBERED, memory.roomBytes() / ROOM_PER_REMEMBERED) / (links.size() + 1);
         link.writer = sender != BatchWriter.ALONE && writer.remembered() <= mostRemembered ? writer : null;

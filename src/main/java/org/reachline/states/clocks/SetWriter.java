@@ -42,7 +42,8 @@ public final class SetWriter {
 
     /** Begins anew, for another reader. It keeps room for about as many nodes. */
     public void forget() {
-        numbers.clear(); }
+        numbers.clear();
+    }
 
     /** Fetches what tells whether a labelled set was written before. See {@link Prefetch}. */
     public void prefetch(int labelled) {

@@ -5,13 +5,13 @@ package org.reachline.states.symbolic;
  * stretch in which most questions were new, the memos are passed by for a longer one. One thread uses it at a time.
  */
 final class MemoPolicy {
-    
+
     private static final int BYPASSES_PER_QUESTION = 8;
 
     /** A stretch ends after so many new questions. */
- long tellingMisses = 1 << 15;
+    long tellingMisses = 1 << 15;
 
- private long questions;
+    private long questions;
     private long misses;
     private long bypassesLeft;
 

@@ -1,13 +1,13 @@
 package org.reachline.explore.coordinator;
 
-import java.util.concurrent.TimeUnit;
-import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.reachline.explore.forward.ClockSetSpace;
 import org.reachline.explore.message.SearchParty;
 import org.reachline.explore.shard.ShardMap;
@@ -39,7 +39,8 @@ class RoundChoiceTest {
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void anOldSearchThatGrowsKeepsItsWay(boolean free) {
-        assertThat(after(600).functionFor(ownersOn(64), 20, 1e6, function(free))).isEqualTo(function(free));
+        assertThat(after(600).functionFor(ownersOn(64), 20, 1e6, function(free)))
+                .isEqualTo(function(free));
     }
 
     @ParameterizedTest

@@ -1,9 +1,5 @@
 package org.reachline.explore.coordinator;
 
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
-import org.reachline.explore.message.Note;
-import org.reachline.explore.shard.Sample;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Streams;
@@ -13,8 +9,12 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.reachline.explore.message.Note;
 import org.reachline.explore.message.SearchParty;
 import org.reachline.explore.shard.Division;
+import org.reachline.explore.shard.Sample;
 import org.reachline.explore.shard.ShardMap;
 import org.reachline.platform.transport.Peer;
 import org.reachline.testing.MemoryNetwork;
@@ -41,24 +41,33 @@ class ShardDealerTest {
         double[] speeds = new double[count];
         Arrays.fill(speeds, 1.0 / count);
 
-        assertThat(ShardDealer.makespan(division.shares(), speeds, ShardDealer.dealAnew(division, count).owners()))
+        assertThat(ShardDealer.makespan(
+                        division.shares(),
+                        speeds,
+                        ShardDealer.dealAnew(division, count).owners()))
                 .isLessThanOrEqualTo(1.25);
     }
 
     @Test
     void afterOneSurveyAnOwnerAtHalfSpeedCostsLittleMoreThanItsShare() {
         Division division = even();
-        List<SearchParty> owners = IntStream.range(0, 8).mapToObj(number -> new SearchParty(number, MemoryNetwork.peer("n" + number))).toList();
-        List<Note.Surveyed> surveys = IntStream.range(0, 8)
-                .mapToObj(number -> new Note.Surveyed(number, new Sample(1_000_000, new byte[0]), number == 3 ? 2_000_000 : 1_000_000))
+        List<SearchParty> owners = IntStream.range(0, 8)
+                .mapToObj(number -> new SearchParty(number, MemoryNetwork.peer("n" + number)))
                 .toList();
-        double[] trueSpeeds = IntStream.range(0, 8).mapToDouble(number -> (number == 3 ? 0.5 : 1) / 7.5).toArray();
+        List<Note.Surveyed> surveys = IntStream.range(0, 8)
+                .mapToObj(number -> new Note.Surveyed(
+                        number, new Sample(1_000_000, new byte[0]), number == 3 ? 2_000_000 : 1_000_000))
+                .toList();
+        double[] trueSpeeds = IntStream.range(0, 8)
+                .mapToDouble(number -> (number == 3 ? 0.5 : 1) / 7.5)
+                .toArray();
         short[] before = ShardDealer.dealAnew(division, 8).owners();
 
         short[] after = ShardDealer.deal(division, OwnerSpeeds.of(owners, surveys), before);
 
         assertThat(ShardDealer.makespan(division.shares(), trueSpeeds, after)).isLessThan(1.1);
-        assertThat(IntStream.range(0, ShardMap.SHARDS)).allMatch(shard -> before[shard] == 3 || before[shard] == after[shard]);
+        assertThat(IntStream.range(0, ShardMap.SHARDS))
+                .allMatch(shard -> before[shard] == 3 || before[shard] == after[shard]);
     }
 
     @Test
@@ -91,9 +100,12 @@ class ShardDealerTest {
     }
 
     private static Division even() {
- double[] shares = new double[ShardMap.SHARDS]; Arrays.fill(shares, 1.0 / ShardMap.SHARDS); return new Division(new byte[0], shares, GROUP); }
+        double[] shares = new double[ShardMap.SHARDS];
+        Arrays.fill(shares, 1.0 / ShardMap.SHARDS);
+        return new Division(new byte[0], shares, GROUP);
+    }
 
- private static Division withHalfOfTheWorkInTheFirstGroup() {
+    private static Division withHalfOfTheWorkInTheFirstGroup() {
         double[] shares = new double[ShardMap.SHARDS];
         Arrays.fill(shares, 0, ShardMap.SHARDS - GROUP, 0.5 / (ShardMap.SHARDS - 2 * GROUP));
         Arrays.fill(shares, 0, GROUP, 0.5 / GROUP);

@@ -1,6 +1,5 @@
 package org.reachline.explore.forward;
 
-import org.reachline.states.graph.OutgrownException;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.reachline.explore.forward.Owners.deliverAll;
 import static org.reachline.explore.forward.Owners.takeTurn;
@@ -28,6 +27,7 @@ import org.reachline.model.task.Goal;
 import org.reachline.model.task.Share;
 import org.reachline.model.task.Task;
 import org.reachline.platform.memory.MemoryPool;
+import org.reachline.states.graph.OutgrownException;
 import org.reachline.states.markings.MarkingDiagram;
 import org.reachline.states.markings.MarkingDiagram.Kind;
 import org.reachline.states.markings.MarkingSet;
@@ -39,7 +39,8 @@ class MarkingHandoverTest {
     private static final Task LOOP = Task.of(Models.parse(Models.PALLET_LOOP));
     private static final Share EXPECTED =
             PlainExplorer.explore(LOOP, 1_000_000).shares().getFirst();
-    private static final Encoded LOOP_SPACE = new Encoded(new ClockSetSpace(LOOP, new WorkLimits(1 << 11, 1 << 8)), new byte[0]);
+    private static final Encoded LOOP_SPACE =
+            new Encoded(new ClockSetSpace(LOOP, new WorkLimits(1 << 11, 1 << 8)), new byte[0]);
     private static final int OWNERS = 3;
 
     @SuppressWarnings("ArrayRecordComponent") // It is never changed or compared.
@@ -179,8 +180,7 @@ class MarkingHandoverTest {
     }
 
     /** Any owner reads any file, in any order. */
-    private static List<Shards> restored(
-            Encoded space, List<Shards> saving, ShardMap map, SplittableRandom random) {
+    private static List<Shards> restored(Encoded space, List<Shards> saving, ShardMap map, SplittableRandom random) {
         List<byte[]> files = new ArrayList<>();
         saving.forEach(owner -> owner.snapshot().forEachRemaining(files::add));
         Collections.shuffle(files, random);

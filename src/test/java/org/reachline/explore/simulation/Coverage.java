@@ -1,6 +1,5 @@
 package org.reachline.explore.simulation;
 
-import org.reachline.explore.tables.BatchKinds;
 import com.google.common.collect.HashBasedTable;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
@@ -23,6 +22,7 @@ import org.reachline.explore.message.SearchMessage;
 import org.reachline.explore.message.SearchParty;
 import org.reachline.explore.message.WaveOrder;
 import org.reachline.explore.shard.SetOrder;
+import org.reachline.explore.tables.BatchKinds;
 import org.reachline.property.SetOperation;
 
 /** Notes which parts of the protocol a simulation has reached, and requires that no worker is asked to join twice. */
@@ -52,7 +52,9 @@ final class Coverage {
         SPILLED_WORDS,
         SCOUTED_FOR_WORDS,
         JUDGED_WORDS,
-        USED_GRID, SENT_RUNS, WITHHELD_CREDIT,
+        USED_GRID,
+        SENT_RUNS,
+        WITHHELD_CREDIT,
         LOST_A_FILE,
         LED_WITHOUT_THREADS,
         WORKED_IN_ROUNDS,
@@ -118,8 +120,13 @@ final class Coverage {
             note(
                     Feature.WORKED_IN_ROUNDS,
                     bundle.stageEnd() != null && !bundle.batches().isEmpty());
-            note(Feature.SENT_RUNS, isTimed() && turns.getOrDefault(envelope.attempt(), 0) % 2 == 0 && bundle.batches().stream().map(Batch::content).anyMatch(BatchKinds::isOfRuns));
- note(Feature.USED_GRID,
+            note(
+                    Feature.SENT_RUNS,
+                    isTimed()
+                            && turns.getOrDefault(envelope.attempt(), 0) % 2 == 0
+                            && bundle.batches().stream().map(Batch::content).anyMatch(BatchKinds::isOfRuns));
+            note(
+                    Feature.USED_GRID,
                     bundle.batches().stream().map(Batch::owner).distinct().count() > 1);
         } else if (envelope.message() instanceof SearchMessage.Wave wave) {
             see(envelope, wave.order());

@@ -1,5 +1,6 @@
 package org.reachline.explore.coordinator;
 
+import java.util.function.ToDoubleFunction;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
@@ -172,7 +173,7 @@ final class Balancer {
         int present = current.owners().size();
         List<SearchParty> most = available.subList(0, Math.min(usefulOwners(), available.size()));
         int useful = Arrays.equals(functionFor(most), ShardMap.functionForFreeOwners()) ? usefulOwners() : width();
-        boolean narrow = isLong(session.nanoTime() - wideNanos);
+        boolean narrow = isOver(LEAST_PART_UNMOVED, session.nanoTime() - wideNanos);
         boolean shrinks = narrow && waited() && !isLarge();
         int count = (all && useful > 1) || needsAllMembers()
                 ? available.size()
@@ -202,9 +203,7 @@ final class Balancer {
         return owners.size() > 1
                 && !dealsEqually()
                 && waited()
-                && (ownersRunFreely() && !current.map().hasFreeOwners()
-                        ? isLong(sinceSurveyNanos())
-                        : sinceSurveyNanos() > LEAST_PART_SURVEYED * (session.nanoTime() - startNanos))
+                && isOver(space.needsRounds() ? LEAST_PART_SURVEYED : LEAST_PART_UNMOVED, sinceSurveyNanos())
                 && !(space.lendsWork()
                         && sinceSurveyNanos()
                                 < PATIENCE_OF_LENDERS
@@ -262,12 +261,9 @@ final class Balancer {
         }
         double[] speeds = OwnerSpeeds.of(owners, surveys);
         short[] dealt = ShardDealer.deal(division, speeds, present);
-        boolean aboutAsGood = sameShards
-                && owners.equals(current.owners())
-                && utilisation
-                                * (ShardDealer.makespan(division.shares(), speeds, present)
-                                        - ShardDealer.makespan(division.shares(), speeds, dealt))
-                        < (isLong(surveyedNanos - movedNanos) ? LEAST_SAVING : URGENT_SAVING);
+        ToDoubleFunction<short[]> timeOf = deal -> utilisation * ShardDealer.makespan(division.shares(), speeds, deal);
+ double leastSaving = isOver(LEAST_PART_UNMOVED, surveyedNanos - movedNanos) ? LEAST_SAVING : URGENT_SAVING;
+ boolean aboutAsGood = sameShards && owners.equals(current.owners()) && timeOf.applyAsDouble(present) - timeOf.applyAsDouble(dealt) < leastSaving;
         return aboutAsGood
                 ? Optional.empty()
                 : Optional.of(
@@ -301,8 +297,8 @@ final class Balancer {
         return crowding != Crowding.NONE || (!session.plan().spares().isEmpty() && fill > Progress.MEMORY_FILL / 2);
     }
 
-    private boolean isLong(long nanos) {
-        return nanos > LEAST_PART_UNMOVED * (session.nanoTime() - startNanos);
+    /** Whether a time is over some part of the search's. */
+ private boolean isOver(double part, long nanos) { return nanos > part * (session.nanoTime() - startNanos);
     }
 
     /** A search that is filling its nodes cannot wait for that. */

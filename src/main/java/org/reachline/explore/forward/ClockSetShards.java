@@ -407,8 +407,7 @@ final class ClockSetShards implements MemoryShards {
     public Sample takeSample(int size) {
         if (!graph.codec().hasRegions()) {
             team.gatherMeters();
-            expander.meter.recordBacklog(store.frontier);
-            return expander.meter.take();
+            return expander.meter.takeWithBacklog(store.frontier);
         }
         // An owner that is short of memory lets go of anything.
         boolean hasRoom = memory.heldBytes() < 2 * memory.roomBytes();

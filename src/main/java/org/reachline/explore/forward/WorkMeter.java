@@ -24,15 +24,20 @@ final class WorkMeter {
         work[shard] += done;
     }
 
-    /** An owner that cannot keep up does no more than the others, so only its backlog shows that it has too much. */
-    void recordBacklog(MarkingFrontier frontier) {
-        frontier.addBacklog(work);
-    }
-
     /** Adds another's work, which then begins anew. */
     void takeAll(WorkMeter other) {
         Arrays.setAll(work, shard -> work[shard] + other.work[shard]);
         Arrays.fill(other.work, 0);
+    }
+
+    /**
+     * An owner that cannot keep up is no busier than the others, so only its backlog shows that it has too much. That weighs on its shards,
+     * but not on the sample's work, which tells its speed.
+     */
+    Sample takeWithBacklog(MarkingFrontier frontier) {
+        long done = Arrays.stream(work).sum();
+        frontier.addBacklog(work);
+        return new Sample(done, take().content());
     }
 
     Sample take() {
@@ -52,15 +57,11 @@ final class WorkMeter {
     /** Returns each shard's part of the work of some samples. */
     static double[] shares(List<Sample> samples) {
         double[] shares = new double[ShardMap.SHARDS];
-        double total = samples.stream().mapToLong(Sample::work).sum() + (double) ShardMap.SHARDS;
-        Arrays.fill(shares, 1 / total);
+        Arrays.fill(shares, 1);
         for (Sample sample : samples) {
             NumberReader in = new NumberReader(sample.content());
             for (int shard = 0; !in.atEnd(); ) {
                 shard += in.readInt();
-                shares[shard] += in.readLong() / total;
-            }
-        }
-        return shares;
+                shares[shard] += (double) in.readLong(); } } double total = Arrays.stream(shares).sum(); return Arrays.stream(shares).map(share -> share / total).toArray();
     }
 }

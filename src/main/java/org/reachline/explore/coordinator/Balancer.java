@@ -1,11 +1,11 @@
 package org.reachline.explore.coordinator;
 
-import java.util.function.ToDoubleFunction;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
+import java.util.function.ToDoubleFunction;
 import org.reachline.explore.Assignment;
 import org.reachline.explore.group.SearchSession;
 import org.reachline.explore.message.Note;
@@ -262,8 +262,10 @@ final class Balancer {
         double[] speeds = OwnerSpeeds.of(owners, surveys);
         short[] dealt = ShardDealer.deal(division, speeds, present);
         ToDoubleFunction<short[]> timeOf = deal -> utilisation * ShardDealer.makespan(division.shares(), speeds, deal);
- double leastSaving = isOver(LEAST_PART_UNMOVED, surveyedNanos - movedNanos) ? LEAST_SAVING : URGENT_SAVING;
- boolean aboutAsGood = sameShards && owners.equals(current.owners()) && timeOf.applyAsDouble(present) - timeOf.applyAsDouble(dealt) < leastSaving;
+        double leastSaving = isOver(LEAST_PART_UNMOVED, surveyedNanos - movedNanos) ? LEAST_SAVING : URGENT_SAVING;
+        boolean aboutAsGood = sameShards
+                && owners.equals(current.owners())
+                && timeOf.applyAsDouble(present) - timeOf.applyAsDouble(dealt) < leastSaving;
         return aboutAsGood
                 ? Optional.empty()
                 : Optional.of(
@@ -298,7 +300,8 @@ final class Balancer {
     }
 
     /** Whether a time is over some part of the search's. */
- private boolean isOver(double part, long nanos) { return nanos > part * (session.nanoTime() - startNanos);
+    private boolean isOver(double part, long nanos) {
+        return nanos > part * (session.nanoTime() - startNanos);
     }
 
     /** A search that is filling its nodes cannot wait for that. */

@@ -62,6 +62,10 @@ final class WorkMeter {
             NumberReader in = new NumberReader(sample.content());
             for (int shard = 0; !in.atEnd(); ) {
                 shard += in.readInt();
-                shares[shard] += (double) in.readLong(); } } double total = Arrays.stream(shares).sum(); return Arrays.stream(shares).map(share -> share / total).toArray();
+                shares[shard] += (double) in.readLong();
+            }
+        }
+        double total = Arrays.stream(shares).sum();
+        return Arrays.stream(shares).map(share -> share / total).toArray();
     }
 }

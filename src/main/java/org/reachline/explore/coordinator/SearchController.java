@@ -360,7 +360,7 @@ final class SearchController {
 
     private boolean checkpointDue() {
         List<SearchParty> owners = balancer.current().owners();
-        boolean alone = session.plan().spares().isEmpty() && owners.stream().allMatch(session::isLocal);
+        boolean alone = session.isAlone(owners);
         boolean spread = SearchParty.nodesOf(owners).size() > 1;
         return !parts.checkpoints().busy()
                 && (parts.handle().suspending()

@@ -11,8 +11,9 @@ final class BatchFile {
     private static final int LEVEL = 1;
     private static final int SAMPLE_BYTES = 16 << 10;
 
-    /** A batch that keeps more of its size takes longer to compress than to write and copy, as do those of many markings with few sets. */
-    private static final double LARGEST_USEFUL_RATIO = 0.45;
+    // A batch that keeps more of its size takes longer to compress than to write, or than to write and copy to another node.
+private static final double LARGEST_USEFUL_RATIO = 0.45;
+private static final double LARGEST_USEFUL_RATIO_IF_COPIED = 0.7;
 
     private BatchFile() {}
 
@@ -22,13 +23,11 @@ final class BatchFile {
     }
 
     /** Compresses a batch if a sample of it shrinks enough.  */
-    static byte[] of(ByteBuffer batch) {
+    static byte[] of(ByteBuffer batch, boolean copied) { double ratio = copied ? LARGEST_USEFUL_RATIO_IF_COPIED : LARGEST_USEFUL_RATIO;
         int length = batch.limit();
         if (length >= 2 * SAMPLE_BYTES
-                && compress(batch, length / 2, SAMPLE_BYTES).length < LARGEST_USEFUL_RATIO * SAMPLE_BYTES) {
-            byte[] compressed = compress(batch, 0, length);
-            if (compressed.length < length) {
-                return withLength(ByteBuffer.wrap(compressed), length);
+                && compress(batch, length / 2, SAMPLE_BYTES).limit() < ratio * SAMPLE_BYTES) {
+            ByteBuffer compressed = compress(batch, 0, length); if (compressed.limit() < length) { return withLength(compressed, length);
             }
         }
         return withLength(batch, length);
@@ -53,11 +52,10 @@ final class BatchFile {
         }
     }
 
-    private static byte[] compress(ByteBuffer batch, int from, int length) {
-        byte[] part = new byte[length];
-        batch.get(from, part);
-        return Zstd.compress(part, LEVEL);
-    }
+    private static ByteBuffer compress(ByteBuffer batch, int from, int length) {
+byte[] room = new byte[Math.toIntExact(Zstd.compressBound(length))];
+long used = Zstd.compressByteArray(room, 0, room.length, batch.array(), batch.arrayOffset() + from, length, LEVEL);
+return ByteBuffer.wrap(room, 0, Math.toIntExact(used)); }
 
     private static byte[] withLength(ByteBuffer stored, int length) {
         return ByteBuffer.allocate(stored.limit() + Integer.BYTES)

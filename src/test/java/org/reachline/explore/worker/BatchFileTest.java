@@ -19,7 +19,7 @@ class BatchFileTest {
             buffer[index] = (byte) random.nextInt(byteValues);
         }
 
-        byte[] content = BatchFile.of(ByteBuffer.wrap(buffer, 0, length));
+        byte[] content = BatchFile.of(ByteBuffer.wrap(buffer, 0, length), true);
 
         assertThat(BatchFile.batchIn(content).orElseThrow()).isEqualTo(Arrays.copyOf(buffer, length));
         assertThat(content.length < length).isEqualTo(compressed);
@@ -27,7 +27,7 @@ class BatchFileTest {
 
     @Test
     void otherContentHoldsNoBatch() {
-        byte[] garbled = BatchFile.of(ByteBuffer.allocate(100_000));
+        byte[] garbled = BatchFile.of(ByteBuffer.allocate(100_000), true);
         garbled[0]++;
 
         assertThat(BatchFile.batchIn(garbled)).isEmpty();

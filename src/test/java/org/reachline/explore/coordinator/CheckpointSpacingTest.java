@@ -1,0 +1,34 @@
+package org.reachline.explore.coordinator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.LongUnaryOperator;
+import org.junit.jupiter.api.Test;
+
+class CheckpointSpacingTest {
+    private static final long SECOND = 1_000_000_000;
+
+    @Test
+    void cheapCheckpointsOfAGroupStayClose() {
+        assertThat(savedSeconds(12, _ -> SECOND / 10)).containsExactly(4L, 6L, 8L, 10L, 12L);
+    }
+
+    @Test
+    void largeCheckpointsRiskAtMostHalfOfTheWork() {
+        assertThat(savedSeconds(200, age -> age / 25)).containsExactly(4L, 8L, 12L, 24L, 48L, 96L, 192L);
+    }
+
+    private static List<Long> savedSeconds(int lastSecond, LongUnaryOperator costAtAge) {
+        CheckpointSpacing spacing = new CheckpointSpacing(4 * SECOND, 0);
+        List<Long> saved = new ArrayList<>();
+        for (long now = 0; now <= lastSecond * SECOND; now += SECOND) {
+            if (spacing.isDue(false, true, now)) {
+                spacing.recordSaved(costAtAge.applyAsLong(now), now);
+                saved.add(now / SECOND);
+            }
+        }
+        return saved;
+    }
+}

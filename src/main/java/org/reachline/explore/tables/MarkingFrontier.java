@@ -25,6 +25,10 @@ public final class MarkingFrontier {
     private static final int READY_PER_TAKEN = 4;
     private static final int REMEMBERED_ROUNDS = 64;
 
+/** A team takes on threads at little cost, so it follows a search that widens sooner. */
+private static final int ROUNDS_TO_RISE = 8;
+
+
     /** Work that is seldom repeated is on small sets. It takes longer than it counts for, and is shared more evenly. */
     private static final int SMALL_SETS_WEIGHT = 3;
 
@@ -96,8 +100,8 @@ public final class MarkingFrontier {
         repeatedWork += work.repeated();
         long rounds = requireNonNull(shared).takeRounds();
         if (rounds > 0) {
-            double weight = Math.min(1, (double) rounds / REMEMBERED_ROUNDS);
-            usualRoundWork += weight * ((double) (firstWork + repeatedWork) / rounds - usualRoundWork);
+            double rise = (double) (firstWork + repeatedWork) / rounds - usualRoundWork;
+usualRoundWork += rise * Math.min(1, (double) rounds / (rise > 0 ? ROUNDS_TO_RISE : REMEMBERED_ROUNDS));
             total = total.plus(roundWork());
             firstWork = 0;
             repeatedWork = 0;

@@ -19,7 +19,9 @@ import org.reachline.states.symbolic.KeyTable;
  * the one thread that fills or copies it.
  */
 final class ShardTables {
-    private final int words;
+    private static final int SMALL_TABLES_PER_SPLIT_ONE = 8;
+
+private final int words;
     private final long seed;
     private final int bytesToSplit;
     private final MemoryAccount memory;
@@ -94,14 +96,20 @@ final class ShardTables {
             }
         }
         full.sort(Comparator.comparingInt(shard -> -of(shard).size()));
-        if (full.size() > 1 && memory.roomBytes() > memory.heldBytes()) {
-            crew.forEach(full.size(), (_, index) -> grow(full.get(index)));
+        if (!full.isEmpty() && memory.roomBytes() > memory.heldBytes()) {
+            crew.forEach(full.size(), (_, index) -> growAhead(full.get(index)));
         } else {
             full.forEach(this::grow);
         }
     }
 
-    private KeyTable enter(int first, int width, KeyTable table) {
+    /** A small table grows twice, since each time that it fills stops the whole team. */
+private void growAhead(int shard) {
+grow(shard);
+if (of(shard).cells.length < bytesToSplit / SMALL_TABLES_PER_SPLIT_ONE / Integer.BYTES) { grow(shard); }
+}
+
+private KeyTable enter(int first, int width, KeyTable table) {
         Arrays.fill(tables, first, first + width, table);
         Arrays.fill(widths, first, first + width, (byte) width);
         return table;

@@ -1,5 +1,6 @@
 package org.reachline.explore.tables;
 
+import org.reachline.states.clocks.Prefetch;
 import static org.reachline.states.clocks.Sets.EMPTY;
 
 import com.google.common.collect.Lists;
@@ -18,7 +19,7 @@ public final class StoreCursor {
     private final Queue<KeyTable> tablesLeft = new ArrayDeque<>();
     private int group = -1;
     private int slot;
-    private int index;
+    private int index; private int[] pendingSets = {};
 
     // The present marking. Its words begin at `at`.
     public int[] markings = {};
@@ -76,9 +77,9 @@ public final class StoreCursor {
             RecordQueue queue = queuesLeft.getFirst();
             if (index < queue.size()) {
                 markings = queue.cells;
-                at = queue.get(index++);
+                if (index % Prefetch.AT_ONCE == 0) { pendingSets = store.pendingFrom(queue, index); } pending = pendingSets[index % Prefetch.AT_ONCE]; at = queue.get(index++);
                 visited = queue.first(at);
-                pending = store.pending(queue, at);
+                
                 return true;
             }
         }

@@ -10,18 +10,19 @@ final class CheckpointSpacing {
     private static final int SEARCHING_PER_SAVING = 20;
 
     /**
- * A large checkpoint is larger than the last, and to copy it costs as much again as to write it. So those are this far apart, as long as
- * that risks at most half of the work.
- */
-private static final int SEARCHING_PER_LARGE_SAVING = 60;
+     * A large checkpoint is larger than the last, and to copy it costs as much again as to write it. So those are this far apart, as long as
+     * that risks at most half of the work.
+     */
+    private static final int SEARCHING_PER_LARGE_SAVING = 60;
 
-/** A machine that searches alone loses its work only if the user ends it. */
+    /** A machine that searches alone loses its work only if the user ends it. */
     private static final int SEARCHING_PER_SAVING_ALONE = 60;
 
     /** A search whose frontier has shrunk by this factor is probably about to end, so its checkpoint may wait twice as long. */
     private static final int EBB = 2;
 
-    private final long askedNanos; private final long startNanos;
+    private final long askedNanos;
+    private final long startNanos;
     private long widestFrontier;
     private boolean ebbing;
     private long savedNanos;
@@ -29,7 +30,8 @@ private static final int SEARCHING_PER_LARGE_SAVING = 60;
     private long earlierCostNanos;
 
     CheckpointSpacing(long askedNanos, long nowNanos) {
-        this.askedNanos = askedNanos; startNanos = nowNanos;
+        this.askedNanos = askedNanos;
+        startNanos = nowNanos;
         savedNanos = nowNanos;
     }
 
@@ -71,10 +73,11 @@ private static final int SEARCHING_PER_LARGE_SAVING = 60;
                 SEARCHING_PER_SAVING * costNanos,
                 earlierCostNanos == 0 ? askedNanos : SEARCHING_PER_SAVING * earlierCostNanos);
         long usualNanos = Math.min(costNanos, earlierCostNanos);
-if (SEARCHING_PER_SAVING * usualNanos > askedNanos) {
- return Math.max(affordableNanos, Math.min(SEARCHING_PER_LARGE_SAVING * usualNanos, savedNanos - startNanos));
-}
-return Math.max(spread ? askedNanos / 2 : askedNanos, affordableNanos);
+        if (SEARCHING_PER_SAVING * usualNanos > askedNanos) {
+            return Math.max(
+                    affordableNanos, Math.min(SEARCHING_PER_LARGE_SAVING * usualNanos, savedNanos - startNanos));
+        }
+        return Math.max(spread ? askedNanos / 2 : askedNanos, affordableNanos);
     }
 
     /** Claims may take as long again as the search, and a fault meanwhile should cost no more than they do. */

@@ -1,7 +1,7 @@
 package org.reachline.explore.group;
 
-import java.util.List;
 import com.google.common.base.Suppliers;
+import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.reachline.explore.message.Envelope;
@@ -90,6 +90,8 @@ public final class SearchSession {
         return environment.send(to.node(), envelope, onFailure);
     }
 
-/** Whether no other node could take the search over from these owners. */
-public boolean isAlone(List<SearchParty> owners) { return plan().spares().isEmpty() && owners.stream().allMatch(this::isLocal); }
+    /** Whether no other node could take the search over from these owners. */
+    public boolean isAlone(List<SearchParty> owners) {
+        return plan().spares().isEmpty() && owners.stream().allMatch(this::isLocal);
+    }
 }

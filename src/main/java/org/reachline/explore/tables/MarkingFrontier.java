@@ -25,9 +25,8 @@ public final class MarkingFrontier {
     private static final int READY_PER_TAKEN = 4;
     private static final int REMEMBERED_ROUNDS = 64;
 
-/** A team takes on threads at little cost, so it follows a search that widens sooner. */
-private static final int ROUNDS_TO_RISE = 8;
-
+    /** A team takes on threads at little cost, so it follows a search that widens sooner. */
+    private static final int ROUNDS_TO_RISE = 8;
 
     /** Work that is seldom repeated is on small sets. It takes longer than it counts for, and is shared more evenly. */
     private static final int SMALL_SETS_WEIGHT = 3;
@@ -101,7 +100,7 @@ private static final int ROUNDS_TO_RISE = 8;
         long rounds = requireNonNull(shared).takeRounds();
         if (rounds > 0) {
             double rise = (double) (firstWork + repeatedWork) / rounds - usualRoundWork;
-usualRoundWork += rise * Math.min(1, (double) rounds / (rise > 0 ? ROUNDS_TO_RISE : REMEMBERED_ROUNDS));
+            usualRoundWork += rise * Math.min(1, (double) rounds / (rise > 0 ? ROUNDS_TO_RISE : REMEMBERED_ROUNDS));
             total = total.plus(roundWork());
             firstWork = 0;
             repeatedWork = 0;

@@ -231,21 +231,21 @@ public final class MarkingStore implements ClockSets.DividedRoots {
     }
 
     /** Returns the pending sets of a few records of the frontier, from the one with an index on. Several threads may ask at once. */
-int[] pendingFrom(RecordQueue queue, int first) {
-KeySearches own = new KeySearches(words);
-int[] pending = new int[Math.min(Prefetch.AT_ONCE, queue.size() - first)];
-for (int index = 0; index < pending.length; index++) {
-int record = queue.get(first + index);
-own.set(index, tableOf(queue.second(record)), queue.cells[record], codec.hash(queue.cells, record));
-}
-own.fetch(pending.length);
-for (int index = 0; index < pending.length; index++) {
-int record = queue.get(first + index);
-KeyTable table = tableOf(queue.second(record));
-pending[index] = table.value(own.find(index, table, queue.cells, record)) & ~QUEUED;
-}
-return pending;
-}
+    int[] pendingFrom(RecordQueue queue, int first) {
+        KeySearches own = new KeySearches(words);
+        int[] pending = new int[Math.min(Prefetch.AT_ONCE, queue.size() - first)];
+        for (int index = 0; index < pending.length; index++) {
+            int record = queue.get(first + index);
+            own.set(index, tableOf(queue.second(record)), queue.cells[record], codec.hash(queue.cells, record));
+        }
+        own.fetch(pending.length);
+        for (int index = 0; index < pending.length; index++) {
+            int record = queue.get(first + index);
+            KeyTable table = tableOf(queue.second(record));
+            pending[index] = table.value(own.find(index, table, queue.cells, record)) & ~QUEUED;
+        }
+        return pending;
+    }
 
     /** Hands over the markings of some shards that have pending states. {@link #release} or {@link #detach} must follow for their groups. */
     public void releasePending(IntPredicate leaves, Visitor leaving) {

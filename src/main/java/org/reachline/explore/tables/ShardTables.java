@@ -21,7 +21,7 @@ import org.reachline.states.symbolic.KeyTable;
 final class ShardTables {
     private static final int SMALL_TABLES_PER_SPLIT_ONE = 8;
 
-private final int words;
+    private final int words;
     private final long seed;
     private final int bytesToSplit;
     private final MemoryAccount memory;
@@ -104,12 +104,14 @@ private final int words;
     }
 
     /** A small table grows twice, since each time that it fills stops the whole team. */
-private void growAhead(int shard) {
-grow(shard);
-if (of(shard).cells.length < bytesToSplit / SMALL_TABLES_PER_SPLIT_ONE / Integer.BYTES) { grow(shard); }
-}
+    private void growAhead(int shard) {
+        grow(shard);
+        if (of(shard).cells.length < bytesToSplit / SMALL_TABLES_PER_SPLIT_ONE / Integer.BYTES) {
+            grow(shard);
+        }
+    }
 
-private KeyTable enter(int first, int width, KeyTable table) {
+    private KeyTable enter(int first, int width, KeyTable table) {
         Arrays.fill(tables, first, first + width, table);
         Arrays.fill(widths, first, first + width, (byte) width);
         return table;

@@ -1,6 +1,5 @@
 package org.reachline.explore.tables;
 
-import org.reachline.states.clocks.Prefetch;
 import static org.reachline.states.clocks.Sets.EMPTY;
 
 import com.google.common.collect.Lists;
@@ -9,6 +8,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
 import java.util.function.IntPredicate;
+import org.reachline.states.clocks.Prefetch;
 import org.reachline.states.symbolic.KeyTable;
 
 /** Goes through all the markings of a store, which gains and loses none meanwhile. One thread uses it at a time. */
@@ -19,7 +19,8 @@ public final class StoreCursor {
     private final Queue<KeyTable> tablesLeft = new ArrayDeque<>();
     private int group = -1;
     private int slot;
-    private int index; private int[] pendingSets = {};
+    private int index;
+    private int[] pendingSets = {};
 
     // The present marking. Its words begin at `at`.
     public int[] markings = {};
@@ -77,9 +78,13 @@ public final class StoreCursor {
             RecordQueue queue = queuesLeft.getFirst();
             if (index < queue.size()) {
                 markings = queue.cells;
-                if (index % Prefetch.AT_ONCE == 0) { pendingSets = store.pendingFrom(queue, index); } pending = pendingSets[index % Prefetch.AT_ONCE]; at = queue.get(index++);
+                if (index % Prefetch.AT_ONCE == 0) {
+                    pendingSets = store.pendingFrom(queue, index);
+                }
+                pending = pendingSets[index % Prefetch.AT_ONCE];
+                at = queue.get(index++);
                 visited = queue.first(at);
-                
+
                 return true;
             }
         }

@@ -11,9 +11,10 @@ final class BatchFile {
     private static final int LEVEL = 1;
     private static final int SAMPLE_BYTES = 16 << 10;
 
-    // A batch that keeps more of its size takes longer to compress than to write, or than to write and copy to another node.
-private static final double LARGEST_USEFUL_RATIO = 0.45;
-private static final double LARGEST_USEFUL_RATIO_IF_COPIED = 0.7;
+    // A batch that keeps more of its size takes longer to compress than to write, or than to write and copy to another
+    // node.
+    private static final double LARGEST_USEFUL_RATIO = 0.45;
+    private static final double LARGEST_USEFUL_RATIO_IF_COPIED = 0.7;
 
     private BatchFile() {}
 
@@ -23,11 +24,14 @@ private static final double LARGEST_USEFUL_RATIO_IF_COPIED = 0.7;
     }
 
     /** Compresses a batch if a sample of it shrinks enough.  */
-    static byte[] of(ByteBuffer batch, boolean copied) { double ratio = copied ? LARGEST_USEFUL_RATIO_IF_COPIED : LARGEST_USEFUL_RATIO;
+    static byte[] of(ByteBuffer batch, boolean copied) {
+        double ratio = copied ? LARGEST_USEFUL_RATIO_IF_COPIED : LARGEST_USEFUL_RATIO;
         int length = batch.limit();
         if (length >= 2 * SAMPLE_BYTES
                 && compress(batch, length / 2, SAMPLE_BYTES).limit() < ratio * SAMPLE_BYTES) {
-            ByteBuffer compressed = compress(batch, 0, length); if (compressed.limit() < length) { return withLength(compressed, length);
+            ByteBuffer compressed = compress(batch, 0, length);
+            if (compressed.limit() < length) {
+                return withLength(compressed, length);
             }
         }
         return withLength(batch, length);
@@ -53,9 +57,11 @@ private static final double LARGEST_USEFUL_RATIO_IF_COPIED = 0.7;
     }
 
     private static ByteBuffer compress(ByteBuffer batch, int from, int length) {
-byte[] room = new byte[Math.toIntExact(Zstd.compressBound(length))];
-long used = Zstd.compressByteArray(room, 0, room.length, batch.array(), batch.arrayOffset() + from, length, LEVEL);
-return ByteBuffer.wrap(room, 0, Math.toIntExact(used)); }
+        byte[] room = new byte[Math.toIntExact(Zstd.compressBound(length))];
+        long used =
+                Zstd.compressByteArray(room, 0, room.length, batch.array(), batch.arrayOffset() + from, length, LEVEL);
+        return ByteBuffer.wrap(room, 0, Math.toIntExact(used));
+    }
 
     private static byte[] withLength(ByteBuffer stored, int length) {
         return ByteBuffer.allocate(stored.limit() + Integer.BYTES)

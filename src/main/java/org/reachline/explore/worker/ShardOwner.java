@@ -378,7 +378,8 @@ final class ShardOwner implements AutoCloseable {
             shards.takeLogged(true).ifPresent(batch -> log.write(BatchFile.uncompressed(batch)));
             shards.weigh().ifPresent(weights -> notes.add(new Note.Weighed(weights)));
             String prefix = new CheckpointId(session.attempt(), checkpoint).snapshotPrefix(seat.number());
-            boolean copied = !session.isAlone(owners); writer = new CheckpointWriter(
+            boolean copied = !session.isAlone(owners);
+            writer = new CheckpointWriter(
                     checkpoint,
                     log,
                     new FileSeries(session, worker, prefix),

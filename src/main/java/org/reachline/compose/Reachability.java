@@ -70,6 +70,7 @@ final class Reachability {
         entered.get(mode.index()).add(allEntered);
         moments.get(mode.index()).set(allMoments);
         history.add(mode, allMoments);
+        paths.noteGap();
         passOn(mode);
     }
 

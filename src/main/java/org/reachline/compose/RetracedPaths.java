@@ -12,18 +12,25 @@ final class RetracedPaths {
     private static final long FIRST_RECOUNT_WORK = 1_000_000;
     private static final int RECOUNT_GROWTH = 16;
     private static final int RECOUNT_PER_WORK = 4;
+    private static final int FIRST_THRIFT = 8;
 
     private final SymbolicTask task;
-    private final CountHistory coarse;
+    private CountHistory coarse;
+    private boolean coarseHasGaps;
     private CountHistory fine;
     private long recountWork = FIRST_RECOUNT_WORK;
     /** Divides the work for the coarse history. Each failure doubles it. */
-    private long thrift = 8;
+    private long thrift = FIRST_THRIFT;
 
     RetracedPaths(SymbolicTask task, CountHistory coarse) {
         this.task = task;
         this.coarse = coarse;
         fine = new CountHistory(task.forest, true);
+    }
+
+    /** Hears that a configuration came from the store, without its turns. */
+    void noteGap() {
+        coarseHasGaps = task.modes.size() > 1;
     }
 
     /**
@@ -54,6 +61,14 @@ final class RetracedPaths {
             fine = new CountHistory(task.forest, true);
             task.trace(() -> Reachability.recount(task, fine, recountWork));
             recountWork = LongMath.saturatedMultiply(recountWork, RECOUNT_GROWTH);
+        }
+        if (coarseHasGaps && !fine.meets(task, goal)) {
+            coarseHasGaps = false;
+            coarse.close();
+            coarse = new CountHistory(task.forest, false);
+            task.trace(() -> Reachability.recount(task, coarse, Long.MAX_VALUE));
+            thrift = FIRST_THRIFT;
+            return find(goal, exact, work);
         }
         return fine.meets(task, goal) ? find(goal, exact, work) : Optional.empty();
     }

@@ -1,6 +1,7 @@
 package org.reachline.check;
 
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
@@ -14,14 +15,16 @@ public record FakeRun(
         FakeExploration exploration,
         CompletableFuture<Answer> answer,
         BlockingQueue<Integer> sizes,
-        AtomicReference<Progress> shown)
+        AtomicReference<Progress> shown,
+        CompletableFuture<Answer> counted)
         implements TaskRun {
     public FakeRun(Exploration exploration) {
         this(
                 (FakeExploration) exploration,
                 new CompletableFuture<>(),
                 new LinkedBlockingQueue<>(),
-                new AtomicReference<>(Progress.NONE));
+                new AtomicReference<>(Progress.NONE),
+                new CompletableFuture<>());
         var _ = exploration.outcome().exceptionally(failure -> {
             answer.completeExceptionally(failure);
             return null;
@@ -31,6 +34,11 @@ public record FakeRun(
     @Override
     public Progress progress() {
         return shown.get();
+    }
+
+    @Override
+    public Optional<Answer> interim() {
+        return Optional.ofNullable(counted.getNow(null));
     }
 
     @Override

@@ -135,6 +135,36 @@ final class OneNodeClusterTest {
     }
 
     @Test
+    void aTaskThatMeetsALimitJustAfterItsCountLeavesItsJobTheCounts() throws InterruptedException {
+        try (TwoJobs runner = runner(1)) {
+            TaskRun run = startNeeded(runner, 0);
+            FakeRun attempt = attempts.get(0).take();
+
+            attempt.counted().complete(ANSWER);
+            fail(attempt, full);
+
+            assertThatThrownBy(run.answer()::join).matches(Failures::isOutOfMemory);
+            assertThat(run.interim()).contains(ANSWER);
+        }
+    }
+
+    @Test
+    void theCountsOfATaskThatEndsInADefectAreNotUsed() throws InterruptedException {
+        try (TwoJobs runner = runner(1)) {
+            TaskRun run = startNeeded(runner, 0);
+
+            for (int tries = 0; tries < 3; tries++) {
+                FakeRun attempt = attempts.get(0).take();
+                attempt.counted().complete(ANSWER);
+                fail(attempt, new IllegalStateException("a path does not replay"));
+            }
+
+            assertThatThrownBy(run.answer()::join).hasMessageContaining("a path does not replay");
+            assertThat(run.interim()).isEmpty();
+        }
+    }
+
+    @Test
     void aTaskThatLostAFileRunsAgain() throws InterruptedException {
         try (TwoJobs runner = runner(1)) {
             TaskRun run = startNeeded(runner, 0);

@@ -136,16 +136,12 @@ public final class ClusterRunner implements TaskRunner {
         private Optional<String> asked = Optional.empty();
         private boolean confirmed;
 
-        /** After a defect, what it has counted cannot be trusted. */
-        private volatile boolean crashed;
-
         void ask(RunRequest request, String scope) {
             byte[] task = request.task();
             CheckOptions options = request.options();
             TaskSpec plain = TaskSpec.of(task, options, scope, Estimate.UNKNOWN, requests.isLocal());
             TaskSpec spec = planner.raceTerms(task, options).map(plain::raced).orElse(plain);
             ask(spec.asked(request.claimNames(), request.questions(), request.patient()), reply -> {
-                crashed = reply.ending() instanceof TaskEnding.Crashed;
                 Answer given = answerOf(reply);
                 if (spec.race() != null
                         && !reply.shared()
@@ -185,7 +181,7 @@ public final class ClusterRunner implements TaskRunner {
 
         @Override
         public synchronized Optional<Answer> interim() {
-            return asked.filter(_ -> !crashed).flatMap(requests::interim);
+            return asked.flatMap(requests::interim);
         }
 
         @Override

@@ -291,12 +291,10 @@ final class Attempts {
     /** No verdict of an attempt with a defect may outlive it. A composition with one leaves the task to the search. */
     private void crashed(Attempt attempt, String cause, TaskEnding ending) {
         AwaitedTask task = attempt.run.task;
-        if (task.race != null) {
-            task.distrust();
-            for (Run other : task.runs()) {
-                if (other.attempt != null && other.attempt.toldVerdicts && !other.equals(attempt.run)) {
-                    stop(other.attempt, "stopped");
-                }
+        task.distrust();
+        for (Run other : task.runs()) {
+            if (other.attempt != null && other.attempt.toldVerdicts && !other.equals(attempt.run)) {
+                stop(other.attempt, "stopped");
             }
         }
         if (task.race != null && attempt.run.composes()) {

@@ -29,6 +29,9 @@ final class Poller {
     /** No credit is granted while this many workers' credits are in flight, or more in a large group. */
     private static final int LEAST_CREDITS_IN_FLIGHT = 4;
 
+    /** Batches wait at their hops, so a group may have a credit in flight for every two workers, as long as one slow node could hold them all. */
+    private static final int CREDITS_FOR_ONE_NODE = 20;
+
     private static final int WORKERS_PER_CREDIT = 8;
 
     private final SearchSession session;
@@ -70,8 +73,9 @@ final class Poller {
             phaseNanos = session.nanoTime();
         }
         long credit = session.environment().limits().creditBytes();
-        long mostInFlight =
-                credit * Math.max(LEAST_CREDITS_IN_FLIGHT, roster.ready().size() / WORKERS_PER_CREDIT);
+        int workers = roster.ready().size();
+        long mostInFlight = credit
+                * Math.max(Math.clamp(workers / 2, LEAST_CREDITS_IN_FLIGHT, CREDITS_FOR_ONE_NODE), workers / WORKERS_PER_CREDIT);
         boolean congested = ledger.sentBytes() - ledger.receivedBytes() > mostInFlight;
         WaveOrder order =
                 new WaveOrder.Poll(wanted, congested ? 0 : credit, threads.getAsInt(), starvation.hasStarved());

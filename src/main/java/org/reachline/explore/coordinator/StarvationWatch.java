@@ -13,11 +13,15 @@ final class StarvationWatch {
     /** Seeds cost words little, so for those this part holds, once the search has had a window in which to widen. */
     private static final double LEAST_SEARCHING_OF_WORDS = 0.45;
 
+    /** A search that has been wide is probably just ending, and scouts would hold its last messages up. So two busy windows excuse a lean one. */
+    private static final int MOST_PATIENCE = 16;
+
     private final long windowNanos;
     private final boolean ofWords;
     private double leastSearching = LEAST_SEARCHING;
     private TimeAccount time = TimeAccount.NONE;
     private long sinceNanos;
+    private int patience;
     private boolean starved;
 
     StarvationWatch(long windowNanos, boolean ofWords) {
@@ -34,7 +38,9 @@ final class StarvationWatch {
     void record(TimeAccount spent, long nowNanos) {
         time = time.plus(spent);
         if (nowNanos - sinceNanos >= windowNanos) {
-            starved |= time.searchingNanos() < leastSearching * (time.busyNanos() + time.waitingNanos());
+            boolean lean = time.searchingNanos() < leastSearching * (time.busyNanos() + time.waitingNanos());
+            patience = lean ? patience - 2 : Math.min(MOST_PATIENCE, patience + 1);
+            starved |= patience <= 0;
             leastSearching = ofWords ? LEAST_SEARCHING_OF_WORDS : LEAST_SEARCHING;
             restart(nowNanos);
         }

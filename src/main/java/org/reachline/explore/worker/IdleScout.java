@@ -21,7 +21,7 @@ import org.reachline.states.words.BlindSearch;
  */
 final class IdleScout implements AutoCloseable {
     private static final int STEPS_PER_TURN = 512;
-    private static final int STEPS_PER_SEED = 64;
+    private static final int STEPS_PER_SEED = 128;
     private static final int WORK_PER_STEP = 16;
     private static final int TURNS_PER_FIND = 64;
 

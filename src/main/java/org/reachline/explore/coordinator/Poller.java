@@ -75,7 +75,9 @@ final class Poller {
         long credit = session.environment().limits().creditBytes();
         int workers = roster.ready().size();
         long mostInFlight = credit
-                * Math.max(Math.clamp(workers / 2, LEAST_CREDITS_IN_FLIGHT, CREDITS_FOR_ONE_NODE), workers / WORKERS_PER_CREDIT);
+                * Math.max(
+                        Math.clamp(workers / 2, LEAST_CREDITS_IN_FLIGHT, CREDITS_FOR_ONE_NODE),
+                        workers / WORKERS_PER_CREDIT);
         boolean congested = ledger.sentBytes() - ledger.receivedBytes() > mostInFlight;
         WaveOrder order =
                 new WaveOrder.Poll(wanted, congested ? 0 : credit, threads.getAsInt(), starvation.hasStarved());

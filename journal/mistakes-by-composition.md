@@ -1,5 +1,7 @@
 # Mistakes and other forms of property, by composition
 
+The funnels, nudges and restraints below have since been [replaced by a search for traps](seeking-traps.md).
+
 **Problem.** A night of the full `modes.py` lasts as long as its worst revision. The base took 37 s, but five of twelve kinds of mistake took over 130 s on the clock, and so did tightened bounds.
 An added `AF` had no verdict after nine counts.
 

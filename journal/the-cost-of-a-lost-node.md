@@ -71,8 +71,12 @@ make its busy equals look sick. What a night gains by it was not measured.
 
 - **A short job with many tasks.** One of 24 configurations takes 0.3 s alone. Behind a night it took 2.1 and 2.2 s at the median in two runs, since the express lane ran its tasks in a row. Each answer now earns one more guest,
   which gave 1.3 s, in a run whose leader also fell silent. The load was 50 to 70.
-- **One job of 300 kB took 28 s** when the leader was killed. Such a job is read out of turn for 5 s from its submission, and an election can use those up. They now count from its arrival on a node. That cause is from reading the code.
+- **One job of 300 kB took 28 s** when the leader was killed. Such a job is read out of turn for 5 s from its submission, and an election can use those up. They now count from its arrival on a node. **That did not cure it**: the 99th percentiles were 4.2, 6.9 and 15 s before, and 3.0, 4.9 and 31 s after.
+  My next guess is a job that was already on a node, whose 5 s pass there without a leader.
 - **A leader that falls silent** held the short jobs of that moment for 2.5 to 6.6 s in that run. A client needs 2 s to give a silent member up.
 - **The first command on one core** took 41.2 s, all of it for the start-up caches. They are now made in the background there, and it takes 1.1 s. Making only the command's own cache failed: the client's needs a node to play against.
-- **Thirty nights** had no command, and had never run on three members. `bench leader --after` does both.
+- **Thirty nights** had no command, and had never run on three members. `bench leader --after` does both. One run took all 90,000 jobs. Three on the quiet machine met my own time limit after 27 or 28 nights, with 1.6 GB on a member.
+- **The leader's thread had grown** from 20% to 32 or 33% with 9,500 tasks waiting. A third of its profile was going through each task's runs, of which there can now be two. On the busy machine it took 27 to 30%.
+  Dispatching half as often gave 25%, but three simulated nights missed their bounds, so that was dropped. Counting the waiting tasks only for the log's line, and listing runs without streams, gave 25 to 26%, and was kept.
+  A quarter is thus just missed. A list of runs that is kept between dispatches would be next.
 - `TERM` still costs a composition its work. Letting it run on for the 25 s of grace would lose as much as it saves, without a good forecast.

@@ -1,5 +1,7 @@
 package org.reachline.cluster.schedule;
 
+import java.util.ArrayList;
+import java.util.function.Predicate;
 import com.google.common.math.LongMath;
 import java.util.Collection;
 import java.util.LinkedHashMap;
@@ -39,14 +41,17 @@ final class Runs {
 
     /** Returns the runs that have not ended. */
     List<Run> all() {
-        return tasks().stream()
-                .flatMap(task -> task.runs().stream())
-                .filter(run -> run.ending == null)
-                .toList();
-    }
+        return those(_ -> true); }
+
+/** Returns some of those. Each dispatch asks twice, among tens of thousands, so it makes no stream for each task. */
+List<Run> those(Predicate<Run> wanted) {
+    List<Run> found = new ArrayList<>();
+    for (AwaitedTask task : tasks()) { for (Run run : task.runs()) { if (run.ending == null && wanted.test(run)) { found.add(run); } } }
+    return found;
+}
 
     List<Run> due() {
-        return all().stream().filter(Run::isDue).toList();
+        return those(Run::isDue);
     }
 
     /** Makes a job wait for a task, which may be new. */

@@ -187,7 +187,7 @@ public final class Scheduler {
         }
         attempts.review();
         express.review(now());
-        log.review(attempts.all(), waitingTasks(), fleet.usable(now()), now());
+        log.review(attempts.all(), this::waitingTasks, fleet.usable(now()), now());
     }
 
     /** Tells whether the workers have had time to find this leader. */

@@ -1,10 +1,10 @@
 package org.reachline.cluster.schedule;
 
-import java.util.function.IntSupplier;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.IntSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -32,9 +32,11 @@ final class ActivityLog {
     /** A core is busy if its task could use it when it last reported. */
     void review(Collection<Attempt> running, IntSupplier waitingTasks, List<WorkerHost> usable, long nowMillis) {
         running.forEach(attempt -> announceIfNotable(attempt, nowMillis));
-        if (nowMillis < loadAtMillis) { return; }
-int waiting = waitingTasks.getAsInt();
-if (running.size() + waiting > 0) {
+        if (nowMillis < loadAtMillis) {
+            return;
+        }
+        int waiting = waitingTasks.getAsInt();
+        if (running.size() + waiting > 0) {
             loadAtMillis = nowMillis + PERIOD_MILLIS;
             LOG.info(
                     "Load: cores={} held={} busy={} running={} waiting={}",

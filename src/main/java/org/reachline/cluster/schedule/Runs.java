@@ -1,8 +1,7 @@
 package org.reachline.cluster.schedule;
 
-import java.util.ArrayList;
-import java.util.function.Predicate;
 import com.google.common.math.LongMath;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -10,6 +9,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import org.reachline.check.RunRole;
 import org.reachline.check.plan.Planner;
 import org.reachline.cluster.jobs.CheckpointLedger;
@@ -41,14 +41,21 @@ final class Runs {
 
     /** Returns the runs that have not ended. */
     List<Run> all() {
-        return those(_ -> true); }
+        return those(_ -> true);
+    }
 
-/** Returns some of those. Each dispatch asks twice, among tens of thousands, so it makes no stream for each task. */
-List<Run> those(Predicate<Run> wanted) {
-    List<Run> found = new ArrayList<>();
-    for (AwaitedTask task : tasks()) { for (Run run : task.runs()) { if (run.ending == null && wanted.test(run)) { found.add(run); } } }
-    return found;
-}
+    /** Returns some of those. Each dispatch asks twice, among tens of thousands, so it makes no stream for each task. */
+    List<Run> those(Predicate<Run> wanted) {
+        List<Run> found = new ArrayList<>();
+        for (AwaitedTask task : tasks()) {
+            for (Run run : task.runs()) {
+                if (run.ending == null && wanted.test(run)) {
+                    found.add(run);
+                }
+            }
+        }
+        return found;
+    }
 
     List<Run> due() {
         return those(Run::isDue);

@@ -13,7 +13,9 @@ import org.reachline.states.symbolic.SetGraph;
  * One thread uses it at a time.
  */
 final class PieceWriter {
-    private final ClockSets diagrams;
+    private static final int MARKINGS_PER_CALL = 32;
+
+private final ClockSets diagrams;
     private final BatchWriter markings;
     private final int grouping;
     private final NumberWriter out;
@@ -35,12 +37,15 @@ final class PieceWriter {
         cutter.writeHead(out);
         int start = out.writeWord(0).length();
         markings.beginTable(out);
-        for (TableStretch stretch = cutter.stretch; out.length() - start < bytes && stretch.advance(diagrams); ) {
-            markings.addVisited(stretch.table.cells, stretch.slot, stretch.visited());
-            listener.written(stretch.table.cells, stretch.slot, stretch.visited());
-        }
-        out.rewriteWord(start - Integer.BYTES, out.length() - start);
-    }
+        while (out.length() - start < bytes && !cutter.isDone()) { addSome(cutter.stretch, start + bytes, listener); }
+out.rewriteWord(start - Integer.BYTES, out.length() - start); }
+
+/** It returns soon, since a thread in a long loop goes on with code that the compiler has long replaced. */
+private void addSome(TableStretch stretch, int end, TableCutter.Listener listener) {
+for (int count = 0; count < MARKINGS_PER_CALL && out.length() < end && stretch.advance(diagrams); count++) {
+markings.addVisited(stretch.table.cells, stretch.slot, stretch.visited());
+listener.written(stretch.table.cells, stretch.slot, stretch.visited());
+} }
 
     /** Ends a batch, and begins the next. */
     byte[] finish() {

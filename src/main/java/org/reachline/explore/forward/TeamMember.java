@@ -26,18 +26,11 @@ final class TeamMember {
     /** Searches until the burst is over, or should be. */
     void search(SharedFrontier frontier, SharedFrontier.Port port, SharedOffers offers, BooleanSupplier shouldEnd) {
         BiConsumer<StateSets, Moves> takeImages = offers::offer;
-        long allWork = 0;
-        long firstWork = 0;
+        work = RoundWork.NONE;
         port.enter();
         try {
             for (int count; (count = port.take(expander.atOnce)) > 0; ) {
-                long before = expander.graph.sets().diagrams().work();
-                expander.visits.visit(port);
-                expander.findMoves();
-                expander.expand(takeImages);
-                long done = expander.finish(count, before);
-                allWork += done;
-                firstWork += done * expander.visits.firstVisits.size() / count;
+                work = work.plus(visit(port, count, takeImages));
                 if (shouldEnd.getAsBoolean() || offers.lacksRoom()) {
                     frontier.stop();
                 }
@@ -45,6 +38,10 @@ final class TeamMember {
         } finally {
             frontier.stop();
         }
-        work = new RoundWork(firstWork, allWork - firstWork);
-    }
+        }
+
+private RoundWork visit(SharedFrontier.Port port, int count, BiConsumer<StateSets, Moves> takeImages) {
+long before = expander.graph.sets().diagrams().work(); expander.visits.visit(port); expander.findMoves(); expander.expand(takeImages); long done = expander.finish(count, before);
+long first = done * expander.visits.firstVisits.size() / count;
+return new RoundWork(first, done - first); }
 }

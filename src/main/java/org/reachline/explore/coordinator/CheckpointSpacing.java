@@ -11,7 +11,7 @@ final class CheckpointSpacing {
 
     /**
      * A large checkpoint is larger than the last, and to copy it costs as much again as to write it. So those are this far apart, as long as
-     * that risks at most half of the work.
+     * that risks at most half of the work, or two thirds on one node.
      */
     private static final int SEARCHING_PER_LARGE_SAVING = 60;
 
@@ -72,10 +72,10 @@ final class CheckpointSpacing {
         long affordableNanos = Math.min(
                 SEARCHING_PER_SAVING * costNanos,
                 earlierCostNanos == 0 ? askedNanos : SEARCHING_PER_SAVING * earlierCostNanos);
-        long usualNanos = Math.min(costNanos, earlierCostNanos);
+        long usualNanos = spread ? Math.min(costNanos, earlierCostNanos) : costNanos;
         if (SEARCHING_PER_SAVING * usualNanos > askedNanos) {
             return Math.max(
-                    affordableNanos, Math.min(SEARCHING_PER_LARGE_SAVING * usualNanos, savedNanos - startNanos));
+                    affordableNanos, Math.min(SEARCHING_PER_LARGE_SAVING * usualNanos, (spread ? 1 : 2) * (savedNanos - startNanos)));
         }
         return Math.max(spread ? askedNanos / 2 : askedNanos, affordableNanos);
     }

@@ -12,19 +12,24 @@ class CheckpointSpacingTest {
 
     @Test
     void cheapCheckpointsOfAGroupStayClose() {
-        assertThat(savedSeconds(12, _ -> SECOND / 10)).containsExactly(4L, 6L, 8L, 10L, 12L);
+        assertThat(savedSeconds(true, 12, _ -> SECOND / 10)).containsExactly(4L, 6L, 8L, 10L, 12L);
     }
 
     @Test
     void largeCheckpointsRiskAtMostHalfOfTheWork() {
-        assertThat(savedSeconds(200, age -> age / 25)).containsExactly(4L, 8L, 12L, 24L, 48L, 96L, 192L);
+        assertThat(savedSeconds(true, 200, age -> age / 25)).containsExactly(4L, 8L, 12L, 24L, 48L, 96L, 192L);
     }
 
-    private static List<Long> savedSeconds(int lastSecond, LongUnaryOperator costAtAge) {
+    @Test
+void thoseOfOneNodeRiskAtMostTwoThirds() {
+assertThat(savedSeconds(false, 200, age -> age / 25)).containsExactly(4L, 8L, 24L, 72L);
+}
+
+private static List<Long> savedSeconds(boolean spread, int lastSecond, LongUnaryOperator costAtAge) {
         CheckpointSpacing spacing = new CheckpointSpacing(4 * SECOND, 0);
         List<Long> saved = new ArrayList<>();
         for (long now = 0; now <= lastSecond * SECOND; now += SECOND) {
-            if (spacing.isDue(false, true, now)) {
+            if (spacing.isDue(false, spread, now)) {
                 spacing.recordSaved(costAtAge.applyAsLong(now), now);
                 saved.add(now / SECOND);
             }

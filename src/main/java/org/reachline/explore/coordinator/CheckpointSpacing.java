@@ -75,7 +75,8 @@ final class CheckpointSpacing {
         long usualNanos = spread ? Math.min(costNanos, earlierCostNanos) : costNanos;
         if (SEARCHING_PER_SAVING * usualNanos > askedNanos) {
             return Math.max(
-                    affordableNanos, Math.min(SEARCHING_PER_LARGE_SAVING * usualNanos, (spread ? 1 : 2) * (savedNanos - startNanos)));
+                    affordableNanos,
+                    Math.min(SEARCHING_PER_LARGE_SAVING * usualNanos, (spread ? 1 : 2) * (savedNanos - startNanos)));
         }
         return Math.max(spread ? askedNanos / 2 : askedNanos, affordableNanos);
     }

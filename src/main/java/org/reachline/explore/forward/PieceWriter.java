@@ -15,7 +15,7 @@ import org.reachline.states.symbolic.SetGraph;
 final class PieceWriter {
     private static final int MARKINGS_PER_CALL = 32;
 
-private final ClockSets diagrams;
+    private final ClockSets diagrams;
     private final BatchWriter markings;
     private final int grouping;
     private final NumberWriter out;
@@ -37,15 +37,19 @@ private final ClockSets diagrams;
         cutter.writeHead(out);
         int start = out.writeWord(0).length();
         markings.beginTable(out);
-        while (out.length() - start < bytes && !cutter.isDone()) { addSome(cutter.stretch, start + bytes, listener); }
-out.rewriteWord(start - Integer.BYTES, out.length() - start); }
+        while (out.length() - start < bytes && !cutter.isDone()) {
+            addSome(cutter.stretch, start + bytes, listener);
+        }
+        out.rewriteWord(start - Integer.BYTES, out.length() - start);
+    }
 
-/** It returns soon, since a thread in a long loop goes on with code that the compiler has long replaced. */
-private void addSome(TableStretch stretch, int end, TableCutter.Listener listener) {
-for (int count = 0; count < MARKINGS_PER_CALL && out.length() < end && stretch.advance(diagrams); count++) {
-markings.addVisited(stretch.table.cells, stretch.slot, stretch.visited());
-listener.written(stretch.table.cells, stretch.slot, stretch.visited());
-} }
+    /** It returns soon, since a thread in a long loop goes on with code that the compiler has long replaced. */
+    private void addSome(TableStretch stretch, int end, TableCutter.Listener listener) {
+        for (int count = 0; count < MARKINGS_PER_CALL && out.length() < end && stretch.advance(diagrams); count++) {
+            markings.addVisited(stretch.table.cells, stretch.slot, stretch.visited());
+            listener.written(stretch.table.cells, stretch.slot, stretch.visited());
+        }
+    }
 
     /** Ends a batch, and begins the next. */
     byte[] finish() {

@@ -38,10 +38,15 @@ final class TeamMember {
         } finally {
             frontier.stop();
         }
-        }
+    }
 
-private RoundWork visit(SharedFrontier.Port port, int count, BiConsumer<StateSets, Moves> takeImages) {
-long before = expander.graph.sets().diagrams().work(); expander.visits.visit(port); expander.findMoves(); expander.expand(takeImages); long done = expander.finish(count, before);
-long first = done * expander.visits.firstVisits.size() / count;
-return new RoundWork(first, done - first); }
+    private RoundWork visit(SharedFrontier.Port port, int count, BiConsumer<StateSets, Moves> takeImages) {
+        long before = expander.graph.sets().diagrams().work();
+        expander.visits.visit(port);
+        expander.findMoves();
+        expander.expand(takeImages);
+        long done = expander.finish(count, before);
+        long first = done * expander.visits.firstVisits.size() / count;
+        return new RoundWork(first, done - first);
+    }
 }

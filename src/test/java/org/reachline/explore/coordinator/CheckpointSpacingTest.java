@@ -21,11 +21,11 @@ class CheckpointSpacingTest {
     }
 
     @Test
-void thoseOfOneNodeRiskAtMostTwoThirds() {
-assertThat(savedSeconds(false, 200, age -> age / 25)).containsExactly(4L, 8L, 24L, 72L);
-}
+    void thoseOfOneNodeRiskAtMostTwoThirds() {
+        assertThat(savedSeconds(false, 200, age -> age / 25)).containsExactly(4L, 8L, 24L, 72L);
+    }
 
-private static List<Long> savedSeconds(boolean spread, int lastSecond, LongUnaryOperator costAtAge) {
+    private static List<Long> savedSeconds(boolean spread, int lastSecond, LongUnaryOperator costAtAge) {
         CheckpointSpacing spacing = new CheckpointSpacing(4 * SECOND, 0);
         List<Long> saved = new ArrayList<>();
         for (long now = 0; now <= lastSecond * SECOND; now += SECOND) {

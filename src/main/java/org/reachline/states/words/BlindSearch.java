@@ -28,7 +28,7 @@ public final class BlindSearch implements WordGraph.Visitor {
     private static final int FIRST_SLOTS = 1 << 12;
     private static final int MOST_SLOTS = 1 << 20;
     private static final int SLOTS_PER_STATE = 16;
-    private static final int ODDS_OF_A_FURTHER_CLOCK = 6;
+    private static final int ODDS_OF_A_FURTHER_CLOCK = 4;
     private static final int STACK_LONGS = 1 << 18;
 
     /** Of a move's further words, only the last is taken. */

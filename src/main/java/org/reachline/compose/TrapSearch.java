@@ -56,7 +56,7 @@ final class TrapSearch {
 
     /**
      * Returns a trap such that each of the starts leads to it or to the goal. It tries the few {@link SwitchRoutes} first. If other switches lead out
-     * of the trap that those leave, it begins again with these too.
+     * of the trap that those leave, it follows them for a while, and else begins again with these too.
      */
     TaskSet after(TaskSet starts) {
         SwitchRoutes routes = new SwitchRoutes(
@@ -66,9 +66,11 @@ final class TrapSearch {
                         || !steps.transitions().get(mode).isEmpty(),
                 mode -> open.in(mode) != Forest.EMPTY);
         while (true) {
+            long begun = forest.meter.work();
             BitSet passed = routes.configurationsAfter(mode -> starts.in(mode) != Forest.EMPTY);
             TaskSet trap = among(mode -> passed.get(mode.index()) ? open.in(mode) : Forest.EMPTY, routes.moves());
-            if (!routes.add(switchesFrom(trap))) {
+            if (!routes.add(switchesFrom(trap))
+                    || forest.tryWithin((forest.meter.work() - begun) / 2, () -> keepTrapInFuture(trap))) {
                 return trap;
             }
             trap.close();
@@ -124,18 +126,23 @@ final class TrapSearch {
                 }
             }
             trap.retainAll(starts);
-            ToIntBiFunction<SymbolicConfiguration, Integer> future = (mode, first) -> task.closure(
-                    forest.intersection(first, lacking.in(mode)),
-                    latest -> forest.intersection(
-                            lacking.in(mode),
-                            forest.union(
-                                    task.images.image(latest, mode.dynamics().step()),
-                                    task.images.image(latest, mode.dynamics().tick()))));
-            task.modes.forEach(mode -> trap.add(mode, future.applyAsInt(mode, trap.in(mode))));
-            task.spread(trap, MoveFilter.ALL, future);
-            dropAllLeaving(trap, all);
+            keepTrapInFuture(trap);
             return true;
         }
+    }
+
+    /** Replaces some moments without the goal by the largest trap among all that they lead to. */
+    private void keepTrapInFuture(TaskSet moments) {
+        ToIntBiFunction<SymbolicConfiguration, Integer> future = (mode, first) -> task.closure(
+                lackingGoal(mode, first),
+                latest -> lackingGoal(
+                        mode,
+                        forest.union(
+                                task.images.image(latest, mode.dynamics().step()),
+                                task.images.image(latest, mode.dynamics().tick()))));
+        task.modes.forEach(mode -> moments.add(mode, future.applyAsInt(mode, moments.in(mode))));
+        task.spread(moments, all.moves(), future);
+        dropAllLeaving(moments, all);
     }
 
     private boolean hasNoEnd(MoveFilter possible, MoveFilter moves) {
@@ -147,11 +154,13 @@ final class TrapSearch {
     }
 
     private TaskSet lackingGoal(ToIntFunction<SymbolicConfiguration> moments) {
-        return new TaskSet(task, mode -> {
-            int unmet = forest.difference(forest.intersection(moments.applyAsInt(mode), open.in(mode)), goal.in(mode));
-            return forest.difference(
-                    unmet, all.firing(mode, unmet, steps.transitions().get(mode.index())));
-        });
+        return new TaskSet(task, mode -> lackingGoal(mode, moments.applyAsInt(mode)));
+    }
+
+    private int lackingGoal(SymbolicConfiguration mode, int moments) {
+        int unmet = forest.difference(forest.intersection(moments, open.in(mode)), goal.in(mode));
+        return forest.difference(
+                unmet, all.firing(mode, unmet, steps.transitions().get(mode.index())));
     }
 
     private void dropAllLeaving(TaskSet left, EdgePreimages preimages) {

@@ -156,15 +156,17 @@ public final class Forest {
         cache.clear();
     }
 
-    /** Runs an operation, and gives it up after about this much work. No other operation may be under way. */
-    public void tryWithin(long work, Runnable operation) {
+    /** Runs an operation, or gives it up after about this much work and returns false. No other operation may be under way. */
+    public boolean tryWithin(long work, Runnable operation) {
         meter.limitWork(LongMath.saturatedAdd(meter.work(), work));
         try {
             operation.run();
+            return true;
         } catch (Meter.WorkLimitReached _) {
             unfinished().forEach(NodeBuilder::clear);
             openBuilders = 0;
             stack.drop(0);
+            return false;
         } finally {
             meter.limitWork(Long.MAX_VALUE);
         }

@@ -99,6 +99,7 @@ packages as they were called at the time; [twelve-packages.md](twelve-packages.m
 
 - [One memory budget](one-memory-budget.md)
 - [States on disk](states-on-disk.md)
+- [Judging on disk](judging-on-disk.md)
 
 ## Scheduling and links
 

@@ -51,5 +51,3 @@ A run skips a settled property and fills it in afterwards, so neither engine han
 ## On separate machines
 
 **Question:** with cores to spare, which tasks end last in the nights with properties and with 8 modes, and do the further runs shorten them? A sample of revisions on 64 machines leaves as large a part idle as a night on 400.
-
-**Second question:** does a search that judges on one node end sooner if it starts again from its checkpoint on 24? A backward pass has a round for each move of its depth, and only separate machines show what those cost. 30 are enough.

@@ -153,10 +153,6 @@ final class PlannedRun implements TaskRun {
 
     /** Takes its method's answer so far, or that of a kept graph. */
     void showInterim(Answer own) {
-        if (own.source() == Source.EXPLORED) {
-            // A search may start to judge again, on other owners.
-            shared.offer(own.outcome().verdicts());
-        }
         Answer shown = own.withOutcome(shared.addedTo(own.outcome()));
         interim.updateAndGet(held -> held == null ? shown : held.orFuller(shown));
     }

@@ -62,7 +62,6 @@ public final class Coordinator extends Actor {
     private final KeptStart kept;
     private final long startNanos;
     private long heardNanos;
-    private final JudgingGroup judges = new JudgingGroup();
     private boolean proofTried;
     private boolean searching = true;
     private Crowding crowding = Crowding.NONE;
@@ -93,14 +92,6 @@ public final class Coordinator extends Actor {
                                 session.files()
                                         .spillFiles(
                                                 CheckpointId.spillPrefix(session.attempt(), SearchParty.COORDINATOR))));
-            }
-            // A team has its node's threads already, and owners of stretches would only take turns.
-            if ((checkpoints.busy() || !checkpoints.committed().isEmpty())
-                    && !owners.areOnDisk()
-                    && options.spread() == 0
-                    && session.environment().mostThreads() < JudgingGroup.LEAST_GROWTH
-                    && session.space().stretches(ledger.encoding()).isEmpty()) {
-                judges.begin(owners.nodes(), session.nanoTime());
             }
             afterCount = new AfterCount(
                     session,
@@ -264,11 +255,6 @@ public final class Coordinator extends Actor {
                 && (phase == Progress.Phase.RESTORING
                         || (afterCount != null && afterCount.judgesClaims() && !checkpoints.busy()))) {
             throw new InterruptedAttemptException("suspended");
-        }
-        boolean judging = searching && afterCount != null && afterCount.judgesClaims();
-        handle.wantCores(judging ? judges.wantedCores(session.nanoTime()) : 0);
-        if (judging && !checkpoints.busy() && judges.growsTo(handle.members().size(), session.nanoTime())) {
-            restart = () -> recovery.findNewest(this::startFrom);
         }
         if (searching && restart != null) {
             restartWith(restart);

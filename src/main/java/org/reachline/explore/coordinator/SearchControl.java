@@ -30,7 +30,6 @@ final class SearchControl implements Exploration {
     private volatile List<Assignment.Member> members;
     private volatile List<Sighting> sightings = List.of();
     private volatile Optional<Outcome> interim = Optional.empty();
-    private volatile int wantedCores;
     private volatile boolean suspending;
     private volatile ClaimSharing sharing = ClaimSharing.ALONE;
     private volatile boolean spareCore;
@@ -53,9 +52,7 @@ final class SearchControl implements Exploration {
     @Override
     public Progress progress() {
         Progress shown = progress;
-        return shown.phase() == Progress.Phase.JUDGING
-                ? shown.withJudging(judging).withUsefulCores(Math.max(wantedCores, shown.usefulCores()))
-                : shown;
+        return shown.phase() == Progress.Phase.JUDGING ? shown.withJudging(judging) : shown;
     }
 
     @Override
@@ -140,11 +137,6 @@ final class SearchControl implements Exploration {
 
     void show(Progress shown) {
         progress = shown;
-    }
-
-    /** Asks for so many cores while it judges, however few it uses. */
-    void wantCores(int cores) {
-        wantedCores = cores;
     }
 
     void showJudging(@Nullable ClaimAtHand claim) {

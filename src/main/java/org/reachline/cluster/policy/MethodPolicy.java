@@ -62,7 +62,7 @@ record MethodPolicy(boolean timed, boolean hasClaims, Optional<Forecast> forecas
     /** A composition also starts again if the search proves so slow that it would lead for this many times as long as it has run. */
     private static final double REGAINED_LEAD = 1.5;
 
-    /** A search that has had this many times a leading composition's time goes on, since to suspend it costs about a tenth of its work. */
+    /** A long search that has had this many times a leading composition's time goes on, since to suspend it costs about a tenth of its work. */
     private static final int SENIORITY = 10;
 
     /** A composition that has taken so long is not given up until the search has had this long to show its own speed. */
@@ -147,7 +147,7 @@ record MethodPolicy(boolean timed, boolean hasClaims, Optional<Forecast> forecas
         double shareMillis = (sure ? SURE_SEARCH_SHARE : SEARCH_SHARE) * millis;
         return inTurn
                 ? searched < Math.max(shareMillis, standing.searchedStates() == 0 ? (double) TELLING_SEARCH_MILLIS : 0)
-                        || searched > SENIORITY * millis
+                        || searched > Math.max(SENIORITY * millis, TELLING_SEARCH_MILLIS)
                 : shareMillis > Math.max(LEAST_SEARCH_MILLIS, TURN_GROWTH * searched);
     }
 

@@ -94,7 +94,7 @@ One core turns only at a third, since a night that is short of processors or mem
 
 ## The profile, and what is next
 
-One thread on a transfer line: about 40% finding images, 12% joining them, 18% tables, 6% new pages. The rest is flat.
+One thread on a transfer line: about 40% finding images, 12% joining them, 18% tables, 6% new pages. The rest is flat. [A later entry](words-in-groups.md) says what came of this list.
 
 1. Faster scouts, with more steps. A cache of each marking's moves might give 0.2 µs a step, and they could start during the trial.
 2. Cheaper checkpoints: only the words that are new since the last. The second comes as soon as the first, whatever that cost.

@@ -14,8 +14,8 @@ The review of 0.4.0 listed about 11,000 lines to delete or merge. This is what b
 | Composition's searches for paths, state by state | `BestFirstSearch` stays | It was not compared with the witness search for this entry. |
 | `Stage`, `StageReuse`, `Restoration`, `KeptStates` | **Stay** | They were to go once each configuration is a task. Those that `keep` joins are still one task, so stages are their only reuse: 5.2 s for 9.2 after [an edit downstream](kept-graphs.md). |
 | The export's own search | Gone | It reads [parts](graph-in-parts.md). |
-| Follow-ups and samples | In part | `DroppedClaims` and `TimeLockSample` went when searches backwards came to work on disk. `OpenFaults` stays. |
-| Layered and breadth-first paths | In part | `LayeredPaths` went with them. `BreadthFirstPaths` serves untimed tasks. |
+| Follow-ups and samples | In part | `DroppedClaims` and `TimeLockSample` went when searches backwards came to work on disk. `OpenFaults` [stays](judging-on-disk.md) for planned ends and cycles in no time. |
+| Layered and breadth-first paths | In part | `LayeredPaths` went with them. `BreadthFirstPaths` serves untimed tasks, which have no search backwards. |
 | `Preloading` | **Stays** | A small check with `--json` takes 1.31 s with it and 1.52 s without, and at least 1.09 and 1.24 s, in 15 runs each on a busy machine. That is a seventh of what users wait for most often, for 60 lines. |
 
 ## The allocator's refinements

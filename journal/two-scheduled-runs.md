@@ -51,3 +51,67 @@ A run skips a settled property and fills it in afterwards, so neither engine han
 ## On separate machines
 
 **Question:** with cores to spare, which tasks end last in the nights with properties and with 8 modes, and do the further runs shorten them? A sample of revisions on 64 machines leaves as large a part idle as a night on 400.
+
+One run each on 69 one-core machines, at ab8438ec, which also judges more cheaply by composition. Six bases ran together, in 49 to 76 s. Then came every seventh revision of a night:
+
+| Night | Seconds | What ended last |
+|---|---|---|
+| Properties, seed 21 | 36 | |
+| Properties, seed 24: eight of the nine that had been left after 200 s | 97 | A safety cell, composed in 89 s |
+| 8 modes, seed 21 | 52 | |
+| 8 modes, seed 24 | Two lacked traces at a limit of 110 | A store that jams 1,300 steps deep, judged on one node |
+| 8 modes, seed 26, partly beside the next | Two were undecided at 110 | A controller's failing `leads to`, on one or two nodes |
+| 8 modes, seed 25 | Two were undecided at 70, and one lacked traces | A supervisor that its base had left to composition, since no core was idle then |
+
+In the tasks that ended last, no further composition won. The log showed two more faults, and an earlier log a third:
+
+| Fault | Change | Its gain alone |
+|---|---|---|
+| A vehicle line was explored on up to 25 nodes for 70 s. Its composition takes 18 s, and was given up twice. | A group of 8 cores keeps a composition beside it | Not run on machines again |
+| Each trace into the store's jam took a backward pass | The first path goes on at random, and later traces are sought along it | Judging and paths on one thread: 117 s for 252, single runs of builds 20 minutes apart |
+| Seed 22's transfer line of 4.8e10 states had no end after over 4,000 processor seconds of search. It is composed in 43 s, which its forecast put off for 5,000. | 3% of a long forecast is staked on composition, and more while that leads | Shown only on made-up tasks |
+
+## What further compositions gain
+
+Seconds of the composing thread, alone and as the first of four that start together and share verdicts. Single runs.
+
+| Task | Alone | Of four |
+|---|---|---|
+| The five revisions of `modes.py`, seed 23, that had ended last | 22, 42, 67, 43, 43 | 18, 30, 44, 32, 33 |
+| Two of seed 22 | 43, 83 | 35, 84 |
+| A safety cell; vehicles; a controller with a failing response | 15; 26; 117 | 15; 26; 121 |
+
+I had expected 1.6 times and more, from the first table. But judging became cheaper the same day, and each run repeats the count. They stay for the night of modes, whose last tasks they shorten by up to a third.
+
+## What the default costs
+
+Processor seconds of whole commands in cold JVMs, on one thread with an empty store: three runs in turn, at a load of 50 to 100. The engines changed between the commits too.
+
+| Model | 8bf217d9 | Now | Its better method alone | Ratio of the medians |
+|---|---|---|---|---|
+| `changeover_8` | 11.3 to 12.4 | 11.3 to 12.8 | 10.7 to 12.4 | 1.04 |
+| `bottling_8` | 8.2 to 11.5 | 8.3 to 8.4 | 7.1 to 8.6 | 1.06 |
+| `plc_8` | 15.0 to 24.3 | 13.2 to 13.9 | 11.6 to 12.2 | 1.13 |
+| `fifo_8` | 9.7 to 10.5 | 8.7 to 9.1 | 7.0 to 7.4 | 1.22 |
+| `pallets_8` | 22.7 to 30.0 | 18.9 to 24.8 | 17.5 to 17.8 | 1.29 |
+| Medium `modes.py`, seed 25 | 13.6 to 18.6 | 19.5 to 21.6 | 13.5 to 14.0 | **1.51** |
+| The same when the machine was calmer, and a short search yielded at once | 12.9 to 13.8 | 12.9 to 13.7 | 12.6 to 13.4 | 1.06 |
+| `agv_8` | 13.4 to 29.4 | 25.7 to 28.4 | 10.6 to 11.6 | **2.5** |
+
+Known lines were not timed. Their other method starts only beside a forecast of over 50 s, or on idle cores.
+
+## What failed
+
+- **Judging again on more nodes** (1803c09c, reverted). Counted states stay with their owners, and a search ends narrow. I let one that had judged for 10 s ask for 24 nodes, and start again from its last checkpoint.
+  On local processes the store then took 147 s on nine for 130 on one, and hardly more processor time, so its states seem never to have been spread. I did not find out why.
+  Spread over eight from early on, it took 145 s and 328 processor seconds. The machine was overloaded, and no cluster was free.
+- **Aiming a trace at failing states of the first configuration.** The store has none there, and another lost its guided path by it.
+
+## The limits that remain
+
+- **A mistake that exploration must judge.** The store counts in 30 s on one thread, and its first trace takes 70 more; backward passes are 60% of the profile. The controller counts in 19 s and judges its response for 54.
+  Both stay on the nodes that counted them, so such a mistake in a line four times as large can miss 3 minutes on any cluster.
+- **A near winner.** `agv_8` shows 1.5e6 of its 7e7 states when its trial ends, and is composed 2.5 times as fast as it is explored. No signal that I have tells it from a loser.
+- **A changed bound that fails** needs a new trace, and misses its 2 s. For a run-out time of the full line of modes that took 29 s on the busy machine, where the base took 22: 57% for the path from the start, and 15% for the waits.
+  Storing such traces in advance would cost every check one for each of 15 bounds. A bound that holds takes 1.0 to 1.9 s. Nine added properties took 2.5 to 11.5 s of the base's 21.7, and the two that fail 6.6 and 9.3, in cold JVMs.
+- **Thin switches** are still not cut. [The estimate](sharing-questions.md) stands: at most 2.6 times on a count that is a third of a revision.

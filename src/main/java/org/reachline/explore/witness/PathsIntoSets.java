@@ -107,14 +107,19 @@ public final class PathsIntoSets {
         Interpreter limited = interpreter.within(new SearchBudget(WORK_OF_GOING_ON));
         SplittableRandom random = new SplittableRandom(0);
         var _ = OptionalWork.run("a longer path", () -> {
-            List<Edge> edges = limited.firstEdges(end, CHOICES);
+            List<Edge> edges = choices(limited, end);
             while (!edges.isEmpty() && moves.size() < path.size() + FURTHER_MOVES) {
                 Edge edge = edges.get(random.nextInt(edges.size()));
                 moves.add(edge.move());
-                edges = limited.firstEdges(edge.target(), CHOICES);
+                edges = choices(limited, edge.target());
             }
         });
         found.add(moves);
+    }
+
+    /** An exit leads to no state of the task. */
+    private static List<Edge> choices(Interpreter interpreter, State state) {
+        return interpreter.firstEdges(state, CHOICES).stream().filter(edge -> !edge.leadsOutside()).toList();
     }
 
     /** From now on, tries only the paths that it has. */

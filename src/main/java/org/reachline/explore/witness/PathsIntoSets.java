@@ -119,7 +119,9 @@ public final class PathsIntoSets {
 
     /** An exit leads to no state of the task. */
     private static List<Edge> choices(Interpreter interpreter, State state) {
-        return interpreter.firstEdges(state, CHOICES).stream().filter(edge -> !edge.leadsOutside()).toList();
+        return interpreter.firstEdges(state, CHOICES).stream()
+                .filter(edge -> !edge.leadsOutside())
+                .toList();
     }
 
     /** From now on, tries only the paths that it has. */

@@ -1,5 +1,7 @@
 package org.reachline.tools.bench;
 
+import org.reachline.check.plan.Forecast;
+import org.reachline.check.plan.RaceTerms;
 import com.google.common.base.Stopwatch;
 import com.google.common.hash.Hashing;
 import java.time.Duration;
@@ -28,7 +30,7 @@ import org.reachline.platform.transport.Peer;
 
 /**
  * An engine that checks nothing, so that one process can load a leader as a thousand busy nodes would. Each job asks for tasks of its own,
- * and each task sleeps for as long as its forecast says. Tasks, answers and results are random bytes, about as many as a night's have.
+ * and each task, which leaves its method to the scheduler, sleeps for as long as its forecast says. Tasks, answers and results are random bytes, about as many as a night's have.
  */
 final class SleepingEngine implements Engine {
     static final int TASKS_PER_JOB = 8;
@@ -74,7 +76,7 @@ final class SleepingEngine implements Engine {
         Arrays.setAll(replies, _ -> {
             long millis = Math.min(LONGEST_MILLIS, (long) (1_000 * Math.exp(random.nextGaussian(0, SPREAD_OF_TIMES))));
             return requests.ask(
-                    TaskSpec.of(cargo(random, CARGO_BYTES), job.options(), "", new Estimate(millis, 1)), true);
+                    TaskSpec.of(cargo(random, CARGO_BYTES), job.options(), "", Estimate.UNKNOWN).raced(new RaceTerms(true, 0, new Forecast(true, millis, 1))), true);
         });
         String filling = Base64.getEncoder().encodeToString(cargo(random, RESULT_BYTES));
         Result result =
@@ -85,7 +87,7 @@ final class SleepingEngine implements Engine {
     @Override
     public Coordinator start(AttemptSpec attempt, CheckpointLog checkpoints) {
         TaskEnding answer = new TaskEnding.Answered(0, new Packed(cargo(new Random(attempt.number()), CARGO_BYTES)));
-        long millis = attempt.task().estimate().cpuMillis();
+        long millis = attempt.task().estimate(true).cpuMillis();
         return new Sleep(
                 new CompletableFuture<TaskEnding>().completeOnTimeout(answer, millis, TimeUnit.MILLISECONDS),
                 Stopwatch.createStarted());

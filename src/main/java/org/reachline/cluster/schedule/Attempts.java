@@ -391,6 +391,8 @@ final class Attempts {
         attempt.guest = guest;
         attempt.moveTo(seats, environment.nowMillis());
         run.attempt = attempt;
+        run.task.begun = true;
+        run.task.dormant = false;
         run.inheritsTurn = false;
         byNumber.put(number, attempt);
         return attempt;

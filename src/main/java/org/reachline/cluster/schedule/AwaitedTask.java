@@ -1,16 +1,16 @@
 package org.reachline.cluster.schedule;
 
+import it.unimi.dsi.fastutil.objects.ObjectLinkedOpenHashSet;
 import static java.util.Objects.requireNonNull;
 
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.EnumSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.SequencedSet;
 import java.util.Set;
-import java.util.SortedMap;
-import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.reachline.check.RunRole;
@@ -36,7 +36,10 @@ final class AwaitedTask {
             NoVerdictException.Reason.TOO_MANY_PATHS);
 
     final TaskSpec spec;
-    final SequencedSet<ScheduledJob> waiters = new LinkedHashSet<>();
+
+    /** Its first is read in each dispatch, and this set finds that with fewer reads than the JDK's. */
+    final SequencedSet<ScheduledJob> waiters = new ObjectLinkedOpenHashSet<>(1);
+
     final @Nullable MethodRace race;
 
     /** Whether some job cannot end without it. */
@@ -45,7 +48,15 @@ final class AwaitedTask {
     /** When its race was last looked at. */
     long reviewedAtMillis;
 
-    private final SortedMap<Integer, Run> byLane = new TreeMap<>();
+    /** Whether any of its runs has had an attempt. */
+    boolean begun;
+
+    /** Whether it only waits for its first attempt. Until then nothing changes which runs are due, and no other may have idle cores. */
+    boolean dormant;
+
+    /** By their lanes. Each dispatch goes through those of every task, so they are in the list that takes the fewest reads. */
+    private List<Run> runs = List.of();
+
     private @Nullable Sightings sightings;
 
     AwaitedTask(TaskSpec spec, long nowMillis) {
@@ -64,17 +75,33 @@ final class AwaitedTask {
     }
 
     /** Returns those that it has needed so far, the search first. */
-    Collection<Run> runs() {
-        return byLane.values();
+    List<Run> runs() {
+        return runs;
     }
 
     boolean hasRun(int lane) {
-        return byLane.containsKey(lane);
+        return find(lane) != null;
     }
 
     /** Returns the run in a {@link RunRole#lane}, which may be new. */
     Run run(int lane, long nowMillis) {
-        return byLane.computeIfAbsent(lane, _ -> new Run(this, lane, nowMillis));
+        Run run = find(lane);
+        if (run == null) {
+            run = new Run(this, lane, nowMillis);
+            runs = List.copyOf(Stream.concat(runs.stream(), Stream.of(run))
+                    .sorted(Comparator.comparingInt(one -> one.lane))
+                    .toList());
+        }
+        return run;
+    }
+
+    private @Nullable Run find(int lane) {
+        for (Run run : runs) {
+            if (run.lane == lane) {
+                return run;
+            }
+        }
+        return null;
     }
 
     /** Returns what users see: the states that were explored, and the phase of a run that is at work. */
@@ -172,7 +199,7 @@ final class AwaitedTask {
     }
 
     private @Nullable TaskEnding endingOf(RunRole role) {
-        Run run = byLane.get(role.lane());
+        Run run = find(role.lane());
         return run == null ? null : run.ending;
     }
 }

@@ -3,10 +3,8 @@ package org.reachline.cluster.schedule;
 import com.google.common.base.Suppliers;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Optional;
-import java.util.SequencedMap;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.reachline.cluster.policy.Allocator;
@@ -31,6 +29,35 @@ final class CoreSharing {
                 .thenComparingLong(change -> -change.demand.outlook().expectedMillis());
     }
 
+    /** Some runs with their demands, and what one allocation gives them. Most of a backlog only waits on, and has no change. */
+    private static final class Bids {
+        private final List<Run> runs = new ArrayList<>();
+        final List<Demand> demands = new ArrayList<>();
+        final List<Change> changes = new ArrayList<>();
+        int heldCores;
+        int awardedCores;
+        boolean neededRunWaits;
+
+        void add(Run run, Demand demand) {
+            runs.add(run);
+            demands.add(demand);
+            heldCores += demand.heldCores();
+        }
+
+        void award(int[] allocation) {
+            for (int index = 0; index < allocation.length; index++) {
+                Run run = runs.get(index);
+                Demand demand = demands.get(index);
+                int cores = Math.max(allocation[index], run.inheritsTurn ? 1 : 0);
+                awardedCores += cores;
+                neededRunWaits |= cores == 0 && demand.needed();
+                if (cores != demand.heldCores()) {
+                    changes.add(new Change(run, demand, cores));
+                }
+            }
+        }
+    }
+
     private final Fleet fleet;
     private final Runs runs;
     private final Attempts attempts;
@@ -51,32 +78,22 @@ final class CoreSharing {
         }
         SpreadPlacement spreads = new SpreadPlacement(fleet, usable, nowMillis);
         attempts.all().stream().filter(attempt -> spreads.mayWiden(attempt)).forEach(attempts::suspend);
-        SequencedMap<Run, Demand> due = demandsOf(
+        Bids due = bidsOf(
                 fleet.local ? solitary.contenders(usable.getFirst(), nowMillis) : runs.due(),
                 spreads,
                 usable,
                 nowMillis);
-        SequencedMap<Run, Demand> spare = demandsOf(takersOfIdleCores(usable, nowMillis), spreads, usable, nowMillis);
-        Capacity capacity = capacity(
-                usable,
-                Stream.concat(due.values().stream(), spare.values().stream()).toList());
-        List<Change> changes = changes(due, Allocator.allocate(List.copyOf(due.values()), capacity));
+        Bids spare = bidsOf(takersOfIdleCores(usable, nowMillis), spreads, usable, nowMillis);
+        Capacity capacity = capacity(usable, due.heldCores + spare.heldCores);
+        due.award(Allocator.allocate(due.demands, capacity));
         // Cores, or a local check's memory, may be kept free for a run that waits.
-        boolean anyWaits = changes.stream()
-                        .anyMatch(
-                                change -> change.cores() == 0 && change.demand().needed())
-                || (fleet.local && runs.due().stream().anyMatch(Run::hasLackedMemory));
-        idleCores = anyWaits
-                ? 0
-                : Math.max(
-                        0,
-                        capacity.cores()
-                                - changes.stream().mapToInt(Change::cores).sum());
-        changes.addAll(changes(spare, IdleCores.share(List.copyOf(spare.values()), idleCores, capacity)));
+        boolean anyWaits =
+                due.neededRunWaits || (fleet.local && runs.due().stream().anyMatch(Run::hasLackedMemory));
+        idleCores = anyWaits ? 0 : Math.max(0, capacity.cores() - due.awardedCores);
+        spare.award(IdleCores.share(spare.demands, idleCores, capacity));
         Supplier<Vacancies> vacancies = Suppliers.memoize(() -> new Vacancies(usable));
-        changes.stream()
-                .filter(change -> change.cores() != change.demand().heldCores()
-                        && !change.run().retries.pausing(nowMillis))
+        Stream.concat(due.changes.stream(), spare.changes.stream())
+                .filter(change -> !change.run().retries.pausing(nowMillis))
                 .sorted(Change.ORDER)
                 .forEach(change -> apply(change, usable, vacancies, capacity, nowMillis));
     }
@@ -89,7 +106,7 @@ final class CoreSharing {
     /** Returns those with the best chances first. None starts while every node is short of memory. */
     private List<Run> takersOfIdleCores(List<WorkerHost> usable, long nowMillis) {
         return runs
-                .those(run -> run.takesIdleCores(nowMillis)
+                .those(runs.awake(), run -> run.takesIdleCores(nowMillis)
                         && (run.attempt == null ? usable.stream().anyMatch(run::maySpeculateOn) : run.holdsCores()))
                 .stream()
                 .sorted(Comparator.<Run, Boolean>comparing(run -> run.entitlement != Entitlement.IDLE_CORES)
@@ -97,18 +114,10 @@ final class CoreSharing {
                 .toList();
     }
 
-    private SequencedMap<Run, Demand> demandsOf(
-            List<Run> wanting, SpreadPlacement spreads, List<WorkerHost> usable, long nowMillis) {
-        SequencedMap<Run, Demand> demands = new LinkedHashMap<>();
-        wanting.forEach(run -> demandOf(run, spreads, usable, nowMillis).ifPresent(demand -> demands.put(run, demand)));
-        return demands;
-    }
-
-    private static List<Change> changes(SequencedMap<Run, Demand> demands, int[] cores) {
-        List<Change> changes = new ArrayList<>();
-        demands.forEach((run, demand) ->
-                changes.add(new Change(run, demand, Math.max(cores[changes.size()], run.inheritsTurn ? 1 : 0))));
-        return changes;
+    private Bids bidsOf(List<Run> wanting, SpreadPlacement spreads, List<WorkerHost> usable, long nowMillis) {
+        Bids bids = new Bids();
+        wanting.forEach(run -> demandOf(run, spreads, usable, nowMillis).ifPresent(demand -> bids.add(run, demand)));
+        return bids;
     }
 
     private Optional<Demand> demandOf(Run run, SpreadPlacement spreads, List<WorkerHost> usable, long nowMillis) {
@@ -145,8 +154,8 @@ final class CoreSharing {
     }
 
     /** Counts what the demands hold and what usable nodes have beyond their load, so that a quiet node moves no group. */
-    private Capacity capacity(List<WorkerHost> usable, List<Demand> demands) {
-        int cores = demands.stream().mapToInt(Demand::heldCores).sum();
+    private Capacity capacity(List<WorkerHost> usable, int heldCores) {
+        int cores = heldCores;
         long bytesPerCore = Long.MAX_VALUE;
         for (WorkerHost host : usable) {
             cores += host.coresToShare() - host.heldCores;

@@ -22,10 +22,11 @@ final class MethodTurns {
 
     /** {@code idleCores} are those that the runs which are due have left. */
     void review(int idleCores, long nowMillis) {
-        for (AwaitedTask task : List.copyOf(runs.tasks())) {
+        for (AwaitedTask task : runs.awake()) {
             if (task.race != null) {
                 review(task, task.race, task.confirmed ? idleCores : 0, nowMillis);
             }
+            task.dormant = !task.begun;
         }
     }
 

@@ -39,15 +39,20 @@ final class Runs {
         return byName.values();
     }
 
-    /** Returns the runs that have not ended. */
-    List<Run> all() {
-        return those(_ -> true);
+    /** Returns those that are not {@link AwaitedTask#dormant}. */
+    List<AwaitedTask> awake() {
+        return tasks().stream().filter(task -> !task.dormant).toList();
     }
 
-    /** Returns some of those. Each dispatch asks twice, among tens of thousands, so it makes no stream for each task. */
-    List<Run> those(Predicate<Run> wanted) {
+    /** Returns the runs that have not ended. */
+    List<Run> all() {
+        return those(tasks(), _ -> true);
+    }
+
+    /** Returns some of those of some tasks. Each dispatch asks among tens of thousands, so it makes no stream for each task. */
+    List<Run> those(Collection<AwaitedTask> tasks, Predicate<Run> wanted) {
         List<Run> found = new ArrayList<>();
-        for (AwaitedTask task : tasks()) {
+        for (AwaitedTask task : tasks) {
             for (Run run : task.runs()) {
                 if (run.ending == null && wanted.test(run)) {
                     found.add(run);
@@ -58,7 +63,7 @@ final class Runs {
     }
 
     List<Run> due() {
-        return those(Run::isDue);
+        return those(tasks(), Run::isDue);
     }
 
     /** Makes a job wait for a task, which may be new. */

@@ -245,9 +245,11 @@ public final class Scheduler {
     }
 
     private int waitingTasks() {
-        return (int) runs.tasks().stream()
-                .filter(task -> task.runs().stream().allMatch(run -> run.attempt == null))
-                .count();
+        return runs.tasks().size()
+                - (int) attempts.all().stream()
+                        .map(attempt -> attempt.run.task)
+                        .distinct()
+                        .count();
     }
 
     private ScheduledJob add(LedgerEntry entry) {

@@ -1,5 +1,6 @@
 package org.reachline.platform.store;
 
+import com.google.common.collect.Iterables;
 import java.lang.reflect.Method;
 import java.lang.reflect.RecordComponent;
 import java.util.Collection;
@@ -43,8 +44,8 @@ final class Wholeness {
     static boolean isWhole(@Nullable Object value) {
         return switch (value) {
             case null -> false;
-            case Record record -> PARTS.get(record.getClass()).stream().allMatch(part -> part.isWholeIn(record));
-            case Collection<?> elements -> elements.stream().allMatch(Wholeness::isWhole);
+            case Record record -> Iterables.all(PARTS.get(record.getClass()), part -> part.isWholeIn(record));
+            case Collection<?> elements -> Iterables.all(elements, Wholeness::isWhole);
             case Map<?, ?> map -> isWhole(map.values());
             default -> true;
         };

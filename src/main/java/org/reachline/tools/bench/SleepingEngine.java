@@ -1,7 +1,5 @@
 package org.reachline.tools.bench;
 
-import org.reachline.check.plan.Forecast;
-import org.reachline.check.plan.RaceTerms;
 import com.google.common.base.Stopwatch;
 import com.google.common.hash.Hashing;
 import java.time.Duration;
@@ -14,6 +12,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.reachline.check.Result;
 import org.reachline.check.Status;
+import org.reachline.check.plan.Forecast;
+import org.reachline.check.plan.RaceTerms;
 import org.reachline.cluster.protocol.AttemptSpec;
 import org.reachline.cluster.protocol.JobEnding;
 import org.reachline.cluster.protocol.JobSpec;
@@ -76,7 +76,9 @@ final class SleepingEngine implements Engine {
         Arrays.setAll(replies, _ -> {
             long millis = Math.min(LONGEST_MILLIS, (long) (1_000 * Math.exp(random.nextGaussian(0, SPREAD_OF_TIMES))));
             return requests.ask(
-                    TaskSpec.of(cargo(random, CARGO_BYTES), job.options(), "", Estimate.UNKNOWN).raced(new RaceTerms(true, 0, new Forecast(true, millis, 1))), true);
+                    TaskSpec.of(cargo(random, CARGO_BYTES), job.options(), "", Estimate.UNKNOWN)
+                            .raced(new RaceTerms(true, 0, new Forecast(true, millis, 1))),
+                    true);
         });
         String filling = Base64.getEncoder().encodeToString(cargo(random, RESULT_BYTES));
         Result result =

@@ -1,5 +1,6 @@
 package org.reachline.cluster.node;
 
+import com.google.common.base.Suppliers;
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
@@ -9,6 +10,7 @@ import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import org.reachline.cluster.protocol.ClusterEnvironment;
 import org.reachline.cluster.protocol.Packet;
 import org.reachline.cluster.protocol.Sender;
@@ -34,12 +36,18 @@ public final class EventLoop implements ClusterEnvironment, AutoCloseable {
     /** Past this backlog, packets are dropped and requests turned away. All other events follow from those two. */
     private static final int MOST_EVENTS = 20_000;
 
+    /** A larger packet would hold up the other links of its I/O thread. */
+    private static final int MOST_BYTES_READ_AHEAD = 64 << 10;
+
     private final Transport transport;
     private final BlockingQueue<Runnable> events = new LinkedBlockingQueue<>();
     private final OldGeneration heap = new OldGeneration();
     private final long startNanos = System.nanoTime();
     private Optional<Thread> thread = Optional.empty();
     private volatile boolean closed;
+
+    /** Whether so many nodes speak to this one that the I/O threads decode their packets. */
+    private volatile boolean crowded;
 
     /** What the thread runs. */
     public interface Handler {
@@ -78,7 +86,11 @@ public final class EventLoop implements ClusterEnvironment, AutoCloseable {
         thread = Optional.of(Thread.ofPlatform().daemon().name("node").start(() -> run(roles)));
         return (payload, wayBack) -> {
             if (!overloaded()) {
-                execute(() -> read(payload).ifPresent(packet -> roles.receive(packet, new LinkSender(wayBack))));
+                Supplier<Optional<Packet>> decoded = Suppliers.memoize(() -> read(payload));
+                if (crowded && payload.length <= MOST_BYTES_READ_AHEAD) {
+                    var _ = decoded.get();
+                }
+                execute(() -> decoded.get().ifPresent(packet -> roles.receive(packet, new LinkSender(wayBack))));
             }
         };
     }
@@ -133,6 +145,7 @@ public final class EventLoop implements ClusterEnvironment, AutoCloseable {
         List<Runnable> batch = new ArrayList<>();
         for (long tickAtMillis = 0; !closed; batch.clear()) {
             try {
+                crowded = roles.restMillis() > 0;
                 TimeUnit.MILLISECONDS.sleep(roles.restMillis());
                 Optional.ofNullable(events.poll(tickAtMillis - nowMillis(), TimeUnit.MILLISECONDS))
                         .ifPresent(batch::add);

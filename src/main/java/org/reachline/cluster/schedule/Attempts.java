@@ -391,8 +391,7 @@ final class Attempts {
         attempt.guest = guest;
         attempt.moveTo(seats, environment.nowMillis());
         run.attempt = attempt;
-        run.task.begun = true;
-        run.task.dormant = false;
+        runs.begin(run.task);
         run.inheritsTurn = false;
         byNumber.put(number, attempt);
         return attempt;

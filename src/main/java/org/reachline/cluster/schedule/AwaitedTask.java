@@ -1,12 +1,11 @@
 package org.reachline.cluster.schedule;
 
-import it.unimi.dsi.fastutil.objects.ObjectLinkedOpenHashSet;
 import static java.util.Objects.requireNonNull;
 
+import it.unimi.dsi.fastutil.objects.ObjectLinkedOpenHashSet;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.EnumSet;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.SequencedSet;
@@ -50,9 +49,6 @@ final class AwaitedTask {
 
     /** Whether any of its runs has had an attempt. */
     boolean begun;
-
-    /** Whether it only waits for its first attempt. Until then nothing changes which runs are due, and no other may have idle cores. */
-    boolean dormant;
 
     /** By their lanes. Each dispatch goes through those of every task, so they are in the list that takes the fewest reads. */
     private List<Run> runs = List.of();

@@ -22,12 +22,12 @@ final class MethodTurns {
 
     /** {@code idleCores} are those that the runs which are due have left. */
     void review(int idleCores, long nowMillis) {
-        for (AwaitedTask task : runs.awake()) {
+        for (AwaitedTask task : List.copyOf(runs.awake())) {
             if (task.race != null) {
                 review(task, task.race, task.confirmed ? idleCores : 0, nowMillis);
             }
-            task.dormant = !task.begun;
         }
+        runs.lullWaitingTasks();
     }
 
     private void review(AwaitedTask task, MethodRace race, int idleCores, long nowMillis) {

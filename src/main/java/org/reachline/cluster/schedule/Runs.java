@@ -4,6 +4,7 @@ import com.google.common.math.LongMath;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -24,6 +25,7 @@ final class Runs {
     private final JobNotes notes;
     private final KeptReplies replies;
     private final Map<String, AwaitedTask> byName = new LinkedHashMap<>();
+    private final Set<AwaitedTask> awake = new LinkedHashSet<>();
 
     Runs(CheckpointLedger checkpoints, JobNotes notes, KeptReplies replies) {
         this.notes = notes;
@@ -39,9 +41,20 @@ final class Runs {
         return byName.values();
     }
 
-    /** Returns those that are not {@link AwaitedTask#dormant}. */
-    List<AwaitedTask> awake() {
-        return tasks().stream().filter(task -> !task.dormant).toList();
+    /** Returns the tasks that are new or have begun. Nothing changes which runs of the others are due, and no other run of theirs may have idle cores. */
+    Collection<AwaitedTask> awake() {
+        return awake;
+    }
+
+    /** Is called once the new tasks know which of their runs are due. */
+    void lullWaitingTasks() {
+        awake.removeIf(task -> !task.begun);
+    }
+
+    /** Notes that a task has an attempt. */
+    void begin(AwaitedTask task) {
+        task.begun = true;
+        awake.add(task);
     }
 
     /** Returns the runs that have not ended. */
@@ -72,6 +85,7 @@ final class Runs {
             AwaitedTask created = new AwaitedTask(spec, nowMillis);
             Run first = created.run(RunRole.forcedBy(spec.options()).lane(), nowMillis);
             checkpoints.newest(spec.run()).ifPresent(mark -> first.inherit(mark, nowMillis));
+            awake.add(created);
             return created;
         });
         task.waiters.add(job);
@@ -123,6 +137,7 @@ final class Runs {
     /** Forgets a task that has no attempt, and its checkpoints. */
     void remove(AwaitedTask task) {
         byName.remove(task.name());
+        awake.remove(task);
         checkpoints.forget(task.name());
     }
 

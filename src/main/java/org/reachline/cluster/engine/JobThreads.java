@@ -7,7 +7,6 @@ import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.atomic.AtomicReference;
-import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.reachline.check.job.DriverThreads;
@@ -22,11 +21,14 @@ final class JobThreads {
     /** Enough to hide the store's round trips, and few enough that a night's first seconds do not flood it. */
     private static final int LOOKUP_THREADS = 4;
 
-    /** A job that is not done after so long on this node is no short one. */
+    /** A job whose steps have waited or run for so long on this node is no short one. */
     private static final Duration FRESH = Duration.ofSeconds(5);
 
     /** Nor is one that arrives later than a change of leader explains. */
     private static final Duration LATEST_ARRIVAL = Duration.ofSeconds(10);
+
+    /** Nor is one that has been here for longer than such a change explains. */
+    private static final Duration LONGEST_STAY = Duration.ofSeconds(20);
 
     private final Ticker clock;
     private final Pools forSmallModels;
@@ -42,6 +44,38 @@ final class JobThreads {
         }
     }
 
+    /** Tells whether a job may yet be short. Its waits for the leader hardly count, since a change of leader draws them out. */
+    private static final class Freshness {
+        private final Duration age;
+        private final Stopwatch stay;
+        private final Stopwatch work;
+        private int openSteps;
+
+        Freshness(Duration age, Ticker clock) {
+            this.age = age;
+            stay = Stopwatch.createStarted(clock);
+            work = Stopwatch.createUnstarted(clock);
+        }
+
+        synchronized void open() {
+            if (openSteps++ == 0) {
+                work.start();
+            }
+        }
+
+        synchronized void close() {
+            if (--openSteps == 0) {
+                work.stop();
+            }
+        }
+
+        synchronized boolean holds() {
+            return age.compareTo(LATEST_ARRIVAL) < 0
+                    && stay.elapsed().compareTo(LONGEST_STAY) < 0
+                    && work.elapsed().compareTo(FRESH) < 0;
+        }
+    }
+
     JobThreads(int threads, Ticker clock) {
         this.clock = clock;
         forSmallModels = new Pools(threads);
@@ -53,9 +87,7 @@ final class JobThreads {
         if (smallModel) {
             return new OfJob(forSmallModels.drivers::forNextJob, forSmallModels.lookups);
         }
-        Stopwatch watch = Stopwatch.createStarted(clock);
-        BooleanSupplier fresh =
-                () -> age.compareTo(LATEST_ARRIVAL) < 0 && watch.elapsed().compareTo(FRESH) < 0;
+        Freshness fresh = new Freshness(age, clock);
         return new OfJob(
                 onStuck -> onEither(
                         forLargeModels.drivers.forNextJob(onStuck), forFreshJobs.drivers.forUrgentJob(onStuck), fresh),
@@ -71,13 +103,20 @@ final class JobThreads {
     }
 
     /** Queues each action on both executors, and runs it where its turn comes first. So newer jobs cannot keep it waiting for ever. */
-    private static Executor onEither(Executor usual, Executor quick, BooleanSupplier mayBeQuick) {
+    private static Executor onEither(Executor usual, Executor quick, Freshness fresh) {
         return action -> {
-            AtomicReference<Runnable> unclaimed = new AtomicReference<>(action);
+            fresh.open();
+            AtomicReference<Runnable> unclaimed = new AtomicReference<>(() -> {
+                try {
+                    action.run();
+                } finally {
+                    fresh.close();
+                }
+            });
             Runnable once = () -> unclaimed.getAndSet(() -> {}).run();
             usual.execute(once);
             quick.execute(() -> {
-                if (mayBeQuick.getAsBoolean()) {
+                if (fresh.holds()) {
                     once.run();
                 }
             });

@@ -7,6 +7,8 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -15,10 +17,11 @@ import org.junit.jupiter.api.Timeout;
 class JobThreadsTest {
     private static final Duration OLD = Duration.ofMinutes(1);
 
+    private final AtomicLong nanos = new AtomicLong();
     private final JobThreads threads = new JobThreads(1, new Ticker() {
         @Override
         public long read() {
-            return 0;
+            return nanos.get();
         }
     });
     private final List<String> order = new CopyOnWriteArrayList<>();
@@ -49,6 +52,24 @@ class JobThreadsTest {
         CompletableFuture<Void> backlog = occupy(OLD);
         try {
             assertThat(step(Duration.ofSeconds(6), () -> {})).succeedsWithin(Duration.ofSeconds(30));
+        } finally {
+            backlog.complete(null);
+        }
+    }
+
+    @Test
+    void aJobThatWasOnItsNodeThroughAnElectionStillPassesABacklog() {
+        CompletableFuture<Void> backlog = occupy(OLD);
+        var _ = step(OLD, () -> order.add("old"));
+        Executor steps = threads.forJob(false, Duration.ZERO).steps().apply(_ -> {});
+        try {
+            CompletableFuture.runAsync(() -> {}, steps).join();
+            // The one free thread takes this only once that step is over.
+            step(Duration.ZERO, () -> nanos.addAndGet(Duration.ofSeconds(9).toNanos()))
+                    .join();
+
+            CompletableFuture.runAsync(() -> order.add("fresh"), steps).join();
+            assertThat(order).startsWith("fresh");
         } finally {
             backlog.complete(null);
         }

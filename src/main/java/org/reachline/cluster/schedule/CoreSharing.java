@@ -106,8 +106,12 @@ final class CoreSharing {
     /** Returns those with the best chances first. None starts while every node is short of memory. */
     private List<Run> takersOfIdleCores(List<WorkerHost> usable, long nowMillis) {
         return runs
-                .those(runs.awake(), run -> run.takesIdleCores(nowMillis)
-                        && (run.attempt == null ? usable.stream().anyMatch(run::maySpeculateOn) : run.holdsCores()))
+                .those(
+                        runs.awake(),
+                        run -> run.takesIdleCores(nowMillis)
+                                && (run.attempt == null
+                                        ? usable.stream().anyMatch(run::maySpeculateOn)
+                                        : run.holdsCores()))
                 .stream()
                 .sorted(Comparator.<Run, Boolean>comparing(run -> run.entitlement != Entitlement.IDLE_CORES)
                         .thenComparingInt(run -> run.lane))

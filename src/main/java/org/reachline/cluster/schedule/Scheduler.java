@@ -4,6 +4,7 @@ import com.google.common.collect.Sets;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.reachline.cluster.ClusterStatus;
 import org.reachline.cluster.jobs.LedgerEntry;
@@ -161,7 +162,7 @@ public final class Scheduler {
         }
         express.admit(drivers.owners(), run -> !takingOver || mayHurry(run), usable, now());
         if (takingOver) {
-            attempts.all().forEach(attempt -> takeover.noteStarted(attempt.run.task.name()));
+            noteStarted();
         }
         return true;
     }
@@ -172,6 +173,8 @@ public final class Scheduler {
             takeover.release().forEach(held -> handleAttempt(held.host(), held.report()));
             takingOver = false;
             runs.forgetUnclaimedCheckpoints();
+        } else if (takingOver) {
+            answerShortJobs();
         }
         fleet.setCatalog(lead.catalogMembers().get());
         for (WorkerHost host : fleet.toRelieve()) {
@@ -220,6 +223,22 @@ public final class Scheduler {
                 lead.jobs().endedJobs(),
                 waitingTasks(),
                 runs.tasks().size() - waitingTasks());
+    }
+
+    /** Passes on the answers that single nodes have found for short jobs while there was no leader. */
+    private void answerShortJobs() {
+        Predicate<AttemptSpec> ofShortJobs = spec -> spec.members().size() == 1
+                && runs.find(spec.task().run())
+                        .filter(task -> task.waiters.stream().allMatch(this::mayHurry))
+                        .isPresent();
+        for (Takeover.Held held : takeover.releaseAnswered(ofShortJobs)) {
+            handleAttempt(held.host(), held.report());
+            noteStarted();
+        }
+    }
+
+    private void noteStarted() {
+        attempts.all().forEach(attempt -> takeover.noteStarted(attempt.run.task.name()));
     }
 
     /** Whether nothing suggests that an earlier leader has started an attempt at a run. */

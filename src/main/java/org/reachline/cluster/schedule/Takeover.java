@@ -2,11 +2,15 @@ package org.reachline.cluster.schedule;
 
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 import org.reachline.cluster.protocol.AttemptSpec;
 import org.reachline.cluster.protocol.Report;
+import org.reachline.cluster.protocol.TaskEnding;
 
 /**
  * The first seconds of a lead, in which the workers return and say what they are running. Their reports on attempts
@@ -49,6 +53,23 @@ final class Takeover {
         return held.stream()
                 .anyMatch(one -> one.report() instanceof Report.Running(AttemptSpec attempt)
                         && attempt.task().run().equals(run));
+    }
+
+    /** Gives up the reports of the wanted attempts that have their answer. That holds whichever nodes are still to come. */
+    List<Held> releaseAnswered(Predicate<AttemptSpec> wanted) {
+        Map<Long, Held> running = new HashMap<>();
+        List<Held> released = new ArrayList<>();
+        for (Held one : held) {
+            if (one.report() instanceof Report.Running(AttemptSpec attempt) && wanted.test(attempt)) {
+                running.put(attempt.number(), one);
+            } else if (one.report() instanceof Report.AttemptEnded ended
+                    && ended.ending() instanceof TaskEnding.Answered
+                    && running.containsKey(ended.attempt())) {
+                released.addAll(List.of(running.get(ended.attempt()), one));
+            }
+        }
+        held.removeAll(released);
+        return released;
     }
 
     void noteStarted(String run) {

@@ -1,6 +1,8 @@
 package org.reachline.cluster.worker;
 
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.reachline.cluster.protocol.ClusterEnvironment;
@@ -25,6 +27,7 @@ final class MemberLinks {
     private final Report.Hello self;
     private final ClusterEnvironment environment;
     private final List<Peer> firstMembers;
+    private final Set<Peer> followed = new HashSet<>();
     private List<Peer> members;
     private int turn;
     private int seeks;
@@ -58,10 +61,13 @@ final class MemberLinks {
         seeks = 0;
     }
 
-    /** Sends what is due. Referrals are followed at a limited rate, since two members may refer to each other. */
+    /** Sends what is due. Referrals to one member are followed at a limited rate, since two may refer to each other. A new leader's call is followed at once. */
     void flush(long session, boolean hearsLeader, Heartbeats pace) {
         long nowMillis = environment.nowMillis();
-        if (referred != null && nowMillis >= followAtMillis) {
+        if (nowMillis >= followAtMillis) {
+            followed.clear();
+        }
+        if (referred != null && followed.add(referred)) {
             followAtMillis = nowMillis + pauseMillis(pace);
             seek(referred, session, pace);
             referred = null;

@@ -54,6 +54,19 @@ class ChangeOfLeaderTest {
         assertThat(cluster.time.runUntil(client::done, 2_400)).isTrue();
     }
 
+    @Test
+    void aShortJobThatIsAnsweredDuringAnElectionDoesNotWaitForTheTakeover() {
+        Simulation cluster = Simulation.settled(6);
+        cluster.time.pass(20_000);
+        SimulatedClient client = cluster.submit("ann", NO_REUSE, List.of(SimulatedTask.composition(0, 0.3)));
+        cluster.time.runUntil(() -> !cluster.attempts.isEmpty(), 2_000);
+        cluster.catalog.elect(cluster.members.getLast());
+
+        assertThat(cluster.time.runUntil(client::done, 2_400)).isTrue();
+        assertThat(client.result().status()).isEqualTo(Status.COMPLETE);
+        assertThat(cluster.attempts).hasSize(1);
+    }
+
     /** A power cut leaves the higher numbers only in the checkpoints' marks. Without one, only the workers have them. */
     @ParameterizedTest
     @ValueSource(booleans = {false, true})

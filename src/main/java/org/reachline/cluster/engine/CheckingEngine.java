@@ -116,6 +116,11 @@ public final class CheckingEngine implements Engine, AutoCloseable {
     }
 
     @Override
+    public void afterPause(Runnable listener) {
+        speed.afterPause(listener);
+    }
+
+    @Override
     public boolean explores() {
         return explorer.busy();
     }

@@ -49,6 +49,7 @@ final class SpeedMeter implements AutoCloseable {
     private final Queue<Double> rates = EvictingQueue.create(SAMPLES);
     private final Queue<Double> parts = EvictingQueue.create(SAMPLES);
     private volatile NodeSpeed speed = NodeSpeed.UNKNOWN;
+    private volatile Runnable afterPause = () -> {};
     private volatile boolean closed;
     private long sum = 1;
 
@@ -69,6 +70,11 @@ final class SpeedMeter implements AutoCloseable {
         return speed;
     }
 
+    /** Sets what is called once a pause of the process has been measured. */
+    void afterPause(Runnable listener) {
+        afterPause = listener;
+    }
+
     @Override
     public void close() {
         closed = true;
@@ -76,16 +82,23 @@ final class SpeedMeter implements AutoCloseable {
 
     private void run() {
         MemoryProbe memory = new MemoryProbe();
+        int pausesInARow = 0;
         while (!closed) {
             boolean ailing = parts.stream().anyMatch(part -> part < HEALTHY_PART);
             long startNanos = System.nanoTime();
             double moving = ailing || !idle.getAsBoolean() ? closeSample(ailing) : movingPart(SAMPLE_NANOS / 10, 0);
-            // A sample that a pause has drawn out counts twice. So two such pauses decide the median, and one does not.
-            parts.addAll(Collections.nCopies(System.nanoTime() - startNanos > 3 * SAMPLE_NANOS / 2 ? 2 : 1, moving));
+            pausesInARow = System.nanoTime() - startNanos > 3 * SAMPLE_NANOS / 2 ? Math.min(2, pausesInARow + 1) : 0;
+            // A sample that a pause has drawn out counts twice, so that one pause does not decide the median, and two
+            // do.
+            // The second in a row decides it alone, since the first sample began while all was well.
+            parts.addAll(Collections.nCopies(1 + pausesInARow, moving));
             rates.add(rate());
             if (rates.size() > SAMPLES / 2) {
                 speed = new NodeSpeed(
                         Collections.max(rates) * Quantiles.median().compute(parts), memory.measure());
+            }
+            if (pausesInARow > 0) {
+                afterPause.run();
             }
         }
     }

@@ -29,6 +29,9 @@ public interface Engine extends TaskEngine {
 
     NodeSpeed speed();
 
+    /** Sets what is called, on any thread, once the speed takes a pause of the process into account. */
+    default void afterPause(Runnable listener) {}
+
     /** Tells whether this node has a part in any search, whoever coordinates it. Any thread may ask. */
     boolean explores();
 

@@ -39,6 +39,8 @@ public final class NodeWorker {
         this.environment = environment;
         this.uplink = new Uplink(hello, catalogMembers, seed | Long.MIN_VALUE, environment);
         this.work = new HeldWork(engine, environment, uplink::send);
+        // The next pause may begin before a heartbeat is due.
+        engine.afterPause(() -> environment.execute(() -> uplink.flush(1, this::vitals)));
     }
 
     /** Returns the leader that this worker hears, if any. */

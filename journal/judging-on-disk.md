@@ -56,7 +56,7 @@ The log of a search for a path now goes to disk in pages, also from an owner in 
 - **Parking a marking until all its targets have had their turn**, across slices (in 0cb05b4e). Each marking of the pallets then needs one turn, but the slices need twice as many: 220 against 227, and in another pair 230 against 249.
   A real disk would lose that, so it went.
 - **The slice with the most mail first**, in place of going round: 247 against 220.
-- **Forgetting the plans sooner** as the room runs out: safety took 122, 165 and 236, as before.
+- **Forgetting the plans sooner** as the room runs out: safety took 122, 165 and 236, as before. One run in 50 MB took 131, so whether an attempt fails there is largely chance.
 - I expected the count's tables to tell how large a piece may be. The transfer line is counted in under 32 MB, and its stays take 300. So a lack of memory starts the task again with six times the pieces, at most twice.
 - **Giving up the stays by their work.** The transfer line is so much slower than in ca673bfc because its `leads to` fails by a cycle, and the pass goes round until it reaches a far limit. Its repeated turns cost 52 times
   the first, against 3 for a controller whose response holds. But on four threads that controller has 13 to 59, so no threshold tells them apart. It is a known issue.

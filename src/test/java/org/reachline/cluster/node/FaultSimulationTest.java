@@ -102,16 +102,18 @@ class FaultSimulationTest {
                 .ints(time.random.nextInt(1, 8), 0, 4 * simulation.nodes.size() + 20)
                 .distinct()
                 .mapToObj(FaultSimulationTest::task)
-                .map(task -> simulation.racing
-                        ? task.composedIn(Math.pow(10, new SplittableRandom(~task.id()).nextDouble(-1, 3)))
-                        : task)
                 .toList();
         CheckOptions options =
                 new CheckOptions(time.chance(0.6), CheckOptions.Method.AUTO, 0, Long.MAX_VALUE, false, 1_000);
-        SimulatedClient client = simulation.submit("owner-" + time.random.nextInt(3), options, tasks);
+        SimulatedClient client = simulation.submit("owner-" + time.random.nextInt(3), options, simulation.racing && options.reuse() ? tasks.stream().map(FaultSimulationTest::composable).toList() : tasks);
         if (time.chance(0.1)) {
             time.after(time.random.nextInt(5_000), () -> client.cancelling = true);
         }
+    }
+
+    /** A composition takes from a tenth of a second to a thousand seconds. */
+    private static SimulatedTask composable(SimulatedTask task) {
+        return task.composedIn(Math.pow(10, new SplittableRandom(~task.id()).nextDouble(-1, 3)));
     }
 
     /** Sizes run from a hundred states to thirty million. Those that are never entered may be unbounded. */

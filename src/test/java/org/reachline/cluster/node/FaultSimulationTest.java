@@ -105,7 +105,12 @@ class FaultSimulationTest {
                 .toList();
         CheckOptions options =
                 new CheckOptions(time.chance(0.6), CheckOptions.Method.AUTO, 0, Long.MAX_VALUE, false, 1_000);
-        SimulatedClient client = simulation.submit("owner-" + time.random.nextInt(3), options, simulation.racing && options.reuse() ? tasks.stream().map(FaultSimulationTest::composable).toList() : tasks);
+        SimulatedClient client = simulation.submit(
+                "owner-" + time.random.nextInt(3),
+                options,
+                simulation.racing && options.reuse()
+                        ? tasks.stream().map(FaultSimulationTest::composable).toList()
+                        : tasks);
         if (time.chance(0.1)) {
             time.after(time.random.nextInt(5_000), () -> client.cancelling = true);
         }

@@ -407,7 +407,7 @@ final class ClockSetShards implements MemoryShards {
     public Sample takeSample(int size) {
         if (!graph.codec().hasRegions()) {
             team.gatherMeters();
-            return expander.meter.takeWithBacklog(store.frontier);
+            return expander.meter.take();
         }
         // An owner that is short of memory lets go of anything.
         boolean hasRoom = memory.heldBytes() < 2 * memory.roomBytes();

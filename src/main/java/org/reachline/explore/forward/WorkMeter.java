@@ -4,7 +4,6 @@ import java.util.Arrays;
 import java.util.List;
 import org.reachline.explore.shard.Sample;
 import org.reachline.explore.shard.ShardMap;
-import org.reachline.explore.tables.MarkingFrontier;
 import org.reachline.platform.store.NumberReader;
 import org.reachline.platform.store.NumberWriter;
 
@@ -30,16 +29,6 @@ final class WorkMeter {
         Arrays.fill(other.work, 0);
     }
 
-    /**
-     * An owner that cannot keep up is no busier than the others, so only its backlog shows that it has too much. That weighs on its shards,
-     * but not on the sample's work, which tells its speed.
-     */
-    Sample takeWithBacklog(MarkingFrontier frontier) {
-        long done = Arrays.stream(work).sum();
-        frontier.addBacklog(work);
-        return new Sample(done, take().content());
-    }
-
     Sample take() {
         NumberWriter out = new NumberWriter();
         long total = 0;
@@ -57,15 +46,15 @@ final class WorkMeter {
     /** Returns each shard's part of the work of some samples. */
     static double[] shares(List<Sample> samples) {
         double[] shares = new double[ShardMap.SHARDS];
-        Arrays.fill(shares, 1);
+        double total = samples.stream().mapToLong(Sample::work).sum() + (double) ShardMap.SHARDS;
+        Arrays.fill(shares, 1 / total);
         for (Sample sample : samples) {
             NumberReader in = new NumberReader(sample.content());
             for (int shard = 0; !in.atEnd(); ) {
                 shard += in.readInt();
-                shares[shard] += (double) in.readLong();
+                shares[shard] += in.readLong() / total;
             }
         }
-        double total = Arrays.stream(shares).sum();
-        return Arrays.stream(shares).map(share -> share / total).toArray();
+        return shares;
     }
 }

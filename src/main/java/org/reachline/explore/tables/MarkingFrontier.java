@@ -191,18 +191,6 @@ public final class MarkingFrontier {
         return (long) (usualRoundWork * (RoundAdmission.repeatsLittle(total) ? SMALL_SETS_WEIGHT : 1));
     }
 
-    /** Adds the likely work of the markings that a free owner has yet to visit. In rounds no owner falls behind. */
-    public void addBacklog(long[] workByShard) {
-        if (byDepth != null) {
-            long each = byDepth.workOf(1);
-            for (RecordQueue queue : queues()) {
-                for (int index = 0, size = queue.size(); index < size; index++) {
-                    workByShard[queue.second(queue.get(index))] += each;
-                }
-            }
-        }
-    }
-
     public RoundWork roundWork() {
         return new RoundWork(firstWork, repeatedWork);
     }

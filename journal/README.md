@@ -85,6 +85,7 @@ packages as they were called at the time; [twelve-packages.md](twelve-packages.m
 - [Owners and batches](owners-and-batches.md)
 - [Spreading sets of clock values](spreading-sets.md)
 - [Free owners](free-owners.md)
+- [What a group loses](what-a-group-loses.md)
 - [One table for the threads of a node](shared-tables.md)
 - [A team's pauses and extra work](a-teams-pauses.md)
 - [One token in a wide net](one-token-in-a-wide-net.md)

@@ -1,5 +1,6 @@
 package org.reachline.explore.disk;
 
+import java.util.function.LongUnaryOperator;
 import com.google.common.base.Suppliers;
 import com.google.common.math.LongMath;
 import java.util.function.Supplier;
@@ -53,20 +54,21 @@ public final class SpillBudget {
     private final long diskBytes;
     private final double freeSwappingBytes;
     private final Supplier<Ceilings> ceilings;
-    private double swappingBytesLeft;
+    private final LongUnaryOperator withNeighbours;
+ private double swappingBytesLeft; private long fileBytes; private long slicesBytes;
 
     /**
      * Is for one of some owners that share a pool.
      *
      * @param freeSwaps how many times its memory may be loaded before anything is earned
+     * @param withNeighbours hears what this owner has on disk, and adds what the others on its node have. They share one limit, since any of them may get most states.
      */
-    public SpillBudget(Task task, MemoryPool pool, Spill spill, int freeSwaps) {
+    public SpillBudget(Task task, MemoryPool pool, Spill spill, int freeSwaps, LongUnaryOperator withNeighbours) {
         int owners = spill.workersPerNode();
         fineness = spill.fineness();
         this.pool = pool;
         memoryBytes = pool.surelyGrantedBytes() / owners;
-        diskBytes = Math.max(LongMath.saturatedMultiply(DISK_PER_MEMORY, pool.surelyGrantedBytes()), LEAST_DISK_BYTES)
-                / owners;
+        diskBytes = Math.max(LongMath.saturatedMultiply(DISK_PER_MEMORY, pool.surelyGrantedBytes()), LEAST_DISK_BYTES); this.withNeighbours = withNeighbours;
         freeSwappingBytes = (double) freeSwaps * Math.max(memoryBytes, LEAST_SWAP_BYTES);
         swappingBytesLeft = freeSwappingBytes;
         ceilings = Suppliers.memoize(() -> new Ceilings(new Nets(task)));
@@ -87,9 +89,13 @@ public final class SpillBudget {
         return Math.clamp(freeBytes(), memoryBytes / LEAST_SLICE_FRACTION, memoryBytes / 2);
     }
 
-    /** Throws {@link NoVerdictException} unless the files, or the tables of all slices, may take this much. */
-    void requireRoomFor(long bytes) {
-        if (bytes > diskBytes) {
+    /** Throws {@link NoVerdictException} unless the files may take this much. */
+    void requireRoomForFiles(long bytes) { fileBytes = bytes; requireRoom(); }
+
+    /** Does the same for the tables of all slices. */
+    void requireRoomForTables(long bytes) { slicesBytes = bytes; requireRoom(); }
+
+    private void requireRoom() { if (withNeighbours.applyAsLong(Math.max(fileBytes, slicesBytes)) > diskBytes) {
             throw spent("the limit of " + (diskBytes >> 20) + " MiB of states on disk is reached too");
         }
     }

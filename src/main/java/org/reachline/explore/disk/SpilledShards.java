@@ -49,7 +49,7 @@ public final class SpilledShards implements Shards {
         this.configurations = configurations;
         this.backward = backward;
         this.budget = budget;
-        store = new BatchStore(files, budget::requireRoomFor);
+        store = new BatchStore(files, budget::requireRoomForFiles);
         swapper = new Swapper(newTables, budget, store, slices);
     }
 
@@ -57,7 +57,7 @@ public final class SpilledShards implements Shards {
     @Override
     public void assign(ShardMap map, int self) {
         checkState(settled(), "shards move only at a cut");
-        slices.assign(map, self);
+        slices.assign(map, self); budget.requireRoomForTables(slices.memoryBytes());
     }
 
     @Override

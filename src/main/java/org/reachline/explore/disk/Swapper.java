@@ -178,7 +178,7 @@ final class Swapper implements AutoCloseable {
         }
         endTurn();
         // Some unbounded models compress so well that they would take days to fill their files.
-        budget.requireRoomFor(slices.memoryBytes());
+        budget.requireRoomForTables(slices.memoryBytes());
         split(current.slice);
     }
 

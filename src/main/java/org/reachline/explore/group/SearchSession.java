@@ -1,5 +1,6 @@
 package org.reachline.explore.group;
 
+import com.google.common.util.concurrent.AtomicLongMap;
 import com.google.common.base.Suppliers;
 import java.util.List;
 import java.util.function.Consumer;
@@ -18,6 +19,7 @@ public final class SearchSession {
     private final Plan plan;
     private final Consumer<Envelope> neighbours;
     private final Supplier<StateSpace> space;
+ private final AtomicLongMap<SearchParty> spilledBytes = AtomicLongMap.create();
 
     /** Messages for actors on this node go to {@code neighbours}. */
     public SearchSession(
@@ -54,6 +56,9 @@ public final class SearchSession {
     public StateSpace space() {
         return space.get();
     }
+
+    /** Notes how much a worker has on disk, and returns how much all on this node have. */
+    public long noteSpilled(SearchParty worker, long bytes) { spilledBytes.put(worker, bytes); return spilledBytes.sum(); }
 
     public SearchParty coordinator() {
         return new SearchParty(SearchParty.COORDINATOR, plan.coordinator());

@@ -395,6 +395,6 @@ final class ShardOwner implements AutoCloseable {
     public void close() {
         scout.close();
         shards.close();
-        log.deleteUnsecured();
+        log.deleteUnsecured(); session.noteSpilled(seat, 0);
     }
 }

@@ -41,6 +41,6 @@ final class Tables {
                         session.space().task(),
                         pool,
                         spill,
-                        session.environment().limits().freeSwaps()));
+                        session.environment().limits().freeSwaps(), bytes -> session.noteSpilled(seat, bytes)));
     }
 }

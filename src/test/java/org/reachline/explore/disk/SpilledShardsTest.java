@@ -114,7 +114,7 @@ class SpilledShardsTest {
                 () -> fullAfter(3, space.newShards(encoding, pool, 0)),
                 stored -> space.turnBackward(space.chooseEncoding(), stored, pool),
                 files,
-                new SpillBudget(space.task(), pool, new Spill(1, 1), freeSwaps))) {
+                new SpillBudget(space.task(), pool, new Spill(1, 1), freeSwaps, own -> own))) {
             shards.assign(ShardMap.even(new byte[0], 1), 0);
             IntStream.range(0, 20).forEach(_ -> entries.forEach(shards::absorb));
             while (shards.expand()) {
@@ -239,7 +239,7 @@ class SpilledShardsTest {
                 newTables,
                 stored -> space.turnBackward(space.chooseEncoding(), stored, pool),
                 files,
-                new SpillBudget(space.task(), pool, new Spill(1, 1), freeSwaps))) {
+                new SpillBudget(space.task(), pool, new Spill(1, 1), freeSwaps, own -> own))) {
             shards.assign(ShardMap.even(new byte[0], 1), 0);
             shards.addEntries();
             while (shards.expand()) {

@@ -1,8 +1,8 @@
 package org.reachline.explore.disk;
 
-import java.util.function.LongUnaryOperator;
 import com.google.common.base.Suppliers;
 import com.google.common.math.LongMath;
+import java.util.function.LongUnaryOperator;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.reachline.explore.message.Spill;
@@ -55,7 +55,9 @@ public final class SpillBudget {
     private final double freeSwappingBytes;
     private final Supplier<Ceilings> ceilings;
     private final LongUnaryOperator withNeighbours;
- private double swappingBytesLeft; private long fileBytes; private long slicesBytes;
+    private double swappingBytesLeft;
+    private long fileBytes;
+    private long slicesBytes;
 
     /**
      * Is for one of some owners that share a pool.
@@ -68,7 +70,8 @@ public final class SpillBudget {
         fineness = spill.fineness();
         this.pool = pool;
         memoryBytes = pool.surelyGrantedBytes() / owners;
-        diskBytes = Math.max(LongMath.saturatedMultiply(DISK_PER_MEMORY, pool.surelyGrantedBytes()), LEAST_DISK_BYTES); this.withNeighbours = withNeighbours;
+        diskBytes = Math.max(LongMath.saturatedMultiply(DISK_PER_MEMORY, pool.surelyGrantedBytes()), LEAST_DISK_BYTES);
+        this.withNeighbours = withNeighbours;
         freeSwappingBytes = (double) freeSwaps * Math.max(memoryBytes, LEAST_SWAP_BYTES);
         swappingBytesLeft = freeSwappingBytes;
         ceilings = Suppliers.memoize(() -> new Ceilings(new Nets(task)));
@@ -90,12 +93,19 @@ public final class SpillBudget {
     }
 
     /** Throws {@link NoVerdictException} unless the files may take this much. */
-    void requireRoomForFiles(long bytes) { fileBytes = bytes; requireRoom(); }
+    void requireRoomForFiles(long bytes) {
+        fileBytes = bytes;
+        requireRoom();
+    }
 
     /** Does the same for the tables of all slices. */
-    void requireRoomForTables(long bytes) { slicesBytes = bytes; requireRoom(); }
+    void requireRoomForTables(long bytes) {
+        slicesBytes = bytes;
+        requireRoom();
+    }
 
-    private void requireRoom() { if (withNeighbours.applyAsLong(Math.max(fileBytes, slicesBytes)) > diskBytes) {
+    private void requireRoom() {
+        if (withNeighbours.applyAsLong(Math.max(fileBytes, slicesBytes)) > diskBytes) {
             throw spent("the limit of " + (diskBytes >> 20) + " MiB of states on disk is reached too");
         }
     }

@@ -57,7 +57,8 @@ public final class SpilledShards implements Shards {
     @Override
     public void assign(ShardMap map, int self) {
         checkState(settled(), "shards move only at a cut");
-        slices.assign(map, self); budget.requireRoomForTables(slices.memoryBytes());
+        slices.assign(map, self);
+        budget.requireRoomForTables(slices.memoryBytes());
     }
 
     @Override

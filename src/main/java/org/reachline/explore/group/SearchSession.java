@@ -1,7 +1,7 @@
 package org.reachline.explore.group;
 
-import com.google.common.util.concurrent.AtomicLongMap;
 import com.google.common.base.Suppliers;
+import com.google.common.util.concurrent.AtomicLongMap;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -19,7 +19,7 @@ public final class SearchSession {
     private final Plan plan;
     private final Consumer<Envelope> neighbours;
     private final Supplier<StateSpace> space;
- private final AtomicLongMap<SearchParty> spilledBytes = AtomicLongMap.create();
+    private final AtomicLongMap<SearchParty> spilledBytes = AtomicLongMap.create();
 
     /** Messages for actors on this node go to {@code neighbours}. */
     public SearchSession(
@@ -58,7 +58,10 @@ public final class SearchSession {
     }
 
     /** Notes how much a worker has on disk, and returns how much all on this node have. */
-    public long noteSpilled(SearchParty worker, long bytes) { spilledBytes.put(worker, bytes); return spilledBytes.sum(); }
+    public long noteSpilled(SearchParty worker, long bytes) {
+        spilledBytes.put(worker, bytes);
+        return spilledBytes.sum();
+    }
 
     public SearchParty coordinator() {
         return new SearchParty(SearchParty.COORDINATOR, plan.coordinator());

@@ -395,6 +395,7 @@ final class ShardOwner implements AutoCloseable {
     public void close() {
         scout.close();
         shards.close();
-        log.deleteUnsecured(); session.noteSpilled(seat, 0);
+        log.deleteUnsecured();
+        session.noteSpilled(seat, 0);
     }
 }

@@ -41,6 +41,7 @@ final class Tables {
                         session.space().task(),
                         pool,
                         spill,
-                        session.environment().limits().freeSwaps(), bytes -> session.noteSpilled(seat, bytes)));
+                        session.environment().limits().freeSwaps(),
+                        bytes -> session.noteSpilled(seat, bytes)));
     }
 }

@@ -10,8 +10,10 @@ import org.reachline.platform.memory.MemoryAccount;
 final class FrontierLane {
     private static final int READY_PER_TAKEN = 8;
 
-    /** Visits that are made so many at a time are cheaper to repeat than to make in small portions. */
-    private static final int MANY = 32;
+    // Visits that are made so many at a time are cheap, and are taken in larger portions.
+private static final int MANY = 32;
+private static final int READY_PER_TAKEN_IF_CHEAP = 4;
+private static final int FEWEST_TAKEN_IF_CHEAP = 8;
 
     final RecordQueue ready;
     final RecordQueue nextRound;
@@ -70,7 +72,8 @@ final class FrontierLane {
     /** Gives some ready markings, and tells if there were any. They will not see each other's successors, so it keeps a part. */
     synchronized boolean give(Turn now, RecordQueue taker, int most) {
         catchUp(now);
-        int count = Math.min(most >= MANY ? ready.size() : Math.ceilDiv(ready.size(), READY_PER_TAKEN), most);
+        int portion = most >= MANY ? Math.max(FEWEST_TAKEN_IF_CHEAP, ready.size() / READY_PER_TAKEN_IF_CHEAP) : Math.ceilDiv(ready.size(), READY_PER_TAKEN);
+int count = Math.min(Math.min(portion, ready.size()), most);
         taker.take(ready, count);
         publish();
         return count > 0;

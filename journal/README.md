@@ -88,6 +88,7 @@ packages as they were called at the time; [twelve-packages.md](twelve-packages.m
 - [What a group loses](what-a-group-loses.md)
 - [One table for the threads of a node](shared-tables.md)
 - [A team's pauses and extra work](a-teams-pauses.md)
+- [Eight times on sixteen threads](eight-times-on-sixteen.md)
 - [One token in a wide net](one-token-in-a-wide-net.md)
 - [Exploring without barriers](exploring-without-barriers.md)
 - [Moving tables](moving-tables.md)

@@ -11,9 +11,9 @@ final class FrontierLane {
     private static final int READY_PER_TAKEN = 8;
 
     // Visits that are made so many at a time are cheap, and are taken in larger portions.
-private static final int MANY = 32;
-private static final int READY_PER_TAKEN_IF_CHEAP = 4;
-private static final int FEWEST_TAKEN_IF_CHEAP = 8;
+    private static final int MANY = 32;
+    private static final int READY_PER_TAKEN_IF_CHEAP = 4;
+    private static final int FEWEST_TAKEN_IF_CHEAP = 8;
 
     final RecordQueue ready;
     final RecordQueue nextRound;
@@ -72,8 +72,10 @@ private static final int FEWEST_TAKEN_IF_CHEAP = 8;
     /** Gives some ready markings, and tells if there were any. They will not see each other's successors, so it keeps a part. */
     synchronized boolean give(Turn now, RecordQueue taker, int most) {
         catchUp(now);
-        int portion = most >= MANY ? Math.max(FEWEST_TAKEN_IF_CHEAP, ready.size() / READY_PER_TAKEN_IF_CHEAP) : Math.ceilDiv(ready.size(), READY_PER_TAKEN);
-int count = Math.min(Math.min(portion, ready.size()), most);
+        int portion = most >= MANY
+                ? Math.max(FEWEST_TAKEN_IF_CHEAP, ready.size() / READY_PER_TAKEN_IF_CHEAP)
+                : Math.ceilDiv(ready.size(), READY_PER_TAKEN);
+        int count = Math.min(Math.min(portion, ready.size()), most);
         taker.take(ready, count);
         publish();
         return count > 0;

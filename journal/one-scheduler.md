@@ -49,7 +49,7 @@ The commits before and after took turns, through the launcher, on a machine with
 | A night of 100 revisions, 4 threads | 3 | 16.6, 51.3 | 16.0, 49.1 |
 | One with properties | 3 | 89, 313 (at worst 109, 327) | 94, 335 (at worst 109, 350) |
 
-All answers of both nights were equal. A small check loads about 430 more classes.
+All answers of both nights were equal. A small check loads about 430 more classes. Nothing was timed on 16 threads or on a quiet machine.
 
 **Wrong guess: that the cluster's rules would do for one machine.** Reading them showed five that would not, and these go by `Fleet.local`:
 

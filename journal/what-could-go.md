@@ -11,7 +11,7 @@ The review of 0.4.0 listed about 11,000 lines to delete or merge. This is what b
 | Refinements of the allocator | **Stay** | See below. |
 | `EarlierCommands`, `ReleasedResults`, `MistakenRecovery`, `FormerMembers` | Gone | An earlier command gets a refusal. What is left reads stored data: `OutdatedPasses`, `EarlierLabels`, and one record of former members. |
 | `SpreadRuns` | Gone | `--spread` is a demand. |
-| Composition's searches for paths, state by state | `BestFirstSearch` stays | It was not compared with the witness search for this entry. |
+| Composition's searches for paths, state by state | `BestFirstSearch` stays | The witness search was [slower on eleven of twelve nets](seeking-traps.md), and cannot seek a set of states. |
 | `Stage`, `StageReuse`, `Restoration`, `KeptStates` | **Stay** | They were to go once each configuration is a task. Those that `keep` joins are still one task, so stages are their only reuse: 5.2 s for 9.2 after [an edit downstream](kept-graphs.md). |
 | The export's own search | Gone | It reads [parts](graph-in-parts.md). |
 | Follow-ups and samples | In part | `DroppedClaims` and `TimeLockSample` went when searches backwards came to work on disk. `OpenFaults` [stays](judging-on-disk.md) for planned ends and cycles in no time. |

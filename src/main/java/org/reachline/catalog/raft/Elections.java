@@ -48,11 +48,8 @@ final class Elections {
     private void follow(long term) throws IOException {
         RequestVoteRequestProto.Builder request =
                 RequestVoteRequestProto.newBuilder().setCandidateTerm(term);
-        request.getServerRequestBuilder()
-                .setRequestorId(division.getId().toByteString())
-                .setReplyId(division.getId().toByteString())
-                .getRaftGroupIdBuilder()
-                .setId(division.getGroup().getGroupId().toByteString());
+        String self = division.getId().toString();
+        request.setServerRequest(Votes.header(division, self, self));
         division.getRaftServer().requestVote(request.build());
     }
 

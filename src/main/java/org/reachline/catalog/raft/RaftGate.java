@@ -31,9 +31,17 @@ final class RaftGate {
     private final RaftServer.Division division;
     private final TableMachine machine;
     private final Membership membership;
+    private final LeaderWatch leaderWatch;
     private final Replica replica;
 
-    RaftGate(Guard guard, RaftServer.Division division, TableMachine machine, Membership membership, Replica replica) {
+    RaftGate(
+            Guard guard,
+            RaftServer.Division division,
+            TableMachine machine,
+            Membership membership,
+            LeaderWatch leaderWatch,
+            Replica replica) {
+        this.leaderWatch = leaderWatch;
         this.membership = membership;
         this.guard = guard;
         this.division = division;
@@ -48,6 +56,10 @@ final class RaftGate {
             case APPEND -> append(floor, AppendEntriesRequestProto.parseFrom(call.message()));
             case SNAPSHOT -> install(floor, InstallSnapshotRequestProto.parseFrom(call.message()));
         };
+        if (!(reply instanceof RequestVoteReplyProto vote)
+                || vote.getServerReply().getSuccess()) {
+            leaderWatch.heard();
+        }
         return reply.toByteArray();
     }
 

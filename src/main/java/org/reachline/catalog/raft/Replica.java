@@ -58,6 +58,7 @@ public final class Replica implements AutoCloseable {
     private final RaftServer.Division division;
     private final Scrubber scrubber;
     private final RaftLinks links;
+    private final LeaderWatch leaderWatch;
     private final RaftGate gate;
     private final RaftClient client;
     private final HangWatch hangWatch;
@@ -82,7 +83,8 @@ public final class Replica implements AutoCloseable {
         RaftServer server = RaftServers.build(self, copy, admission, tuning, machine, links, this::fail);
         division = server.getDivision(RaftTypes.groupId(group));
         membership = new Membership(division, admission, this::last);
-        gate = new RaftGate(guard, division, machine, membership, this);
+        leaderWatch = new LeaderWatch(division, links, tuning.electionTimeout());
+        gate = new RaftGate(guard, division, machine, membership, leaderWatch, this);
         client = new RaftClient(server, RaftTypes.groupId(group));
         scrubber = new Scrubber(
                 copy, RaftServers.files(copy, group), machine, this::lastSettledIndex, tuning.checkEvery());
@@ -258,6 +260,9 @@ public final class Replica implements AutoCloseable {
         }
         scrubber.takeTurnIfDue();
         membership.review();
+        if (membership.hasReachedFloor()) {
+            leader().ifPresent(leader -> leaderWatch.review(leader, members().members()));
+        }
         if (links.hasStoppedCanvassing(
                 membership.hasReachedFloor() && division.getInfo().isCandidate())) {
             fail("its election has stopped");

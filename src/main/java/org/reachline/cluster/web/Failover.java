@@ -1,8 +1,7 @@
 package org.reachline.cluster.web;
 
-import static java.util.Objects.requireNonNull;
-
 import com.google.common.base.Joiner;
+import com.google.common.base.Stopwatch;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import com.google.common.net.HostAndPort;
@@ -15,15 +14,13 @@ import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.time.Duration;
-import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeoutException;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.reachline.cluster.ClusterFile;
 import org.reachline.cluster.UnavailableException;
@@ -38,6 +35,7 @@ final class Failover implements AutoCloseable {
 
     private static final int MOST_DOUBLINGS = 4;
     private static final Duration PAUSE = Duration.ofMillis(200);
+    private static final Duration LATE = Duration.ofMillis(700);
     private static final int TIMED_OUT = 408;
     private static final int FIRST_SERVER_ERROR = 500;
     private static final int UNAVAILABLE = 503;
@@ -46,6 +44,9 @@ final class Failover implements AutoCloseable {
     private final ClientPatience patience;
     private final HttpClient http;
     private final Set<Peer> failed = ConcurrentHashMap.newKeySet();
+
+    /** The members whose last reply was late, as on a machine that swaps. The others are asked first. */
+    private final Set<Peer> late = ConcurrentHashMap.newKeySet();
 
     Failover(ClusterFile cluster, ClientPatience patience) {
         this.cluster = cluster;
@@ -122,11 +123,9 @@ final class Failover implements AutoCloseable {
     }
 
     private List<Peer> nextOrder() {
-        Map<Boolean, List<Peer>> byFailure =
-                cluster.catalog().stream().collect(Collectors.partitioningBy(failed::contains));
-        List<Peer> order = new ArrayList<>(requireNonNull(byFailure.get(false)));
-        order.addAll(requireNonNull(byFailure.get(true)));
-        return order;
+        return cluster.catalog().stream()
+                .sorted(Comparator.<Peer, Boolean>comparing(failed::contains).thenComparing(late::contains))
+                .toList();
     }
 
     private HttpResponse<byte[]> sendTo(
@@ -139,7 +138,13 @@ final class Failover implements AutoCloseable {
         if (body != null) {
             request.header("Content-Type", BulkMessages.TYPE).POST(HttpRequest.BodyPublishers.ofByteArray(body));
         }
+        Stopwatch watch = Stopwatch.createStarted();
         HttpResponse<byte[]> response = new MemberCall(http, request.build()).complete(wait, timeout);
+        if (watch.elapsed().compareTo(wait.plus(LATE)) > 0) {
+            late.add(member);
+        } else {
+            late.remove(member);
+        }
         if (isProxyFailure(response.statusCode())
                 && !Replies.Problem.in(response).equals(ApiErrors.INTERNAL)) {
             throw new IOException("its proxy answers " + response.statusCode());

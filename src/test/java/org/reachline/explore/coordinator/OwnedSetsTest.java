@@ -1,5 +1,7 @@
 package org.reachline.explore.coordinator;
 
+import org.reachline.explore.witness.PathsIntoSets;
+import org.reachline.model.Switch;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.HashMultiset;
@@ -114,6 +116,22 @@ class OwnedSetsTest {
             try (Owners owners = Owners.drawn(task, seed)) {
                 PlainVerdicts.assertRight(task, ClaimJudge.judge(task, owners.sets));
             }
+        }
+    }
+
+    @Test
+    void aRememberedPathDoesNotGoOnThroughAnExit() {
+        Model line = Models.parse("""
+                module Lamp { place lit = 1  transition blink : lit[1, inf] -> lit }
+                configuration A { instance lamp : Lamp }""");
+        Switch exit = new Switch("exit", 0, Switch.OUTSIDE, Formula.always(), List.of(), false, false, false, line.configurations().getFirst().location());
+        Task task = new Task(new Model(line.configurations(), List.of(exit), line.rules(), 0), List.of(0), false, List.of());
+        State entry = State.declared(task.model(), 0);
+        try (Owners owners = new Owners(task, 1)) {
+            PathsIntoSets paths = new PathsIntoSets(task, owners.sets, new MemoryPool(1 << 28), 1_000);
+            paths.remember(entry, List.of(), entry);
+
+            assertThat(paths.find(entry, OwnedSets.ALL)).contains(List.of());
         }
     }
 

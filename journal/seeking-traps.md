@@ -28,6 +28,26 @@ At the size of a night's largest line, the count alone takes over 110 s for pall
 
 On these lines the funnels nearly always gave up, and often cost more than the search backwards that followed. Their phases never run together, and an open exit stopped a funnel at once.
 
+## Revisions that I had not tuned on
+
+Each line was cut out of its night with one tiny neighbour. 8bf217d9 and 5dec99a0 took turns three times, with 28 checks side by side on 32 cores, which about doubles each one's time.
+Figures are the range of seconds on the clock for the whole command, stopped at 60. The commits also differ by other work.
+
+| Seed, line, revision | Before | Now |
+|---|---|---|
+| 24, safety, r264 | Over 60 | 29 to 34 |
+| 24, queues, r283; in 8 modes, r164 | Over 60; 44 to 53 | 39 to 46; 30 to 37 |
+| 21, safety, r242 | Over 60 | 31 to 38 |
+| 22, safety in 8 modes, r263 | 25 to 33 | 25 to 31 |
+| 22, transfer, r241; in 8 modes, r221 | Over 60; 58 or more | 36 to 43; 25 to 31 |
+| 23 and 26, transfer in 8 modes, r288; r271 | Over 60; 28 to 37 | 26 to 31; 18 to 19 |
+| 25, rotary table, r299; in 8 modes, r228 | 9 to 13; 18 to 24 | 11 to 14; 20 to 22 |
+| 21, vehicles in 8 modes, r158; r290 | Over 60 | 48 to 58; 44 to 54 |
+| 23, queues in 8 modes, r275 | Over 60 | 35 to 42 |
+| 23, `modes.py`: four mistakes; r173; r199; r279 | 29 to 54; the others over 60 | 28 to 47; 41 to 50; 56 or more; over 60 |
+
+r275 was slower than before when I first ran it, and led to the change that follows a trap's future. That helped the vehicles too. Alone, r279 takes 87 processor seconds against 112.
+
 ## Traps
 
 All moments lead to a goal unless some *end*, a bottom strongly connected part, lacks it. Whatever move is possible in an end lies on a cycle in it. So one pass notes the transitions that are possible
@@ -39,7 +59,8 @@ Exploration's headway is the same argument on markings. The two share no code: t
 | Change | Gain alone |
 |---|---|
 | Rounds with all switches | Vehicles in 8 modes: 285 become 65. But 150 to 300 for *each* property of `modes.py`, and no gain on lines with modes. |
-| Only switches towards the goal, widened where a trap has others | Transfer in 3 modes: 445 become 53. Bottling in 8: 232 become 43. Both include the next row. |
+| Only switches towards the goal, widened where a trap has others | Transfer in 3 modes: 445 become 53. Bottling in 8: 232 become 43. Both include the next row but one. |
+| Follow a trap's other switches forwards before searching again | Jammed queues: 1,654 become 111. Vehicles: 609 become 214. |
 | The count's own answer to "does it ever fire" | 36 to 600 for each `live` |
 | A hub: all ends meet the smallest configuration, whose few moments walk home | `modes.py`: over 600 become 18 for all `live` and `AG EF` |
 | Backward saturation under scopes, as forwards | Safety: 164 become 48, and 98 become 32 |
@@ -76,7 +97,7 @@ Now one sample with the wanted clocks serves all configurations. Processor secon
 | Explored | 16.4 (16.3 to 17.1) | 20.5 (19.5 to 21.3) | 17.1 (16.5 to 17.2) | 18.4 (17.1 to 19.5) |
 | Composed | 8.8 (8.1 to 9.5) | 10.2 (9.6 to 10.7) | 9.3 (8.9 to 10.0) | 10.2 (8.9 to 10.6) |
 
-What is left is a verdict, and mostly a witness, for each of 276 claims where the top level has 8.
+On the 32 cores above, local ones cost 23% more before and 8% now when explored, and 11% and 8% when composed. What is left is a verdict, and mostly a witness, for each of 276 claims where the top level has 8.
 
 ## A second source
 
@@ -88,6 +109,9 @@ Composition and exploration give equal states, edges, verdicts and longest times
 | 22 | Transfer, 1.1e9; safety, 2.3e8 | Safety, 1.1e8 |
 | 23 | Queues, 9.4e8 | Transfer, 1.5e8 |
 | 24 to 26 | Pallets, 3.2e8; supervisor, 2.9e8; rotary table, 3.5e9 | |
+
+Four mistakes of 1.1e8 to 3.6e8 states agree too. In all fourteen only invariants fail, so failing properties of this size have no second source but the earlier composition.
+Two of the four first ended in an internal error of exploration, whose remembered paths could go on through an exit.
 
 ## Composition's own path searches stay
 
@@ -101,6 +125,6 @@ A round takes about three passes, and the set about halves in each. So the roofl
 Sound transfer lines, queues and vehicles are there. What stands between the others and two counts:
 
 1. Operators who may act or not keep all their transitions repeatable, so a safety circuit ends in a saturation backwards: 285 of 476M on the largest of seed 24. Without an exit, each cell's `live` takes about a count.
-2. A failure in several modes is searched twice, once more with the further switches: 186 and 376M for the vehicles.
+2. The far traces of a line in 8 modes take 90 to 340M, which is over a count for vehicles and safety circuits.
 3. In `modes.py` the five run-out times take 0.7 counts, one diagram for each unit of time, and one that fails is followed again for its trace.
 4. Counting edges takes up to three quarters of the count on transfer lines, since each delay is a pass.

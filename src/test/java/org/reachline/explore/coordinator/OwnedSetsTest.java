@@ -1,7 +1,5 @@
 package org.reachline.explore.coordinator;
 
-import org.reachline.explore.witness.PathsIntoSets;
-import org.reachline.model.Switch;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.HashMultiset;
@@ -26,6 +24,7 @@ import org.reachline.explore.shard.SetOrder;
 import org.reachline.explore.shard.ShardMap;
 import org.reachline.explore.shard.Shards;
 import org.reachline.explore.shard.WorkLimits;
+import org.reachline.explore.witness.PathsIntoSets;
 import org.reachline.model.Claim;
 import org.reachline.model.Formula;
 import org.reachline.model.Model;
@@ -33,6 +32,7 @@ import org.reachline.model.Move;
 import org.reachline.model.Property;
 import org.reachline.model.State;
 import org.reachline.model.StateFormula;
+import org.reachline.model.Switch;
 import org.reachline.model.Transition;
 import org.reachline.model.language.ModelReader;
 import org.reachline.model.language.ParsedModel;
@@ -124,8 +124,18 @@ class OwnedSetsTest {
         Model line = Models.parse("""
                 module Lamp { place lit = 1  transition blink : lit[1, inf] -> lit }
                 configuration A { instance lamp : Lamp }""");
-        Switch exit = new Switch("exit", 0, Switch.OUTSIDE, Formula.always(), List.of(), false, false, false, line.configurations().getFirst().location());
-        Task task = new Task(new Model(line.configurations(), List.of(exit), line.rules(), 0), List.of(0), false, List.of());
+        Switch exit = new Switch(
+                "exit",
+                0,
+                Switch.OUTSIDE,
+                Formula.always(),
+                List.of(),
+                false,
+                false,
+                false,
+                line.configurations().getFirst().location());
+        Task task = new Task(
+                new Model(line.configurations(), List.of(exit), line.rules(), 0), List.of(0), false, List.of());
         State entry = State.declared(task.model(), 0);
         try (Owners owners = new Owners(task, 1)) {
             PathsIntoSets paths = new PathsIntoSets(task, owners.sets, new MemoryPool(1 << 28), 1_000);

@@ -64,8 +64,11 @@ class SimulationTest {
     void everyAnswerIsRightWhateverFails() {
         Multiset<Coverage.Feature> reached = ConcurrentHashMultiset.create();
         // Only a third of the runs that are short of memory go to disk, so there are half as many again of those.
-        LongStream shortOfMemory = LongStream.range(FIRST_SEED + SEEDS, FIRST_SEED + SEEDS + SEEDS / 2).filter(seed -> seed % 5 == 4);
-        List<String> failures = LongStream.concat(LongStream.range(FIRST_SEED, FIRST_SEED + SEEDS), shortOfMemory).parallel().mapToObj(seed -> failureOf(seed, reached))
+        LongStream shortOfMemory = LongStream.range(FIRST_SEED + SEEDS, FIRST_SEED + SEEDS + SEEDS / 2)
+                .filter(seed -> seed % 5 == 4);
+        List<String> failures = LongStream.concat(LongStream.range(FIRST_SEED, FIRST_SEED + SEEDS), shortOfMemory)
+                .parallel()
+                .mapToObj(seed -> failureOf(seed, reached))
                 .flatMap(Optional::stream)
                 .toList();
         LoggerFactory.getLogger(SimulationTest.class).info("Of {} runs: {}", SEEDS, reached);

@@ -34,7 +34,7 @@ final class LeaderWatch {
         timeout = electionTimeout;
     }
 
-    /** Notes a call of the leader, or of a candidate that has got this member's vote. */
+    /** Notes a call of the leader, or of a candidate that this member gives way to. */
     void heard() {
         heardNanos = System.nanoTime();
     }

@@ -9,6 +9,7 @@ import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotReplyProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotResult;
+import org.apache.ratis.proto.RaftProtos.RaftRpcReplyProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
 import org.apache.ratis.protocol.exceptions.TimeoutIOException;
@@ -56,11 +57,16 @@ final class RaftGate {
             case APPEND -> append(floor, AppendEntriesRequestProto.parseFrom(call.message()));
             case SNAPSHOT -> install(floor, InstallSnapshotRequestProto.parseFrom(call.message()));
         };
-        if (!(reply instanceof RequestVoteReplyProto vote)
-                || vote.getServerReply().getSuccess()) {
+        if (!(reply instanceof RequestVoteReplyProto vote) || yieldsTo(vote.getServerReply())) {
             leaderWatch.heard();
         }
         return reply.toByteArray();
+    }
+
+    /** Of two members that grant each other's trial votes, the first by name must stand, or both would wait again and again. */
+    private static boolean yieldsTo(RaftRpcReplyProto vote) {
+        String candidate = vote.getRequestorId().toStringUtf8();
+        return vote.getSuccess() && candidate.compareTo(vote.getReplyId().toStringUtf8()) < 0;
     }
 
     private RequestVoteReplyProto vote(Floor floor, long ticket, RequestVoteRequestProto request) throws IOException {

@@ -80,3 +80,5 @@ make its busy equals look sick. What a night gains by it was not measured.
   Dispatching half as often gave 25%, but three simulated nights missed their bounds, so that was dropped. Counting the waiting tasks only for the log's line, and listing runs without streams, gave 25 to 26%, and was kept.
   A quarter is thus just missed. A list of runs that is kept between dispatches would be next.
 - `TERM` still costs a composition its work. Letting it run on for the 25 s of grace would lose as much as it saves, without a good forecast.
+
+[A later entry](three-misses-of-the-site.md) has the causes of three of these misses, and newer figures.

@@ -230,21 +230,21 @@ public final class MarkingStore implements ClockSets.DividedRoots {
         tables.growAllFull(crew);
     }
 
-    /** Returns the pending sets of a few records of the frontier, from the one with an index on. Several threads may ask at once. */
-    int[] pendingFrom(RecordQueue queue, int first) {
+    /** Fetches what {@link #pending} will read for a few records, from the one with an index on. Several threads may do so at once. */
+    void prefetchPending(RecordQueue queue, int first) {
         KeySearches own = new KeySearches(words);
-        int[] pending = new int[Math.min(Prefetch.AT_ONCE, queue.size() - first)];
-        for (int index = 0; index < pending.length; index++) {
+        int count = Math.min(Prefetch.AT_ONCE, queue.size() - first);
+        for (int index = 0; index < count; index++) {
             int record = queue.get(first + index);
             own.set(index, tableOf(queue.second(record)), queue.cells[record], codec.hash(queue.cells, record));
         }
-        own.fetch(pending.length);
-        for (int index = 0; index < pending.length; index++) {
-            int record = queue.get(first + index);
-            KeyTable table = tableOf(queue.second(record));
-            pending[index] = table.value(own.find(index, table, queue.cells, record)) & ~QUEUED;
-        }
-        return pending;
+        own.fetch(count);
+    }
+
+    /** Returns the pending set of a record of the frontier. */
+    int pending(RecordQueue queue, int record) {
+        KeyTable table = tableOf(queue.second(record));
+        return table.value(table.find(queue.cells, record, codec.hash(queue.cells, record))) & ~QUEUED;
     }
 
     /** Hands over the markings of some shards that have pending states. {@link #release} or {@link #detach} must follow for their groups. */

@@ -11,7 +11,10 @@ import java.util.function.IntPredicate;
 import org.reachline.states.clocks.Prefetch;
 import org.reachline.states.symbolic.KeyTable;
 
-/** Goes through all the markings of a store, which gains and loses none meanwhile. One thread uses it at a time. */
+/**
+ * Goes through all the markings of a store, which gains and loses none meanwhile. It reads no set ahead, since a collection
+ * between two markings moves the sets. One thread uses it at a time.
+ */
 public final class StoreCursor {
     private final MarkingStore store;
     private final List<RecordQueue> queuesLeft;
@@ -20,7 +23,6 @@ public final class StoreCursor {
     private int group = -1;
     private int slot;
     private int index;
-    private int[] pendingSets = {};
 
     // The present marking. Its words begin at `at`.
     public int[] markings = {};
@@ -79,12 +81,11 @@ public final class StoreCursor {
             if (index < queue.size()) {
                 markings = queue.cells;
                 if (index % Prefetch.AT_ONCE == 0) {
-                    pendingSets = store.pendingFrom(queue, index);
+                    store.prefetchPending(queue, index);
                 }
-                pending = pendingSets[index % Prefetch.AT_ONCE];
                 at = queue.get(index++);
                 visited = queue.first(at);
-
+                pending = store.pending(queue, at);
                 return true;
             }
         }

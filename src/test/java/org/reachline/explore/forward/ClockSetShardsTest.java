@@ -11,6 +11,8 @@ import java.util.Deque;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.Stream;
+import org.reachline.states.clocks.ClockSets;
+import org.reachline.explore.tables.StoreCursor;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -60,6 +62,26 @@ class ClockSetShardsTest {
             }
         }
         assertThat(refusals).isPositive();
+    }
+
+    /** A census of bits collects while its cursor is under way. */
+    @Test
+    void aCursorGivesTheRightPendingSetsAfterACollection() {
+        try (ClockSetShards shards = (ClockSetShards) newOwner(AMPLE_BYTES, 1, 0)) {
+            shards.addEntries();
+            while (shards.pendingMarkings() < 100 && shards.expand()) {}
+            ClockSets sets = shards.graph.sets().diagrams();
+            Deque<Long> sizes = new ArrayDeque<>();
+            for (StoreCursor cursor = new StoreCursor(shards.store, _ -> false); cursor.advance(); ) {
+                sizes.add(sets.size(cursor.pending));
+            }
+            assertThat(sizes).hasSizeGreaterThanOrEqualTo(100);
+
+            for (StoreCursor cursor = new StoreCursor(shards.store, _ -> false); cursor.advance(); ) {
+                assertThat(sets.size(cursor.pending)).isEqualTo(sizes.remove());
+                sets.collect(shards.store);
+            }
+        }
     }
 
     /** Groups are counted as they are expanded, or at the end, depending on when and how they move. */

@@ -99,3 +99,10 @@ That is 6.5 times one thread in the geometric mean, with equal counts. The safet
 
 Properties make a medium night of 100 revisions 1.5 times as dear with seed 7, and 2.5 times with the untuned seed 26. Their answers equal those of 48aed045.
 Seven full revisions of the modes have the counts of ca673bfc, and 24 traces drawn from the 198 of that night replay.
+
+## On 400 machines again
+
+Since then, the methods have become [two scheduled runs](two-scheduled-runs.md), composition judges lines in about a count, and groups are sized and balanced otherwise.
+
+**Question:** do the nights of lines now meet 3 minutes with properties, also with 8 modes, and 60 s without, on the untuned seeds 27 to 29? What do seeds 22 and 23 take when they are left to end?
+They were short of processors even on 400 machines, so 64 cannot tell.

@@ -106,3 +106,29 @@ Since then, the methods have become [two scheduled runs](two-scheduled-runs.md),
 
 **Question:** do the nights of lines now meet 3 minutes with properties, also with 8 modes, and 60 s without, on the untuned seeds 27 to 29? What do seeds 22 and 23 take when they are left to end?
 They were short of processors even on 400 machines, so 64 cannot tell.
+
+One run each, in this order, with the code of 86f7a3bf. They shared one cluster, and so its store and its forecasts. The last column is what the tasks reported; cores were held for up to five times that.
+
+| Night | Seed | Base, s | Revisions, s | What ended last | Processor seconds: explored, composed |
+|---|---|---|---|---|---|
+| 26 lines with properties | 28 | 26 | 68 | A mistake in a line of 2e8 states: 66 s. The next took 37 s. | 2,200; 700 |
+| 5 lines of 8 modes, with properties | 29 | 26 | 110 | A safety circuit of 7e9 states, composed in 98 s. The next took 71 s. | 6,000; 6,200 |
+| 26 lines, plain | 27 | 20 | 73 | Safety circuits of 5e9 states, which take one composition and a large group equally long | 11,100; 700 |
+| 26 lines, plain | 29 | 9 | 96 | A safety circuit of 4.8e10 states, composed in 84 s. The next took 34 s. | 1,100; 800 |
+| 26 lines with properties | 22 | 35 | 181 | A transfer line of 4.3e10 states. The next took 143 s. | 29,600; 2,400 |
+| 40 modes | 27 | 13 | 83 | Two revisions of 1.9e10 states. The median took 21 s. | 2,600; 7,100 |
+| 26 lines, plain | 30 | 40 | Stopped at 150, 24 left | Safety circuits, some of over 1e11 states | 21,700; 5,300 |
+| 26 lines, plain | 23 | 36 | Stopped at 240, 34 left | 39 pallet loops of over 1e10 states each | 50,800; 5,200 |
+
+Every valid revision of the six nights that ended is complete, with every property decided and no trace left out. Seeds 22 and 23 were tuned on by now. Seeds 28 and 29 turned out to have the largest line of seed 24, which was too,
+though with other edits. So the plain seed 29 found that line's base stored. One attempt failed with an index of -1, and its task was then composed. That fits a remembered path that left through an exit, which was mended after this build.
+
+**One exploration of the 40 modes** had 7.7e9 of its 1.2e10 states when I stopped it after 230 s on 364 nodes. Its owners searched for 14% of their time, handled batches for 16% and waited for 70%.
+Against one thread's 1.2 µs a state at medium size, that is a gain of about 40. Nobody has timed one thread at full size.
+
+### The limits
+
+- **With properties**, only seed 22 is at the edge of 3 minutes. It explores 2.2e11 states at 135 ns each, where one thread takes 30. At that cost 395 cores would need 17 s, but no line of that size fits one node. As it is, the groups' work is 81 s of the whole cluster, and they wait for as long again.
+- **The plain night misses 60 s on all three untuned seeds**, and on seed 23.
+  - A safety circuit of 1e10 to 1e11 states is far cheaper composed than explored: in seed 29, 2 ns a state against 700. So the night lasts as long as one composition on one core. Only a better order, or a saturation on several machines, would shorten that.
+  - Seed 23 had explored 7.1e11 states when it was stopped, at 71 ns each. One thread takes 19 ns, which makes over 34 s on 395 cores. [A group's extra work and its waiting](what-a-group-loses.md) make seven times that.

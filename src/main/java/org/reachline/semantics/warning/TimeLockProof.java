@@ -3,7 +3,9 @@ package org.reachline.semantics.warning;
 import com.google.common.collect.LinkedHashMultimap;
 import com.google.common.collect.Multimaps;
 import com.google.common.collect.SetMultimap;
+import com.google.common.graph.Graph;
 import com.google.common.graph.GraphBuilder;
+import com.google.common.graph.Graphs;
 import com.google.common.graph.MutableGraph;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -141,8 +143,9 @@ public final class TimeLockProof {
             if (places.stream().anyMatch(touched::contains)) {
                 Set<Integer> machine = Set.copyOf(places);
                 places.forEach(moves::addNode);
-                work += places.size() + moves.edges().size();
-                split(StrongParts.of(moves).stream()
+                Graph<Integer> own = Graphs.inducedSubgraph(moves, places);
+                work += places.size() + own.edges().size();
+                split(StrongParts.of(own).stream()
                         .<Predicate<Transition>>map(part -> transition -> fits(transition, machine, part))
                         .toList());
             }

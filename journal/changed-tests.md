@@ -65,3 +65,36 @@ Another model that wrote none of the changes read the tests that changed with wo
 | Two tests of dropped compositions in `MethodPolicyTest`; the rest of `SingleStateSearchTest` | Obsolete with their code. `WordShardsTest` compares the same family of models. |
 
 Of the stored formats, that of module spaces had gained `and` and `or` under its old version, and now has version 3. Results and stages keep theirs, since their keys hold the task's raised version.
+
+## A third check, from 8bf217d9 to 00f5f5c4
+
+Again a model that wrote none of the changes read every changed or deleted test.
+
+**One loosened test hid a crash.** With its old limits, `LocalExplorerTest` ended in an internal error at 1.6 and 2 MB. Since e556f8ac, `StoreCursor` read pending sets ahead, and a census of bits collects between
+two markings, which moves them. The cursor now only prefetches, and `ClockSetShardsTest` has a test that fails without that. What the second lookup costs a snapshot was not measured.
+
+| Weaker | What had been given up | Now |
+|---|---|---|
+| `LocalExplorerTest`, too little memory | All limits from 1 to 6 MiB | Those up to 2 MiB are back. **The rest is still skipped:** at 4 MB the search had not ended after six minutes on a busy machine. A known issue, with no marked test, since that would assert a speed. |
+| `FrugalPathsTest`, timed | The case of 1,000 KiB, and that all memory is given back | Both are back. **That case fails**, and is marked. With `--memory 1m`, 0.4.0 finds both traces and this build none. Shortest paths are not promised, and stay unasserted. |
+| `TraceMemoryTest` | A simulated day for an hour; that a verdict stands without its path | The hour suffices. The marked test above asserts the count and the findings before it fails. |
+| `SimulationTest`, coverage | 120 further seeds counted towards all 24 floors, though two were missed | They count only towards those two. The old seeds alone still move spilled shards in 71 runs, for a floor of 72. I accept the further seeds there: the floors are meant to be half of what is seen, this one was 72 of 83, and as many such runs as before must be right. |
+| `SimulationTest`, verdicts when memory is short | Most seeds lost their old demand, and the floor fell from 9 runs to 1 | The old demands run too, and all must answer. Only 4 of those 75 now spill, so the floor of 9 is put on the new demands. |
+| `DroppedClaimsTest` | Joined questions and an idle premise, in little memory | In `PropertiesOnDiskTest`. One `or` has a trace of 2 steps for 3, as 0.4.0 gives with ample memory. |
+| `SharedRunsTest` | Nothing is shared without reuse or under a forced method | In `ClusterRunnerTest` |
+| The old `MethodRaceTest` | A composition without its paths answers only if the search fails | In `RivalRunsTest` |
+| `PartlyJudgedTest`, progress | The test itself put the names into the progress | `OneNodeClusterTest` has the scheduler do it |
+
+| Weaker, and left so | Why |
+|---|---|
+| `ConclusionTest`, `TimeLocksTest` | Where even the disk fails, `EF`, `AG` and time locks are now undecided. Their fallbacks went [by design](judging-on-disk.md#what-went-and-what-stays). |
+| `ComposingBudgetTest` | It tests the rule and message of a forced composition's end, but not that a poll applies them. That takes two real minutes. |
+| `InterimAnswersTest` | It no longer asserts that no graph is kept, only that a second check reuses nothing. |
+
+| As strict | Judgement |
+|---|---|
+| `FaultSimulationTest`, seed 2289 | The test was wrong. It gave a time to compose to tasks without reuse, which `Planner.raceTerms` never races. Limit, faults, seeds and assertions are the same, and so is the older test. Seeds 2280 to 2299 pass. |
+| `OneNodeClusterTest`, `SpillPolicyTest`, the race's costs | They restate the cluster's rules exactly. The bounds on costs are unchanged. |
+| `MarkingHandoverTest`, `ComposerCostTest`, `FenceWatch`, the renames | The same assertions |
+| `StrandedStatesTest`, `CountRetracerTest`, `OwnedSetsTest` | Stricter |
+| Paused searches, lent memory, forgetting in timed paths | Obsolete with their code |

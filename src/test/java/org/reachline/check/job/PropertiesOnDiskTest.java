@@ -7,6 +7,8 @@ import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.reachline.check.Counterexample;
 import org.reachline.check.Finding;
 import org.reachline.check.Findings;
@@ -50,6 +52,38 @@ final class PropertiesOnDiskTest {
         assertThat(traceOf("mixed", checkWithoutRoomForMoves(MIXED)))
                 .as("the trace of mixed")
                 .isNotEmpty();
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "(AG a.done < 41) and (AG a.todo < 41), true, 0",
+        "(AG a.done < 41) and (AG a.done < 2), false, 2",
+        "(AG a.done < 41) or (AG a.done < 2), true, 0",
+        "(AG a.done < 3) or (AG a.done < 2), false, 2",
+        "(EF a.done == 2) and (EF a.done == 41), false, 0",
+        "(EF a.done == 41) and (AG not deadlock), false, 120",
+        "not ((EF a.done == 1) and (AG a.done < 41)), false, 1"
+    })
+    void questionsOfWhatIsReachableMayBeJoined(String formula, boolean holds, int steps) {
+        Result.Complete result = checkWithoutRoomForMoves("property p : " + formula);
+
+        assertThat(result.undecided()).isEmpty();
+        assertThat(result.properties().getLast().holds()).isEqualTo(holds);
+        if (!holds) {
+            assertThat(traceOf("p", result)).hasSize(steps);
+        }
+    }
+
+    @Test
+    void aPremiseThatNeverHoldsIsStillNoticed() {
+        Result.Complete result = checkWithoutRoomForMoves("""
+                property idle : AG (a.done > 40 implies a.todo)
+                property last : AG (a.done == 40 implies not a.todo)
+                property ends : AG EF deadlock
+                """);
+
+        assertThat(result.undecided()).isEmpty();
+        assertThat(result.warnings()).singleElement().asString().contains("property idle holds only because");
     }
 
     private static List<Counterexample.Entry> traceOf(String name, Result.Complete result) {

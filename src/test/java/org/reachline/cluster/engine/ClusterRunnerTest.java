@@ -8,6 +8,7 @@ import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.reachline.check.Answer;
 import org.reachline.check.Source;
@@ -147,6 +148,17 @@ final class ClusterRunnerTest {
     @KnownIssue(because = "a run is named by the options that can end it early", failsWith = "the runs of both jobs")
     void jobsShareARunWhetherOrNotTheyFailFast() {
         assertSharesARun(1_000, true);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"false,AUTO,0", "true,EXPLORE,0", "true,COMPOSE,0", "true,AUTO,2"})
+    void nothingIsSharedWithoutReuseOrUnderAForcedMethod(boolean reuse, CheckOptions.Method method, int spread) {
+        CheckOptions options = new CheckOptions(reuse, method, spread, Long.MAX_VALUE, false, 5_000);
+        oneJob.start(task, options);
+        oneJob.start(task, options);
+        new ClusterRunner("another", leader, planner, Runnable::run).start(task, options);
+
+        assertThat(runs).hasSize(3).doesNotHaveDuplicates();
     }
 
     private void assertSharesARun(long maxStates, boolean failFast) {

@@ -27,6 +27,7 @@ import org.reachline.cluster.worker.Engine;
 import org.reachline.explore.Assignment;
 import org.reachline.explore.InterruptedAttemptException;
 import org.reachline.model.task.CheckOptions;
+import org.reachline.model.task.ClaimAtHand;
 import org.reachline.model.task.Estimate;
 import org.reachline.model.task.Outcome;
 import org.reachline.model.task.Progress;
@@ -131,6 +132,20 @@ final class OneNodeClusterTest {
             assertThat(shown.get())
                     .extracting(Progress::states, Progress::frontier)
                     .containsExactly(70L, 7L);
+        }
+    }
+
+    @Test
+    void theProgressNamesThePropertyAtHand() throws InterruptedException {
+        try (TwoJobs runner = runner(1)) {
+            runner.tasks
+                    .start(new byte[] {0}, OPTIONS, List.of("quick", "slow"))
+                    .confirm();
+            attempts.get(0).take().shown().set(Progress.ofStates(70, 0).withJudging(new ClaimAtHand(2, 2, null)));
+            while (shown.get().states() == 0) {
+                Thread.sleep(10);
+            }
+            assertThat(shown.get().activity()).isEqualTo("judging slow (2 of 2)");
         }
     }
 

@@ -7,8 +7,10 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.reachline.check.Result;
 import org.reachline.check.Status;
+import org.reachline.cluster.protocol.Packed;
 import org.reachline.cluster.protocol.TaskEnding;
 import org.reachline.model.task.CheckOptions;
 import org.reachline.platform.failure.NoVerdictException;
@@ -129,6 +131,25 @@ class RivalRunsTest {
         cluster.finish(HOUR_MILLIS);
 
         assertThat(client.result().status()).isEqualTo(status);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aCompositionThatLacksMemoryForItsPathsAnswersOnlyIfTheSearchFails(boolean fails) {
+        Simulation cluster = racing(1);
+        SimulatedTask task = SimulatedTask.search(0, 100, 1).composedIn(1);
+        SimulatedClient client = submit(cluster, task);
+        cluster.time.runUntil(() -> !cluster.attempts.isEmpty(), 5_000);
+        SimulatedAttempt composition = cluster.attempts.getFirst();
+        // Its odd count tells whose answer the job got.
+        Packed count = Packed.ofValue(new SimulatedAttempt.Count(composition.spec.number(), 7, 0));
+        composition.ending().complete(new TaskEnding.Answered(7, count, false, true, null));
+        if (fails) {
+            failSearches(cluster, new TaskEnding.NoVerdict(NoVerdictException.Reason.OUT_OF_MEMORY, "full"));
+        }
+        cluster.finish(HOUR_MILLIS);
+
+        assertThat(((Result.Complete) client.result()).states()).isEqualTo(fails ? 7 : task.states());
     }
 
     @Test

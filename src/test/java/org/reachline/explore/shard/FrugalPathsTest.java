@@ -14,12 +14,14 @@ import org.reachline.explore.untimed.PackedSpace;
 import org.reachline.model.canonical.CanonicalTask;
 import org.reachline.model.task.CheckOptions;
 import org.reachline.model.task.Goal;
+import org.reachline.model.task.Outcome;
 import org.reachline.model.task.Task;
 import org.reachline.model.task.Witness;
 import org.reachline.platform.memory.MemoryPool;
 import org.reachline.platform.store.Store;
 import org.reachline.states.encoding.PackedGraphs;
 import org.reachline.states.graph.OutgrownException;
+import org.reachline.testing.KnownIssue;
 import org.reachline.testing.MemoryFiles;
 import org.reachline.testing.Models;
 import org.reachline.testing.PlainExplorer;
@@ -63,14 +65,32 @@ class FrugalPathsTest {
     @ParameterizedTest
     @ValueSource(ints = {1_500, 2_500})
     void clockSetsAreSearchedBackwardsInstead(int kibibytes, @TempDir Path folder) {
+        assertTimedPathsAreFound(kibibytes, folder);
+    }
+
+    /** The counts and the verdicts must stand even so. */
+    @Test
+    @KnownIssue(
+            because = "a search backwards needs more memory than the count",
+            failsWith = "the paths that are missing")
+    void memoryThatSufficesForATimedCountSufficesForItsPaths(@TempDir Path folder) {
+        assertTimedPathsAreFound(1_000, folder);
+    }
+
+    private static void assertTimedPathsAreFound(int kibibytes, Path folder) {
         byte[] task = CanonicalTask.of(Task.of(Models.parse(tradingCounters(50, "[0, 5]"))))
                 .bytes();
-        try (LocalExplorer explorer = new LocalExplorer(folder, new MemoryPool(1024L * kibibytes), new TaskSpaces())) {
-            assertThat(explorer.start(task, CheckOptions.DEFAULT, 1)
-                            .outcome()
-                            .join()
-                            .witnesses())
-                    .hasSize(2)
+        MemoryPool memory = new MemoryPool(1024L * kibibytes);
+        try (LocalExplorer explorer = new LocalExplorer(folder, memory, new TaskSpaces())) {
+            Outcome outcome =
+                    explorer.start(task, CheckOptions.DEFAULT, 1).outcome().join();
+
+            assertThat(outcome.complete()).isTrue();
+            assertThat(outcome.shares().getFirst().states()).isEqualTo(51 * 51 * 51 + 3 * 3 * 3);
+            assertThat(outcome.witnesses()).hasSize(2);
+            assertThat(memory.usedBytes()).isZero();
+            assertThat(outcome.missingPaths()).as("the paths that are missing").isZero();
+            assertThat(outcome.witnesses())
                     .allMatch(witness -> !witness.traceLeftOut()
                             && PlainExplorer.confirms(CanonicalTask.decode(task).model(), witness));
         }

@@ -63,20 +63,31 @@ class SimulationTest {
     @Test
     void everyAnswerIsRightWhateverFails() {
         Multiset<Coverage.Feature> reached = ConcurrentHashMultiset.create();
-        // Only a third of the runs that are short of memory go to disk, so there are half as many again of those.
-        LongStream shortOfMemory = LongStream.range(FIRST_SEED + SEEDS, FIRST_SEED + SEEDS + SEEDS / 2)
-                .filter(seed -> seed % 5 == 4);
-        List<String> failures = LongStream.concat(LongStream.range(FIRST_SEED, FIRST_SEED + SEEDS), shortOfMemory)
+        List<String> failures = LongStream.range(FIRST_SEED, FIRST_SEED + SEEDS)
                 .parallel()
                 .mapToObj(seed -> failureOf(seed, reached))
                 .flatMap(Optional::stream)
                 .toList();
         LoggerFactory.getLogger(SimulationTest.class).info("Of {} runs: {}", SEEDS, reached);
         assertThat(failures).as("%d seeds failed", failures.size()).isEmpty();
+        reached.addAll(furtherRunsOnDisk());
         if (SEEDS >= 100) {
             LEAST_PERCENT.forEach((feature, percent) ->
                     assertThat(reached.count(feature)).as("%s", feature).isGreaterThanOrEqualTo(percent * SEEDS / 100));
         }
+    }
+
+    /** Only a third of the runs that are short of memory move or save states on disk. These further ones count for nothing else. */
+    private static Multiset<Coverage.Feature> furtherRunsOnDisk() {
+        Multiset<Coverage.Feature> reached = ConcurrentHashMultiset.create();
+        assertThat(LongStream.range(FIRST_SEED + SEEDS, FIRST_SEED + SEEDS + SEEDS / 2)
+                        .parallel()
+                        .filter(seed -> seed % 5 == 4)
+                        .mapToObj(seed -> failureOf(seed, reached))
+                        .flatMap(Optional::stream))
+                .isEmpty();
+        reached.retainAll(List.of(Coverage.Feature.MOVED_SPILLED_SHARDS, Coverage.Feature.SAVED_SPILLED_SHARDS));
+        return reached;
     }
 
     @Test
@@ -195,6 +206,27 @@ class SimulationTest {
                         Coverage.Feature.JUDGED_ON_SEVERAL_DISKS,
                         Coverage.Feature.WALKED_ON_DISK))
                 .allMatch(feature -> reached.count(feature) >= seeds / 40, reached.toString());
+        assertThat(reached.count(Coverage.Feature.SPILLED)).isGreaterThanOrEqualTo(seeds / 8);
+    }
+
+    /** The states fit one node, so memory runs out only after the count. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void everyVerdictIsRightWhenOnlyJudgingLacksMemory(boolean free) {
+        Multiset<Coverage.Feature> reached = ConcurrentHashMultiset.create();
+        int seeds = SEEDS / 16;
+        assertThat(LongStream.range(FIRST_SEED, FIRST_SEED + seeds)
+                        .parallel()
+                        .mapToObj(seed -> {
+                            Task task = withClaims(4 * seed);
+                            return failureOf(
+                                    seed,
+                                    () -> simulate(seed, task, bytesPerState(task, 1) / (1 + seed % 2), free),
+                                    reached);
+                        })
+                        .flatMap(Optional::stream))
+                .isEmpty();
+        assertThat(reached.count(Coverage.Feature.SPILLED)).isPositive();
     }
 
     @Test

@@ -142,7 +142,7 @@ class TraceMemoryTest {
                     }
                     return exploration.outcome().isDone();
                 },
-                Duration.ofDays(1));
+                Duration.ofHours(1));
         return exploration.outcome();
     }
 }

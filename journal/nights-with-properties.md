@@ -122,6 +122,7 @@ One run each, in this order, with the code of 86f7a3bf. They shared one cluster,
 
 Every valid revision of the six nights that ended is complete, with every property decided and no trace left out. Seeds 22 and 23 were tuned on by now. Seeds 28 and 29 turned out to have the largest line of seed 24, which was too,
 though with other edits. So the plain seed 29 found that line's base stored. One attempt failed with an index of -1, and its task was then composed. That fits a remembered path that left through an exit, which was mended after this build.
+So was [a cursor that read sets before a collection moved them](changed-tests.md). No attempt failed in that way here. 24 traces drawn from the 414 of seed 22 replay, and on its largest line the search and the composition beside it reached the same count.
 
 **One exploration of the 40 modes** had 7.7e9 of its 1.2e10 states when I stopped it after 230 s on 364 nodes. Its owners searched for 14% of their time, handled batches for 16% and waited for 70%.
 Against one thread's 1.2 µs a state at medium size, that is a gain of about 40. Nobody has timed one thread at full size.
@@ -132,3 +133,17 @@ Against one thread's 1.2 µs a state at medium size, that is a gain of about 40.
 - **The plain night misses 60 s on all three untuned seeds**, and on seed 23.
   - A safety circuit of 1e10 to 1e11 states is far cheaper composed than explored: in seed 29, 2 ns a state against 700. So the night lasts as long as one composition on one core. Only a better order, or a saturation on several machines, would shorten that.
   - Seed 23 had explored 7.1e11 states when it was stopped, at 71 ns each. One thread takes 19 ns, which makes over 34 s on 395 cores. [A group's extra work and its waiting](what-a-group-loses.md) make seven times that.
+
+### The smaller nights, with the same changes
+
+Processor seconds with the untuned seed 31, as the median and range of three runs in turns. The checks ran side by side on a machine of their own.
+
+| Check | 8bf217d9 | 532cd3fa |
+|---|---|---|
+| 26 lines, medium, the base and 100 revisions, on 8 threads | 127 (120 to 134) | 123 (116 to 124) |
+| The same with properties | 197 (185 to 197) | 179 (170 to 185) |
+| 12 small revisions of the 40 modes, warm | 38 (37 to 41) | 38 (37 to 39) |
+| The medium base of the 40 modes, with its properties | 23 (21 to 25) | 25 (24 to 26) |
+
+On a busy machine, the full base took 24 s. A changed bound then took 1.1 to 1.2 s, or 2.6 to 2.9 s under a heavier load, and an added `AG (.. E[.. U ..])` 6.6 to 8.2 s.
+Thin switches are still not cut.

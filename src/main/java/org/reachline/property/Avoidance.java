@@ -77,10 +77,23 @@ final class Avoidance {
     /** Returns the states from which a path waits for ever or until it is at rest, be it unfair or only switching in no time. */
     int onSomePath() {
         if (onSomePath == UNKNOWN) {
-            onSomePath = algebra.difference(
-                    cone, algebra.everyPath(algebra.difference(cone, algebra.atRest()), answered, moves));
+            onSomePath = waitingOn(moves);
         }
         return onSomePath;
+    }
+
+    /**
+     * True if a state can wait for ever by steps and urgent switches alone. It may also be true if those lead to rest.
+     * It searches on clocks only if the markings have a cycle.
+     */
+    boolean lastsWithoutIdleSwitches(ExploredSets explored) {
+        MoveFilter forced = moves.barring(
+                MoveFilter.stepsAnd(model, index -> model.switches().get(index).urgent()).barredSwitches());
+        return explored.mayStepForEver(waiting, forced) && !algebra.isEmpty(waitingOn(forced));
+    }
+
+    private int waitingOn(MoveFilter taken) {
+        return algebra.difference(cone, algebra.everyPath(algebra.difference(cone, algebra.atRest()), answered, taken));
     }
 
     /** Returns those states from which a path that counts waits for ever, or until it is at rest. */

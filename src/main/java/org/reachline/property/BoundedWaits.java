@@ -9,6 +9,9 @@ import org.reachline.model.Claim;
  * <p>A path that counts and waits for ever takes steps for ever in no time, or ends at rest, or is trapped among switches, or takes
  * ever more time. The first is ruled out beforehand, and the search for the longest stays meets the others. To switch back and
  * forth adds no time, so it needs no care.
+ *
+ * <p>On a cycle that search goes round until the limit, and its sets grow all the while. So it is first tried briefly, and in full only if steps
+ * cannot put the response off for ever.
  */
 final class BoundedWaits {
     private BoundedWaits() {}
@@ -31,7 +34,10 @@ final class BoundedWaits {
             ends = algebra.union(
                     ends, algebra.intersection(waiting, algebra.where(wait.endingSwitchOpen(formulas.model))));
         }
-        ReachableSets.LongestStays stays = sets.tryLongestStays(waiting, ends, wait.moves(), limit);
+        ReachableSets.LongestStays stays = sets.tryLongestStays(waiting, ends, wait.moves(), limit, true);
+        if (stays == null && !avoidance.lastsWithoutIdleSwitches(sets)) {
+            stays = sets.tryLongestStays(waiting, ends, wait.moves(), limit, false);
+        }
         return stays == null ? null : new WaitTimes(sets, stays, true, waiting, wait.moves());
     }
 }

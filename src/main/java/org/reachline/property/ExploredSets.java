@@ -35,7 +35,9 @@ public interface ExploredSets extends SampledSets {
      * Tries to find the {@link #longestStays} in a set of which nothing is known. A stay may also end in one of {@code ends}, which
      * include the states outside the set that the moves lead to. Returns null if the stay from some state cannot end, or has no
      * bound as at rest, and may do so if a stay is longer than a limit or the search takes long.
+     *
+     * @param brief whether it also gives up as soon as its sets prove costly
      */
     @Nullable
-    LongestStays tryLongestStays(int within, int ends, MoveFilter moves, long limit);
+    LongestStays tryLongestStays(int within, int ends, MoveFilter moves, long limit, boolean brief);
 }

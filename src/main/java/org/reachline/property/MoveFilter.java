@@ -1,6 +1,7 @@
 package org.reachline.property;
 
 import com.google.common.collect.Streams;
+import com.google.common.collect.Sets;
 import java.util.Collections;
 import java.util.List;
 import java.util.Set;
@@ -100,6 +101,10 @@ public record MoveFilter(
             left = left.avoiding(steps);
         }
         return left;
+    }
+
+    MoveFilter barring(Set<Integer> switches) {
+        return new MoveFilter(fired, avoided, steps, Set.copyOf(Sets.union(barredSwitches, switches)), delay);
     }
 
     MoveFilter with(Delay other) {

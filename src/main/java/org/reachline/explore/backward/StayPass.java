@@ -23,9 +23,19 @@ final class StayPass extends BackwardPass {
     /** Stays without a bound keep coming back, so it is enough to hold some of the news to the limit. */
     private static final int TURNS_PER_CHECK = 16;
 
+    /**
+     * A brief search may do so much {@link ClockSets#work} for each marking. Only news for a marking that has had a turn count, since
+     * those are what a cycle brings.
+     */
+    private static final int BRIEF_WORK_PER_MARKING = 64;
+
+    /** The owners divide so much more, which pays for the sets that are then shared. */
+    private static final int SPARE_WORK = 1 << 20;
+
     private final StateColumn within;
     private final StateColumn ends;
     private final long limit;
+    private final boolean brief;
     private final WaitEffect waits;
 
     /** The time of a stay that has ended. */
@@ -34,12 +44,16 @@ final class StayPass extends BackwardPass {
     private final SetColumn stays = newColumn();
 
     private long turnsAllowed = SPARE_TURNS;
+    private long workAllowed;
+    private long work;
     private boolean givenUp;
 
     /** See {@link SetOrder.Stays}. */
-    StayPass(Ground ground, StateColumn within, StateColumn ends, MoveFilter moves, boolean longest, long limit) {
+    StayPass(Ground ground, StateColumn within, StateColumn ends, MoveFilter moves, boolean longest, long limit, boolean brief) {
         super(ground, moves, within);
         this.limit = limit;
+        this.brief = brief;
+        workAllowed = (long) (SPARE_WORK * ground.share());
         this.ends = ends;
         this.within = within;
         waits = longest ? WaitEffect.ADDS : WaitEffect.SUBTRACTS;
@@ -51,6 +65,7 @@ final class StayPass extends BackwardPass {
         int inside = within.get(marking);
         int ending = ends.get(marking);
         turnsAllowed += inside != EMPTY ? MOST_TURNS_PER_MARKING : ending != EMPTY ? 1 : 0;
+        workAllowed += inside != EMPTY ? BRIEF_WORK_PER_MARKING : 0;
         givenUp |= limit != NO_LIMIT && inside != EMPTY && preimages.atRest(inside, markings.shapeOf(marking)) != EMPTY;
         offer(marking, ending == EMPTY ? EMPTY : preimages.withTime(ending, ended));
         LinkLists leaving = markings.leaving();
@@ -83,7 +98,14 @@ final class StayPass extends BackwardPass {
 
     @Override
     void follow(int source, int effect, int target, int news) {
+        // Slices share their diagrams, so only differences within a turn are this pass's own.
+        long before = diagrams.work();
         offer(source, preimages.sources(within.get(source), markings.shapeOf(source), effect, news, waits));
+        long cost = diagrams.work() - before;
+        if (brief && cost > 0 && stays.get(source) != EMPTY) {
+            work += cost;
+            givenUp |= work > workAllowed;
+        }
     }
 
     @Override

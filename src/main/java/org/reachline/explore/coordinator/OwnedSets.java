@@ -218,14 +218,14 @@ final class OwnedSets implements ExploredSets {
     private OwnedStays staysAmong(int states, int within, MoveFilter moves, boolean longest) {
         int outside = --lastOwnSet;
         compute(outside, new SetOperation.Difference(states, within));
-        OwnedStays stays = new OwnedStays(within, outside, moves, longest, Claim.LeadsTo.NO_LIMIT);
+        OwnedStays stays = new OwnedStays(within, outside, moves, longest, Claim.LeadsTo.NO_LIMIT, false);
         release(outside);
         return stays;
     }
 
     @Override
-    public @Nullable LongestStays tryLongestStays(int within, int ends, MoveFilter moves, long limit) {
-        OwnedStays found = new OwnedStays(within, ends, moves, true, limit);
+    public @Nullable LongestStays tryLongestStays(int within, int ends, MoveFilter moves, long limit, boolean brief) {
+        OwnedStays found = new OwnedStays(within, ends, moves, true, limit, brief);
         if (numbers(new SetOrder.Uncovered(within, found.stays), Math::max)[0] == 0) {
             return found;
         }
@@ -237,9 +237,9 @@ final class OwnedSets implements ExploredSets {
         private final int stays = --lastOwnSet;
         private final boolean longest;
 
-        OwnedStays(int within, int ends, MoveFilter moves, boolean longest, long limit) {
+        OwnedStays(int within, int ends, MoveFilter moves, boolean longest, long limit, boolean brief) {
             this.longest = longest;
-            tell(new SetOrder.Stays(stays, within, ends, moves, longest, limit));
+            tell(new SetOrder.Stays(stays, within, ends, moves, longest, limit, brief));
         }
 
         @Override

@@ -9,9 +9,11 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.reachline.explore.backward.BackwardTeam;
 import org.reachline.explore.disk.SpillBudget;
@@ -309,6 +311,63 @@ class OwnedSetsTest {
     }
 
     @ParameterizedTest
+    @CsvSource({"3, false", "1, true"})
+    void aResponseThatFailsByACycleCostsNoMoreForADistantLimit(int count, boolean switches) {
+        List<Long> portions = new ArrayList<>();
+        for (int limit : List.of(40, 1_000_000)) {
+            Task task = presses(switches, "a.busy leads to a.done within " + limit);
+            try (Owners owners = new Owners(task, count)) {
+                Verdict verdict = ClaimJudge.judge(task, owners.sets).getFirst();
+
+                assertThat(verdict.holds()).isFalse();
+                assertThat(verdict.value()).isNull();
+                assertThat(owners.given).noneMatch(order -> order instanceof SetOrder.Stays stays && !stays.brief());
+                portions.add(owners.portions);
+            }
+        }
+        assertThat(portions.getLast()).isLessThan(portions.getFirst() * 9 / 8);
+    }
+
+    @Test
+    void responsesAreJudgedAsTheDefinitionsDoAfterEachBriefSearchHasGivenUp() {
+        int spared = 0;
+        int repeated = 0;
+        for (long seed = 0; seed < SEEDS / 4; seed++) {
+            Task task = seed % 2 == 0 ? WatchedStations.task(seed) : CyclingLines.task(seed);
+            Multiset<Boolean> brief = HashMultiset.create();
+            UnaryOperator<SetOrder> givingUp = order -> {
+                if (!(order instanceof SetOrder.Stays stays) || stays.limit() == Claim.LeadsTo.NO_LIMIT) {
+                    return order;
+                }
+                brief.add(stays.brief());
+                SetOperation nothing = new SetOperation.Difference(OwnedSets.ALL, OwnedSets.ALL);
+                return stays.brief() ? new SetOrder.Compute(stays.set(), nothing) : order;
+            };
+            try (Owners owners = Owners.drawn(task, seed)) {
+                OwnedSets sets = new OwnedSets(task, 0, new MemoryPool(1 << 28), orders -> owners.run(orders.stream().map(givingUp).toList()));
+                PlainVerdicts.assertRight(task, ClaimJudge.judge(task, sets));
+            }
+            repeated += brief.count(false);
+            spared += brief.count(true) - brief.count(false);
+        }
+        assertThat(spared).isGreaterThan(SEEDS / 100);
+        assertThat(repeated).isGreaterThan(SEEDS / 20);
+    }
+
+    /** Each press may spoil its part again and again. Their clocks drift apart, so the sets are large. */
+    private static Task presses(boolean switches, String property) {
+        String line = "{ instance a : Press(7) instance b : Press(11) instance c : Press(13) instance d : Press(9) }";
+        String modes = "configuration B %s initial A switch there : A -> B keep a, b, c, d switch back : B -> A keep a, b, c, d";
+        ParsedModel parsed = ModelReader.parse(Models.sources("""
+                module Press(time) { place busy = 1, spoilt, done
+                  transition finish : busy[time, time] -> done  transition spoil : busy[time, time] -> spoilt
+                  transition retry : spoilt[3, 3] -> busy  transition load : done[4, 4] -> busy }
+                configuration A %s %s
+                property answers : %s""".formatted(line, switches ? modes.formatted(line) : "", property)));
+        return new Task(parsed.model(), List.of(0), false, Lists.transform(parsed.properties(), Property::claim));
+    }
+
+    @ParameterizedTest
     @ValueSource(ints = {1, 3})
     void ownersWithNoRoomForTheLogOfASearchMoveItToDisk(int count) {
         ParsedModel parsed = ModelReader.parse(Models.sources("""
@@ -372,6 +431,9 @@ class OwnedSetsTest {
     private static final class Owners implements AutoCloseable {
         final OwnedSets sets;
         final List<SetOrder> given = new ArrayList<>();
+        /** How many portions of work the orders have taken. */
+        long portions;
+
         private final List<BackwardShards> owners = new ArrayList<>();
         final List<MemoryFiles> files = new ArrayList<>();
         private final List<MemoryPool> pools = new ArrayList<>();
@@ -440,6 +502,7 @@ class OwnedSetsTest {
             boolean more;
             do {
                 more = owners.stream().anyMatch(Shards::expand);
+                portions++;
                 if (deliver(owners)) {
                     assertThat(orders.getLast()).matches(SetOrder::needsBatches, "may send batches");
                 }

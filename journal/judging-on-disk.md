@@ -59,7 +59,27 @@ The log of a search for a path now goes to disk in pages, also from an owner in 
 - **Forgetting the plans sooner** as the room runs out: safety took 122, 165 and 236, as before. One run in 50 MB took 131, so whether an attempt fails there is largely chance.
 - I expected the count's tables to tell how large a piece may be. The transfer line is counted in under 32 MB, and its stays take 300. So a lack of memory starts the task again with six times the pieces, at most twice.
 - **Giving up the stays by their work.** The transfer line is so much slower than in ca673bfc because its `leads to` fails by a cycle, and the pass goes round until it reaches a far limit. Its repeated turns cost 52 times
-  the first, against 3 for a controller whose response holds. But on four threads that controller has 13 to 59, so no threshold tells them apart. It is a known issue.
+  the first, against 3 for a controller whose response holds. But on four threads that controller has 13 to 59, so no threshold tells them apart. None has to, as the next section shows.
+
+## A response that fails by a cycle
+
+The transfer line's stays cost 0.4 s up to a limit of 63, 0.7 s up to 126, 6.5 s up to 250 and about 55 s up to 1,000. The search for paths that never respond, with which ca673bfc began, settles it in 0.3 s.
+So a threshold need only say when to pay for that search. The stays are now first tried *briefly*. If they give up, and the waiting markings have a cycle, that search runs on steps and urgent switches.
+Only if it finds no such path do the stays run in full. A false alarm costs time, and never leads to the dear search among idle switches.
+
+| Option | Transfer, fails | In 32 MB | Controller, holds | Pallets, holds |
+|---|---|---|---|---|
+| ca673bfc | 10.6, 10.2, 10.5 | 10.8, and once undecided | 18.4 | 152, as above |
+| Before | 64.9 | Not run | 19.2, 19.9, 17.4 | 42, as above |
+| Always search first. The seconds of that pass, by the clock | 0.3 | | 4.5 | 9.1 |
+| Brief: 256 words of work for each marking | 11.3, 10.8, 10.4 | 10.4 | 20.8, 20.9, 23.6 | 42.6 |
+| The same, but only news for markings that have had a turn count | 13.3 | 19.4 | 21.1 | |
+| **So, with 64 words** | 11.5, 11.1, 12.5 | 11.7 | 20.8, 20.1, 20.6 | 41.9 |
+
+Counting all work is best for the transfer line, and decides it in 16 MB, which the chosen rule does not. But the medium line in 40 modes already needs about 85 words for each marking, and more as it grows.
+Its repeated work is under one word, also on 16 threads. The controller raises a false alarm, and pays about a tenth.
+
+A cycle that needs a switch which is not urgent still goes round until the limit. To find it first would take the search among idle switches, which the stays are there to spare. I did not time such a line.
 
 ## What went, and what stays
 

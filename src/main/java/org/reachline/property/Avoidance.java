@@ -88,7 +88,8 @@ final class Avoidance {
      */
     boolean lastsWithoutIdleSwitches(ExploredSets explored) {
         MoveFilter forced = moves.barring(
-                MoveFilter.stepsAnd(model, index -> model.switches().get(index).urgent()).barredSwitches());
+                MoveFilter.stepsAnd(model, index -> model.switches().get(index).urgent())
+                        .barredSwitches());
         return explored.mayStepForEver(waiting, forced) && !algebra.isEmpty(waitingOn(forced));
     }
 

@@ -1,7 +1,7 @@
 package org.reachline.property;
 
-import com.google.common.collect.Streams;
 import com.google.common.collect.Sets;
+import com.google.common.collect.Streams;
 import java.util.Collections;
 import java.util.List;
 import java.util.Set;

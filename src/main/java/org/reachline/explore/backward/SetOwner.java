@@ -72,7 +72,14 @@ final class SetOwner implements ClockSets.Roots {
             case SetOrder.Compute(int set, SetOperation operation) -> compute(set, operation);
             case SetOrder.Select(int set, byte[] formulas) -> sets.select(set, FormulaBytes.read(formulas));
             case SetOrder.Release(int set) -> sets.release(set);
-            case SetOrder.Stays(int set, int within, int ends, MoveFilter moves, boolean longest, long limit, boolean brief) ->
+            case SetOrder.Stays(
+                    int set,
+                    int within,
+                    int ends,
+                    MoveFilter moves,
+                    boolean longest,
+                    long limit,
+                    boolean brief) ->
                 begin(set, new StayPass(ground, sets.get(within), sets.get(ends), moves, longest, limit, brief));
             case SetOrder.Cone cone ->
                 begin(

@@ -49,7 +49,14 @@ final class StayPass extends BackwardPass {
     private boolean givenUp;
 
     /** See {@link SetOrder.Stays}. */
-    StayPass(Ground ground, StateColumn within, StateColumn ends, MoveFilter moves, boolean longest, long limit, boolean brief) {
+    StayPass(
+            Ground ground,
+            StateColumn within,
+            StateColumn ends,
+            MoveFilter moves,
+            boolean longest,
+            long limit,
+            boolean brief) {
         super(ground, moves, within);
         this.limit = limit;
         this.brief = brief;

@@ -59,7 +59,8 @@ public sealed interface SetOrder {
      *     give up, as it does on a longer stay, and then leaves its part of the set empty.
      * @param brief whether an owner also gives up once its sets have cost more than a little for each marking
      */
-    record Stays(int set, int within, int ends, MoveFilter moves, boolean longest, long limit, boolean brief) implements SetOrder {}
+    record Stays(int set, int within, int ends, MoveFilter moves, boolean longest, long limit, boolean brief)
+            implements SetOrder {}
 
     /** See {@link org.reachline.property.ExploredSets#computeCone}. */
     record Cone(int set, int from, @Nullable MoveFilter first, int through, MoveFilter moves) implements SetOrder {}

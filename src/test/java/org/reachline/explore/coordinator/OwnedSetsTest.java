@@ -344,7 +344,11 @@ class OwnedSetsTest {
                 return stays.brief() ? new SetOrder.Compute(stays.set(), nothing) : order;
             };
             try (Owners owners = Owners.drawn(task, seed)) {
-                OwnedSets sets = new OwnedSets(task, 0, new MemoryPool(1 << 28), orders -> owners.run(orders.stream().map(givingUp).toList()));
+                OwnedSets sets = new OwnedSets(
+                        task,
+                        0,
+                        new MemoryPool(1 << 28),
+                        orders -> owners.run(orders.stream().map(givingUp).toList()));
                 PlainVerdicts.assertRight(task, ClaimJudge.judge(task, sets));
             }
             repeated += brief.count(false);
@@ -357,8 +361,10 @@ class OwnedSetsTest {
     /** Each press may spoil its part again and again. Their clocks drift apart, so the sets are large. */
     private static Task presses(boolean switches, String property) {
         String line = "{ instance a : Press(7) instance b : Press(11) instance c : Press(13) instance d : Press(9) }";
-        String modes = "configuration B %s initial A switch there : A -> B keep a, b, c, d switch back : B -> A keep a, b, c, d";
-        ParsedModel parsed = ModelReader.parse(Models.sources("""
+        String modes =
+                "configuration B %s initial A switch there : A -> B keep a, b, c, d switch back : B -> A keep a, b, c, d";
+        ParsedModel parsed =
+                ModelReader.parse(Models.sources("""
                 module Press(time) { place busy = 1, spoilt, done
                   transition finish : busy[time, time] -> done  transition spoil : busy[time, time] -> spoilt
                   transition retry : spoilt[3, 3] -> busy  transition load : done[4, 4] -> busy }

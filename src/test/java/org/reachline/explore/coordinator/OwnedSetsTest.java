@@ -361,10 +361,9 @@ class OwnedSetsTest {
     /** Each press may spoil its part again and again. Their clocks drift apart, so the sets are large. */
     private static Task presses(boolean switches, String property) {
         String line = "{ instance a : Press(7) instance b : Press(11) instance c : Press(13) instance d : Press(9) }";
-        String modes =
-                "configuration B " + line + " initial A switch there : A -> B keep a, b, c, d switch back : B -> A keep a, b, c, d";
-        ParsedModel parsed =
-                ModelReader.parse(Models.sources("""
+        String modes = "configuration B " + line
+                + " initial A switch there : A -> B keep a, b, c, d switch back : B -> A keep a, b, c, d";
+        ParsedModel parsed = ModelReader.parse(Models.sources("""
                 module Press(time) { place busy = 1, spoilt, done
                   transition finish : busy[time, time] -> done  transition spoil : busy[time, time] -> spoilt
                   transition retry : spoilt[3, 3] -> busy  transition load : done[4, 4] -> busy }

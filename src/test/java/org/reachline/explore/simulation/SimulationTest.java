@@ -11,6 +11,8 @@ import java.util.Optional;
 import java.util.function.Supplier;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.reachline.explore.forward.ClockSetSpace;
@@ -27,6 +29,7 @@ import org.reachline.testing.RandomModels;
 import org.slf4j.LoggerFactory;
 
 /** {@code -Dsimulation.first=SEED -Dsimulation.seeds=N} replays a failure, or tries more seeds. */
+@Execution(ExecutionMode.CONCURRENT)
 class SimulationTest {
     private static final long FIRST_SEED = Long.getLong("simulation.first", 0);
     private static final int SEEDS = Integer.getInteger("simulation.seeds", 1_200);

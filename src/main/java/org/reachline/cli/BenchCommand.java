@@ -32,7 +32,10 @@ import picocli.CommandLine.Parameters;
 import picocli.CommandLine.Spec;
 
 /** Times the product. The last line is the summary; exit code 1 means a wrong answer, and 3 a missing one. */
-@Command(name = "bench", description = "Time a night or one large model, and check the answers.")
+@Command(
+        name = "bench",
+        description = "Time a night or one large model, and check the answers.",
+        footer = HelpNotes.BENCH)
 final class BenchCommand {
     @Spec
     private CommandSpec spec;
@@ -120,7 +123,10 @@ final class BenchCommand {
         }
     }
 
-    @Command(name = "night", description = "Time a night of revisions, such as 'generate night' writes.")
+    @Command(
+            name = "night",
+            description = "Time a night of revisions, such as 'generate night' writes.",
+            footer = HelpNotes.BENCH_NIGHT)
     int night(
             @Parameters(index = "0", paramLabel = "DIR", description = "The night's folder.") Path night,
             @Option(
@@ -145,7 +151,10 @@ final class BenchCommand {
         return exitCode(bench.run(revisions.orElse(Integer.MAX_VALUE), Objects.requireNonNullElse(classes, List.of())));
     }
 
-    @Command(name = "model", description = "Time one model with --no-reuse, beside LTSmin if that is on the PATH.")
+    @Command(
+            name = "model",
+            description = "Time one model with --no-reuse, beside LTSmin if that is on the PATH.",
+            footer = HelpNotes.BENCH_MODEL)
     int model(
             @Parameters(index = "0", paramLabel = "MODEL", description = "A .tnces or .pnml file.") Path model,
             @Option(
@@ -162,7 +171,10 @@ final class BenchCommand {
                 .run(repeats, !noPeer, fault.plan()));
     }
 
-    @Command(name = "short-jobs", description = "Time small jobs, one a second, behind a night of many owners.")
+    @Command(
+            name = "short-jobs",
+            description = "Time small jobs, one a second, behind a night of many owners.",
+            footer = HelpNotes.BENCH_SHORT_JOBS)
     int shortJobs(
             @Parameters(index = "0", paramLabel = "DIR", description = "The night's folder.") Path night,
             @Option(names = "--jobs", paramLabel = "N", defaultValue = "60", description = "How many. Default: 60.")
@@ -178,7 +190,10 @@ final class BenchCommand {
         return exitCode(new ShortJobBench(night, modules, common.setup(), out()).run(jobs, fault.plan()));
     }
 
-    @Command(name = "leader", description = "Measure a leader's scheduling thread, with nodes whose tasks only sleep.")
+    @Command(
+            name = "leader",
+            description = "Measure a leader's scheduling thread, with nodes whose tasks only sleep.",
+            footer = HelpNotes.BENCH_LEADER)
     void leader(
             @Option(
                             names = "--nodes",

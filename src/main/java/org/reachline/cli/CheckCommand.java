@@ -18,7 +18,10 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Spec;
 
-@Command(name = "check", description = "Check models and wait for their results, on this machine or on a cluster.")
+@Command(
+        name = "check",
+        description = "Check models and wait for their results, on this machine or on a cluster.",
+        footer = HelpNotes.CHECK)
 final class CheckCommand implements Callable<Integer> {
     @Spec
     private CommandSpec spec;

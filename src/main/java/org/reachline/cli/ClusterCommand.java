@@ -47,7 +47,8 @@ final class ClusterCommand {
 
     @Command(
             name = "up",
-            description = "Start the nodes that are down, write DIR/cluster.json, and return when all are ready.")
+            description = "Start the nodes that are down, write DIR/cluster.json, and return when all are ready.",
+            footer = HelpNotes.CLUSTER_UP)
     void up(
             @Mixin Folder folder,
             @Mixin ResourceLimits limits,

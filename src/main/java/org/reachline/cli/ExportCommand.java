@@ -49,7 +49,10 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import picocli.CommandLine.Spec;
 
-@Command(name = "export", description = "Check a model, or take a cluster's job, and write its full state graph.")
+@Command(
+        name = "export",
+        description = "Check a model, or take a cluster's job, and write its full state graph.",
+        footer = HelpNotes.EXPORT)
 final class ExportCommand implements Callable<Integer> {
     /** A check that ends just in time leaves this long, as it does for its traces. */
     private static final long LEAST_WRITING_MILLIS = 2_000;

@@ -78,7 +78,10 @@ final class GenerateCommand {
         }
     }
 
-    @Command(name = "model", description = "Write one production line of about the given size.")
+    @Command(
+            name = "model",
+            description = "Write one production line of about the given size.",
+            footer = HelpNotes.GENERATE_MODEL)
     void model(
             @Option(
                             names = "--states",
@@ -97,7 +100,10 @@ final class GenerateCommand {
         print(model);
     }
 
-    @Command(name = "night", description = "Write yesterday's model, a night of revisions and their manifest.")
+    @Command(
+            name = "night",
+            description = "Write yesterday's model, a night of revisions and their manifest.",
+            footer = HelpNotes.GENERATE_NIGHT)
     void night(
             @Option(
                             names = "--plant",

@@ -31,7 +31,8 @@ import picocli.CommandLine.Option;
 
 @Command(
         name = "node",
-        description = "Run one node of a cluster, until it is stopped. Stopping it at any moment is safe.")
+        description = "Run one node of a cluster, until it is stopped. Stopping it at any moment is safe.",
+        footer = HelpNotes.NODE)
 final class NodeCommand implements Callable<Integer> {
     private static final String LOG_LEVEL = "org.slf4j.simpleLogger.log.org.reachline";
     private static final Duration PORT_RETRY = Duration.ofSeconds(5);

@@ -36,7 +36,8 @@ import picocli.CommandLine.Spec;
         name = "query",
         customSynopsis = "reachline query [OPTIONS] (MODEL | --job ID) FORMULA",
         description =
-                "Count the reachable states that satisfy a formula, and show a trace to one. Or judge one property.")
+                "Count the reachable states that satisfy a formula, and show a trace to one. Or judge one property.",
+        footer = HelpNotes.QUERY)
 final class QueryCommand implements Callable<Integer> {
     @Spec
     private CommandSpec spec;

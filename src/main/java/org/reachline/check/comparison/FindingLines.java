@@ -26,7 +26,8 @@ import org.reachline.model.language.text.Allowance;
 /**
  * The second rule of a comparison: a finding is known only if its line is unchanged. Its line is all of a model that
  * can cause it, which is mostly the {@code keep} group of its configuration. Equal lines have the same paths into the
- * finding, so the revision has no further cause of it. An instance holds the lines of one model. Not thread-safe.
+ * finding, so the revision has no further cause of it. A line includes its switches, its entries and the rules of
+ * firing and timing. An instance holds the lines of one model. Not thread-safe.
  */
 final class FindingLines {
     private final CheckedModel side;

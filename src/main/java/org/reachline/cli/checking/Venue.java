@@ -30,7 +30,7 @@ public final class Venue {
             names = "--data",
             paramLabel = "DIR",
             description =
-                    "Without a cluster: where reusable results and checkpoints are kept. Default: ~/.cache/reachline.")
+                    "Without a cluster: where reusable results and checkpoints are kept. If it cannot be written, the check warns and keeps nothing. Default: ~/.cache/reachline.")
     private @Nullable Path data;
 
     @Option(

@@ -21,7 +21,8 @@ public final class CheckFlags {
     @Option(
             names = "--spread",
             paramLabel = "N",
-            description = "Explore over exactly N nodes, however small the model.")
+            description =
+                    "Explore over exactly N nodes, however small the model. A search that is too narrow to divide stays on one of them.")
     private @Nullable Integer spread;
 
     @Option(
@@ -38,13 +39,13 @@ public final class CheckFlags {
             names = "--checkpoint-every",
             paramLabel = "SECONDS",
             description =
-                    "The least time between the checkpoints of an exploration, halved on several nodes. Default: 5.")
+                    "The least time between the checkpoints of an exploration, halved on several nodes. Large ones are further apart, so that they take about a tenth of the time at most. Default: 5.")
     private @Nullable Double checkpointSeconds;
 
     @Option(
             names = "--time-limit",
             paramLabel = "SECONDS",
-            description = "End a model's check without a verdict this long after it began, with what it has found.")
+            description = "End a model's check this long after it was read, with its findings and verdicts so far.")
     private @Nullable Double timeLimitSeconds;
 
     @Option(

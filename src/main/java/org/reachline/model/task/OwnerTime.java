@@ -1,7 +1,8 @@
 package org.reachline.model.task;
 
 /**
- * Where the time of a search's threads went, added up over all that own states.
+ * Where the time of a search's threads went, added up over all that own states, since the task last started or
+ * resumed. It is elapsed time, so a pause counts towards whatever it interrupts. Composing and tracing are left out.
  *
  * @param searchingMillis expanding and counting states
  * @param batchMillis writing, sending and reading batches, for other owners or for checkpoints

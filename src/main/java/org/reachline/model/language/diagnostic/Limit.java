@@ -13,6 +13,11 @@ public enum Limit {
     NAME_LENGTH(1_000, "characters in a name, number or string"),
     NESTING(100, "levels of nesting"),
     INSTANCES(100_000, "instances in one configuration"),
+    /**
+     * Counts, over all configurations: instances, places, transitions, arcs, ports, drivers, terms (those of a condition
+     * signal once for each reader), the places that a switch keeps or whose restart is judged, and one more for each 100
+     * characters of a name. In a formula file it counts operators, places, and transitions with the arcs that they need.
+     */
     ELEMENTS(2_000_000, "elements (places, transitions, arcs, signals, terms) in the flattened model");
 
     private final int maximum;

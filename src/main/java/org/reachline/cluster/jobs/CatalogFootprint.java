@@ -1,6 +1,11 @@
 package org.reachline.cluster.jobs;
 
-/** What the jobs in the catalog take of each member's disk, and of the leader's heap. For one thread. */
+/**
+ * What the jobs in the catalog take of each member's disk, and of the leader's heap. For one thread.
+ *
+ * <p>90,000 revisions with results of 10 kB take 2 GB of disk, 190 MB of the leader's heap and 83 MB of a follower's.
+ * A new leader needs about 3 s more to read them.
+ */
 final class CatalogFootprint {
     /** A job's keys and its entry in the ledger, without its labels. */
     private static final int JOB_HEAP_BYTES = 1_500;

@@ -1,5 +1,13 @@
 /**
  * Decides how many cores each task gets, for a local check's threads and a cluster's nodes alike. {@link
  * org.reachline.cluster.policy.Allocator} is the way in. Nothing here reads a clock, or knows of a thread or a node.
+ *
+ * <p>Forecasts give each task an {@code Outlook}, from which its {@code Demand} follows. {@code MethodRace} says which
+ * of a task's runs are due, the allocator shares the cores among those, and {@code IdleCores} gives the rest to the
+ * others. {@code MemoryRemedies} and {@code FailureBudget} say what follows a failure.
+ *
+ * <p>A running task has one core, or as many as its memory needs. If the tasks need more memory than there is, the
+ * smallest are suspended, so that the largest can end. A composition has no checkpoint, so it is never suspended for
+ * another task unless it only had an idle core.
  */
 package org.reachline.cluster.policy;

@@ -20,6 +20,7 @@ import java.util.function.BiConsumer;
  * first use, and again on the first use after it broke. Runs on the I/O thread.
  */
 final class Dialer {
+    /** Past this many, the link that has been idle longest closes. */
     private static final int MAX_LINKS = 4096;
 
     /** Leaves out the peer's machine, which the connection file and the peer itself may label differently. */

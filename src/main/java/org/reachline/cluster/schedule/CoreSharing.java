@@ -129,7 +129,7 @@ final class CoreSharing {
         boolean wantsCores = attempt == null
                 ? !run.allowedAmong(usable, fleet, nowMillis).isEmpty()
                         && (run.retries.pausing(nowMillis)
-                                || run.retries.mayRetry(usable.size(), fleet.awaitsNodes(nowMillis), nowMillis))
+                                || run.retries.mayRetry(usable.size(), run.awaitsNodes(fleet, nowMillis), nowMillis))
                 : !attempt.suspended();
         if (!wantsCores) {
             return Optional.empty();

@@ -35,6 +35,7 @@ final class MemoryShortages {
                 fleet.local ? !attempt.maySpill : occupancy.shared(),
                 !fleet.local && attempt.crowded,
                 couldHaveMoreNodes(attempt));
+        run.didWithoutMissingNodes |= !shortage.moreToBeHad() && fleet.awaitsNodes(clockMillis.getAsLong());
         if (fleet.local) {
             // An attempt that was alone has had the disk already.
             remedies.allowSpilling();
@@ -46,12 +47,12 @@ final class MemoryShortages {
         return remedies.next(shortage);
     }
 
-    /** Takes an attempt that has met a limit, as the disk has some. Tells whether it went there for want of a larger node that it can now have. */
+    /** Takes an attempt that has met a limit, as the disk has some. Tells whether it went there for want of nodes that it can still have. */
     boolean wentToDiskTooSoon(Attempt attempt) {
         Run run = attempt.run;
         boolean firstOnDisk = run.retries.maySpill() && !run.diskFailedIt;
         run.diskFailedIt |= firstOnDisk;
-        return firstOnDisk && couldHaveLargerNodes(attempt);
+        return firstOnDisk && (run.didWithoutMissingNodes ? couldHaveMoreNodes(attempt) : couldHaveLargerNodes(attempt));
     }
 
     /** In a local check, an attempt that is alone has all the memory that it can get, so it need not fail before it goes to disk. */
@@ -79,7 +80,7 @@ final class MemoryShortages {
     private boolean couldHaveMoreNodes(Attempt attempt) {
         Run run = attempt.run;
         int nodes = attempt.occupancy().hosts().size();
-        boolean nodesMissing = fleet.awaitsNodes(clockMillis.getAsLong());
+        boolean nodesMissing = run.awaitsNodes(fleet, clockMillis.getAsLong());
         return run.mayTakeMoreNodes()
                 ? nodesMissing || nodes < run.roomyAmong(fleet.largestGroup()).size()
                 : nodes < (nodesMissing ? run.spread() : run.fullSpread(fleet)) || couldHaveLargerNodes(attempt);

@@ -24,6 +24,9 @@ final class Run {
     /** A node that is given up this soon after an attempt broke on it is taken to be the cause. */
     private static final long EXPLAINING_MILLIS = 15_000;
 
+    /** The disk adds about so many times what a search takes in memory. */
+    private static final int DISK_TIME_PER_MEMORY_TIME = 2;
+
     final AwaitedTask task;
     final int lane;
     final RetryPolicy retries = new RetryPolicy();
@@ -58,6 +61,9 @@ final class Run {
 
     /** Whether it has lacked memory although it could go to disk. Only larger nodes can help it then, steady or not. */
     boolean diskFailedIt;
+
+    /** Whether it was sent to disk so as not to wait for missing nodes. */
+    boolean didWithoutMissingNodes;
 
     /** Whether it has outstayed a trial in the {@link ExpressLane}. */
     boolean failedTrial;
@@ -199,6 +205,20 @@ final class Run {
     /** Returns the memory below which a node is smaller than those of its best spread. */
     long leastNodeBytes(Fleet fleet, long nowMillis) {
         return (long) (LIKE_SIZE * (double) bestNodeBytes(fleet, nowMillis));
+    }
+
+    /**
+     * Whether nodes are missing that are worth waiting for, should it lack memory. Unless the user asked for them, it tries the disk
+     * first if the wait could take longer than the disk would add.
+     */
+    boolean awaitsNodes(Fleet fleet, long nowMillis) {
+        if (!fleet.awaitsNodes(nowMillis)) {
+            return false;
+        }
+        long searchMillis = history.progress().cpuMillis() / Math.max(1, WorkerHost.coresOf(formerHosts));
+        return !mayTakeMoreNodes()
+                || diskFailedIt
+                || !fleet.awaitsNodes(nowMillis + DISK_TIME_PER_MEMORY_TIME * searchMillis);
     }
 
     /** Whether a missing node would give its spread more memory than those that are present. */

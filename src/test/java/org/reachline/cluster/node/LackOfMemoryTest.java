@@ -51,6 +51,41 @@ class LackOfMemoryTest {
         assertThat(cluster.attempts.getLast().group.members()).hasSize(13);
     }
 
+    @ParameterizedTest
+    @CsvSource({"2e7, true", "1e10, false"})
+    void onlyAShortTaskGoesToDiskWithoutWaitingForAMissingNode(double states, boolean toDisk) {
+        Simulation cluster = Simulation.settled(4);
+        cluster.submit("ann", spread(0), List.of(small(0, states)));
+        cluster.time.pass(toDisk ? 2_000 : 600_000);
+        cluster.nodes.getLast().kill();
+        for (int look = 0; look < 5 && !cluster.attempts.getLast().spec.maySpill(); look++) {
+            cluster.time.pass(1_000);
+            runOutOfMemory(cluster.attempts.getLast());
+            cluster.time.pass(1_000);
+        }
+
+        assertThat(cluster.attempts.getLast().spec.maySpill()).isEqualTo(toDisk);
+        assertThat(cluster.attempts.getLast().running()).isEqualTo(toDisk);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"OUT_OF_MEMORY", "OVER_BUDGET"})
+    void aTaskThatFailsOnDiskStillWaitsForAMissingNode(NoVerdictException.Reason reason) {
+        Simulation cluster = Simulation.settled(4);
+        cluster.nodes.getLast().kill();
+        SimulatedClient client = cluster.submit(
+                "ann", spread(0), List.of(SimulatedTask.of(0, 8.5e7).withBytesPerState(100)));
+        assertThat(cluster.time.runUntil(
+                        () -> cluster.attempts.stream().anyMatch(attempt -> attempt.spec.maySpill()), 60_000))
+                .isTrue();
+        cluster.attempts.getLast().ending().complete(new TaskEnding.NoVerdict(reason, "too large for the disk"));
+        cluster.time.pass(100_000);
+        cluster.nodes.getLast().restart();
+        cluster.finish(HOUR_MILLIS);
+
+        assertThat(client.result().status()).isEqualTo(Status.COMPLETE);
+    }
+
     @Test
     void aSpreadTaskTakesTheNodeThatCameBackWhileItRanWithout() {
         Simulation cluster = Simulation.settled(4);

@@ -1,5 +1,8 @@
 package org.reachline.check.export;
 
+import org.reachline.states.numbered.NumberedStates;
+import org.reachline.states.numbered.NumberedEdges;
+
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.HashMap;
@@ -19,9 +22,6 @@ final class TextSpeller implements GraphVisitor {
     private final Map<Label, String> labels = new HashMap<>();
     private Consumer<byte[]> outlet = _ -> {};
     private long cachedCharacters;
-    private int configuration;
-    private int[] tokens = {};
-    private long source;
     private long edges;
 
     private record Label(long delay, EdgeAction action) {}
@@ -42,20 +42,24 @@ final class TextSpeller implements GraphVisitor {
     }
 
     @Override
-    public void marking(int next, int[] marking) {
-        configuration = next;
-        tokens = marking;
+    public int mostStates() {
+        return 1;
     }
 
     @Override
-    public void state(long id, long[] clocks, boolean hasEdges) {
-        source = id;
+    public void states(NumberedStates block, boolean anyEdges) {
         flushIfFull();
-        writer.state(id, () -> new State(configuration, tokens.clone(), clocks.clone()), !hasEdges, text);
+        writer.state(block.firstId(), () -> block.state(0), !anyEdges, text);
     }
 
     @Override
-    public void edge(long wait, EdgeAction action, long target) {
+    public void edges(EdgeAction action, NumberedEdges block) {
+        for (int edge = 0; edge < block.size(); edge++) {
+            spell(block.source(edge), block.waitBefore(edge), action, block.target(edge));
+        }
+    }
+
+    private void spell(long source, long wait, EdgeAction action, long target) {
         if (cachedCharacters > MOST_CACHED_CHARACTERS) {
             labels.clear();
             cachedCharacters = 0;

@@ -175,6 +175,11 @@ public final class IndexedNet {
 
     /** Whether a marking has the tokens for a transition alone, and passes its tests. */
     public boolean isEnabled(int transition, int[] marking) {
+        int weight = firstWeights[transition];
+        return (weight == 0 || marking[firstPlaces[transition]] >= weight) && allArcsAllow(transition, marking);
+    }
+
+    private boolean allArcsAllow(int transition, int[] marking) {
         for (Take take : arcs[transition].takes()) {
             if (marking[take.place()] < take.weight()) {
                 return false;

@@ -72,30 +72,6 @@ public final class Stepper {
         return horizon;
     }
 
-    /** Receives a spontaneous transition, and the first and the last wait after which it starts steps. */
-    @FunctionalInterface
-    public interface StartVisitor {
-        void start(int transition, long firstWait, long lastWait);
-    }
-
-    /**
-     * Tells when each transition starts steps from a state, and returns the wait after which one is due. The first {@code count} of {@code enabled} are all
-     * the spontaneous transitions that the marking enables.
-     */
-    public long visitStarts(State state, boolean urgent, int[] enabled, int count, StartVisitor visitor) {
-        forgetStarters(urgent);
-        for (int index = 0; index < count; index++) {
-            consider(enabled[index], state.clocks());
-        }
-        long lastWait = lastWait(state);
-        for (int index = 0; index < starterCount; index++) {
-            if (openings[index] <= lastWait) {
-                visitor.start(starters[index], openings[index], Math.min(closings[index], lastWait));
-            }
-        }
-        return horizon;
-    }
-
     /** See {@link StepBuilder#wastedTries}. */
     long wastedTries() {
         return builder.wastedTries();

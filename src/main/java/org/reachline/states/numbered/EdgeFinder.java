@@ -1,5 +1,7 @@
 package org.reachline.states.numbered;
 
+import org.reachline.semantics.step.Switcher;
+
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
@@ -15,7 +17,7 @@ import org.reachline.semantics.step.StepVisitor;
 import org.reachline.semantics.step.Stepper;
 
 /**
- * Finds the edges of one configuration's states, a marking at a time. Their order depends only on the state. One thread uses it.
+ * Finds the edges of one configuration's states, a block at a time. Their order depends only on the block. One thread uses it.
  *
  * <p>Mostly the steps that a transition starts do not depend on the clocks, and are found once for the marking. Each state then only
  * decides after which waits they come.
@@ -34,46 +36,52 @@ final class EdgeFinder {
     private final IndexedNet net;
     private final Stepper stepper;
     private final MemberRanker ranker;
-    private final State state;
-    private final long[] key;
+    private final NumberedStates states;
+
+    /** Shares the block's tokens. */
+    private final State single;
+
+    private final NumberedEdges edges;
+    private final StartWindows windows;
     private final Map<IntList, MoveTarget> known = new HashMap<>();
     private final Map<Integer, MoveTarget> switches = new HashMap<>();
     private final @Nullable Starter[] starters;
     private final IntArrayList enabled = new IntArrayList();
     private final IntArrayList openSwitches = new IntArrayList();
     private final StepVisitor onStep = this::visitStep;
-    private final Stepper.StartVisitor onStart = this::visitStart;
     private final GraphVisitor visitor;
     private long knownBytes;
     private long visit;
     private boolean urgent;
     private boolean byStarters;
-    private long id;
+    private int source;
     private boolean announced;
-    private int edges;
+    private int unpolledEdges;
 
     /** A spontaneous transition, and the steps that it starts in the present marking. */
     private final class Starter {
         final int[] alone;
+        final boolean startsNothingElse;
         final boolean ignoresClocks;
         final List<MoveTarget> steps = new ArrayList<>();
 
         Starter(int transition) {
             alone = new int[] {transition};
+            startsNothingElse = net.startsNothingElse(transition);
             ignoresClocks = net.cascade(transition).stream()
                     .allMatch(forced -> forced == transition || net.timedTakes(forced).length == 0);
         }
 
         /** Returns whether it has listed them. */
         boolean listSteps() {
-            if (net.startsNothingElse(alone[0]) && !steps.isEmpty()) {
+            if (startsNothingElse && !steps.isEmpty()) {
                 return true;
             }
             steps.clear();
             if (ignoresClocks) {
                 stepper.visitStepsOf(
                         alone,
-                        state,
+                        single,
                         (_, transitions, count) ->
                                 steps.add(targetOf(transitions, count)) && steps.size() <= MOST_STEPS_OF_A_STARTER);
             }
@@ -81,80 +89,114 @@ final class EdgeFinder {
         }
     }
 
-    /** The arrays of {@code state}, and its marking's {@code key}, are the caller's to change between calls. */
-    EdgeFinder(NumberedGraph graph, State state, long[] key, GraphVisitor visitor) {
+    /** The caller fills the block between calls. */
+    EdgeFinder(NumberedGraph graph, NumberedStates states, GraphVisitor visitor) {
         this.graph = graph;
-        this.state = state;
-        this.key = key;
+        this.states = states;
         this.visitor = visitor;
-        configuration = state.configuration();
+        configuration = states.configuration();
+        single = new State(configuration, states.tokens, new long[states.tokens.length]);
+        edges = new NumberedEdges(states);
         net = graph.nets.get(configuration);
         stepper = new Stepper(net);
+        windows = new StartWindows(net, states);
         ranker = new MemberRanker(graph.sets);
         starters = new Starter[net.transitionCount()];
     }
 
-    /** Takes note that the state has another marking. */
+    /** Takes note that the block has another marking. */
     void beginMarking() {
         visit++;
-        urgent = graph.nets.isUrgent(configuration, state.marking());
+        urgent = graph.nets.isUrgent(configuration, states.tokens);
         byStarters = !net.concurrent();
         enabled.clear();
         for (int transition : net.spontaneous()) {
-            if (byStarters && net.isEnabled(transition, state.marking())) {
+            if (byStarters && net.isEnabled(transition, states.tokens)) {
                 enabled.add(transition);
                 byStarters = starter(transition).listSteps();
             }
         }
         openSwitches.clear();
         for (int index : graph.nets.switchesFrom(configuration)) {
-            if (graph.nets.switchAt(index).guard().holds(state.marking())) {
+            if (graph.nets.switchAt(index).guard().holds(states.tokens)) {
                 openSwitches.add(index);
             }
         }
     }
 
-    /** Visits the state, which has an id, and its edges. */
-    void visitState(long stateId) {
-        id = stateId;
+    /** Visits the block's states, and their edges. */
+    void visitStates() {
         announced = false;
-        long horizon = byStarters
-                ? stepper.visitStarts(state, urgent, enabled.elements(), enabled.size(), onStart)
-                : stepper.visitSteps(state, urgent, onStep);
+        if (byStarters) {
+            windows.find(enabled, urgent);
+            for (int index = 0; index < enabled.size(); index++) {
+                visitStarts(starter(enabled.getInt(index)).steps, windows.openings[index], windows.closings[index]);
+            }
+        } else {
+            for (source = 0; source < states.size; source++) {
+                windows.horizons[source] = stepper.visitSteps(states.withClocksOf(source, single), urgent, onStep);
+            }
+        }
         for (int open = 0; open < openSwitches.size(); open++) {
-            int index = openSwitches.getInt(open);
-            MoveTarget target =
-                    switches.computeIfAbsent(index, change -> MoveTarget.ofSwitch(graph, graph.nets.switchAt(change)));
-            visitEdges(target, 0, graph.nets.switcher(index).lastWait(state, horizon));
+            visitSwitch(openSwitches.getInt(open));
         }
         if (!announced) {
-            visitor.state(id, state.clocks(), false);
+            visitor.states(states, false);
         }
     }
 
-    private void visitStart(int transition, long firstWait, long lastWait) {
-        List<MoveTarget> steps = starter(transition).steps;
-        for (int index = 0; index < steps.size(); index++) {
-            visitEdges(steps.get(index), firstWait, lastWait);
+    private void visitStarts(List<MoveTarget> steps, long[] openings, long[] closings) {
+        long[] lastWaits = windows.lastWaits;
+        for (int state = 0, size = states.size; state < size; state++) {
+            addEdges(steps, state, openings[state], Math.min(closings[state], lastWaits[state]));
         }
+        visitEdges(steps);
     }
 
     private boolean visitStep(long wait, int[] transitions, int count) {
-        visitEdges(targetOf(transitions, count), wait, wait);
+        List<MoveTarget> step = List.of(targetOf(transitions, count));
+        addEdges(step, source, wait, wait);
+        visitEdges(step);
         return true;
     }
 
-    private void visitEdges(MoveTarget target, long firstWait, long lastWait) {
-        if (!announced) {
-            announced = true;
-            visitor.state(id, state.clocks(), true);
+    private void visitSwitch(int index) {
+        List<MoveTarget> move =
+                List.of(switches.computeIfAbsent(index, _ -> MoveTarget.ofSwitch(graph, graph.nets.switchAt(index))));
+        Switcher switcher = graph.nets.switcher(index);
+        for (int state = 0; state < states.size; state++) {
+            addEdges(move, state, 0, switcher.lastWait(states.withClocksOf(state, single), windows.horizons[state]));
         }
+        visitEdges(move);
+    }
+
+    private void addEdges(List<MoveTarget> moves, int state, long firstWait, long lastWait) {
         for (long wait = firstWait; wait <= lastWait; wait++) {
-            if (++edges % EDGES_PER_POLL == 0) {
+            edges.sources[edges.size] = state;
+            edges.waits[edges.size] = wait;
+            if (++edges.size == NumberedEdges.CAPACITY) {
+                visitEdges(moves);
+            }
+        }
+    }
+
+    /** Shows the sources and waits that have been added, once for each move. */
+    private void visitEdges(List<MoveTarget> moves) {
+        for (int index = 0; edges.size > 0 && index < moves.size(); index++) {
+            if (!announced) {
+                announced = true;
+                visitor.states(states, true);
+            }
+            unpolledEdges += edges.size;
+            if (unpolledEdges >= EDGES_PER_POLL) {
+                unpolledEdges = 0;
                 Interruption.poll();
             }
-            visitor.edge(wait, target.action, target.idAfter(visit, key, state.clocks(), wait, ranker));
+            MoveTarget move = moves.get(index);
+            move.findTargets(visit, edges, ranker);
+            visitor.edges(move.action, edges);
         }
+        edges.size = 0;
     }
 
     private Starter starter(int transition) {

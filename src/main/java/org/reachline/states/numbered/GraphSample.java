@@ -33,19 +33,19 @@ public final class GraphSample implements GraphVisitor {
     }
 
     @Override
-    public void marking(int configuration, int[] tokens) {
-        visitor.marking(configuration, tokens);
+    public int mostStates() {
+        return visitor.mostStates();
     }
 
     @Override
-    public void state(long id, long[] clocks, boolean hasEdges) {
-        states++;
-        visitor.state(id, clocks, hasEdges);
+    public void states(NumberedStates block, boolean anyEdges) {
+        states += block.size;
+        visitor.states(block, anyEdges);
     }
 
     @Override
-    public void edge(long wait, EdgeAction action, long target) {
-        edgesLeft--;
-        visitor.edge(wait, action, target);
+    public void edges(EdgeAction action, NumberedEdges block) {
+        edgesLeft -= block.size;
+        visitor.edges(action, block);
     }
 }

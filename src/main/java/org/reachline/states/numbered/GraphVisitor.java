@@ -1,11 +1,13 @@
 package org.reachline.states.numbered;
 
-/** Receives states by rising ids, each followed by its edges. Arrays are by places, and are used again afterwards. */
+/** Receives blocks of states by rising ids, each followed by its edges. The blocks are used again afterwards. */
 public interface GraphVisitor {
-    /** Gives the marking of the states that follow. */
-    void marking(int configuration, int[] tokens);
+    /** Returns how many states a block may have. One gives the edges in the order of their sources, but takes longest. */
+    default int mostStates() {
+        return Integer.MAX_VALUE;
+    }
 
-    void state(long id, long[] clocks, boolean hasEdges);
+    void states(NumberedStates states, boolean anyEdges);
 
-    void edge(long wait, EdgeAction action, long target);
+    void edges(EdgeAction action, NumberedEdges edges);
 }

@@ -1,5 +1,7 @@
 package org.reachline.states.numbered;
 
+import org.reachline.states.part.ClockDiagrams;
+
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 import org.reachline.model.State;
@@ -7,6 +9,12 @@ import org.reachline.semantics.step.IndexedNet;
 
 /** Shows a visitor any stretches of a graph's states, with their edges. One thread uses it, and any number of them may share a graph. */
 public final class GraphWalker {
+    /** A block of states stays in the processor's cache. */
+    private static final int MOST_STATES = 256;
+
+    /** Limits the block of a wide net, which has values for each clock and each spontaneous transition. */
+    private static final int MOST_VALUES = 1 << 16;
+
     private final NumberedGraph graph;
     private final RankedSets sets;
     private final GraphVisitor visitor;
@@ -43,78 +51,88 @@ public final class GraphWalker {
     private final class TableWalk {
         final MarkingTable table;
         private final IndexedNet net;
-        private final long[] key;
-        private final int[] tokens;
-        private final long[] clocks;
+        private final NumberedStates states;
+        private final long[] nextKey;
         private final EdgeFinder edges;
 
         /** The places whose clocks are on a level form a chain: the first for each level, and the next for each place, or -1. */
         private final int[] firstOnLevel;
 
         private final int[] nextOnLevel;
-        private long rank;
-        private long endRank;
 
         TableWalk(MarkingTable table) {
             this.table = table;
             net = graph.nets.get(table.configuration);
-            key = new long[table.keys.words()];
-            tokens = new int[net.placeCount()];
-            clocks = new long[net.placeCount()];
+            int columns = 1 + table.timedPlaces.length + net.spontaneous().length;
+            states = new NumberedStates(
+                    table, Math.clamp(MOST_VALUES / columns, 1, Math.min(MOST_STATES, visitor.mostStates())));
+            nextKey = new long[table.keys.words()];
             firstOnLevel = new int[table.timedPlaces.length + 1];
             nextOnLevel = new int[net.placeCount()];
-            edges = new EdgeFinder(graph, new State(table.configuration, tokens, clocks), key, visitor);
+            edges = new EdgeFinder(graph, states, visitor);
         }
 
         void walk(long from, long to) {
-            rank = from;
-            endRank = to;
-            for (long row = table.rowAt(from); rank < to; row++) {
+            for (long rank = from, row = table.rowAt(from); rank < to; row++) {
                 beginMarking(row);
-                visitMembers(sets.rootOf(table.setOf(row)), 1, rank - table.firstRank(row));
+                long first = table.firstRank(row);
+                for (long end = Math.min(to, table.firstRank(row + 1)); rank < end; rank += states.size) {
+                    states.firstId = graph.idOf(rank);
+                    states.size = (int) Math.min(states.capacity, end - rank);
+                    if (!states.clockedPlaces.isEmpty()) {
+                        setClocks(ClockDiagrams.NO_LEVEL, 0, 0, states.size);
+                        listMembers(sets.rootOf(table.setOf(row)), 1, first - rank);
+                    }
+                    edges.visitStates();
+                    states.changedPlaces.clear();
+                }
             }
         }
 
         private void beginMarking(long row) {
-            table.readKey(row, key);
-            table.keys.unpack(key, tokens);
+            table.readKey(row, nextKey);
+            table.keys.change(states.key, nextKey, states.tokens, states.changedPlaces);
             Arrays.fill(firstOnLevel, -1);
             long set = table.setOf(row);
-            int clock = 0;
+            states.clockedPlaces.clear();
             for (int place : table.timedPlaces) {
-                clocks[place] = 0;
-                if (tokens[place] > 0) {
-                    int level = sets.levelOf(set, clock++);
+                if (states.tokens[place] > 0) {
+                    int level = sets.levelOf(set, states.clockedPlaces.size());
+                    states.clockedPlaces.add(place);
                     nextOnLevel[place] = firstOnLevel[level];
                     firstOnLevel[level] = place;
                 }
             }
-            visitor.marking(table.configuration, tokens);
             edges.beginMarking();
         }
 
-        /** Visits the members of a node on some level, but for the first few, until the stretch ends. */
-        private void visitMembers(long node, int level, long skipped) {
+        /** Writes the clocks of those members of a node that lie in the block. Its first member would have an index, which may be negative. */
+        private void listMembers(long node, int level, long firstIndex) {
             int branches = sets.branches(node);
-            if (branches == 0) {
-                edges.visitState(graph.idOf(rank++));
-            }
-            for (int branch = 0; branch < branches && rank < endRank; branch++) {
+            int branch = firstIndex < 0 ? sets.branchOfMember(node, -firstIndex) : 0;
+            long index = branch == 0 ? firstIndex : firstIndex + sets.before(node, branch);
+            for (; branch < branches && index < states.size; branch++) {
                 long child = sets.child(node, branch);
                 long size = sets.size(child);
-                long member = sets.before(node, branch);
-                long value = sets.low(node, branch);
-                long end = sets.before(node, branch + 1);
-                if (skipped > member) {
-                    long passed = (Math.min(skipped, end) - member) / size;
-                    member += passed * size;
-                    value += passed;
-                }
-                for (; member < end && rank < endRank; member += size, value++) {
-                    for (int place = firstOnLevel[level]; place >= 0; place = nextOnLevel[place]) {
-                        clocks[place] = Math.min(value, net.stop(place));
+                boolean last = sets.branches(child) == 0;
+                long passed = index < 0 ? -index / size : 0;
+                long value = sets.low(node, branch) + passed;
+                long end = Math.min(states.size, firstIndex + sets.before(node, branch + 1));
+                for (index += passed * size; index < end; index += size, value++) {
+                    setClocks(level, value, (int) Math.max(0, index), (int) Math.min(end, index + size));
+                    if (!last) {
+                        listMembers(child, level + 1, index);
                     }
-                    visitMembers(child, level + 1, Math.max(0, skipped - member));
+                }
+            }
+        }
+
+        private void setClocks(int level, long value, int from, int to) {
+            for (int place = firstOnLevel[level]; place >= 0; place = nextOnLevel[place]) {
+                long[] clocks = states.clocks(place);
+                long clock = Math.min(value, net.stop(place));
+                for (int state = from; state < to; state++) {
+                    clocks[state] = clock;
                 }
             }
         }

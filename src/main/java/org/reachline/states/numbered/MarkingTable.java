@@ -88,6 +88,6 @@ final class MarkingTable {
     }
 
     private long word(long row, int word) {
-        return words.getAtIndex(ValueLayout.JAVA_LONG, row * stride + word);
+        return words.getAtIndex(ValueLayout.JAVA_LONG_UNALIGNED, row * stride + word);
     }
 }

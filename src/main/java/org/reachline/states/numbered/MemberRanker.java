@@ -1,5 +1,8 @@
 package org.reachline.states.numbered;
 
+import static com.google.common.base.Preconditions.checkState;
+import org.reachline.semantics.step.WaitRange;
+
 /** Finds the ranks of members of {@link RankedSets}. It remembers the branches that it took lately, since neighbouring states take the same. One thread uses it. */
 final class MemberRanker {
     private static final int ENTRIES = 1 << 12;
@@ -16,26 +19,42 @@ final class MemberRanker {
     /** The node 0 has no branches, so a fresh entry matches no level. */
     private final long[] taken = new long[WORDS * ENTRIES];
 
+    /** For each edge, the node that its target's clocks have led to so far. */
+    private final long[] nodes = new long[NumberedEdges.CAPACITY];
+
     MemberRanker(RankedSets sets) {
         this.sets = sets;
     }
 
-    /** Returns the rank of the member with these values on the first few levels, or a negative number if there is none. */
-    long rankOf(long root, long[] values, int levels) {
-        long rank = 0;
-        long node = root;
-        for (int level = 0; level < levels; level++) {
-            int at = WORDS * ((int) (node * 5 + values[level]) & ENTRIES - 1);
-            if ((taken[at + NODE] != node || taken[at + VALUE] != values[level]) && !follow(node, values[level], at)) {
-                return -1;
-            }
-            rank += taken[at + LESSER];
-            node = taken[at + CHILD];
+    /** Begins with edges that lead into the set with a root, whose first member has an id. */
+    void begin(NumberedEdges edges, long root, long firstId) {
+        for (int edge = 0; edge < edges.size; edge++) {
+            nodes[edge] = root;
+            edges.targets[edge] = firstId;
         }
-        return rank;
     }
 
-    private boolean follow(long node, long value, int at) {
+    /**
+     * Adds to each target the members that are lesser on the next level. That has a clock of the sources, after the wait. All edges go down
+     * together, so that none waits for the memory that another reads.
+     */
+    void descend(NumberedEdges edges, long[] clocks, long stop) {
+        int[] sources = edges.sources;
+        long[] waits = edges.waits;
+        long[] targets = edges.targets;
+        for (int edge = 0, size = edges.size; edge < size; edge++) {
+            long node = nodes[edge];
+            long value = WaitRange.advance(clocks[sources[edge]], waits[edge], stop);
+            int at = WORDS * ((int) (node * 5 + value) & ENTRIES - 1);
+            if (taken[at + NODE] != node || taken[at + VALUE] != value) {
+                follow(node, value, at);
+            }
+            targets[edge] += taken[at + LESSER];
+            nodes[edge] = taken[at + CHILD];
+        }
+    }
+
+    private void follow(long node, long value, int at) {
         int branch = 0;
         for (int count = sets.branches(node); count > 1; count -= count >> 1) {
             branch += sets.low(node, branch + (count >> 1)) <= value ? count >> 1 : 0;
@@ -43,13 +62,10 @@ final class MemberRanker {
         long child = sets.child(node, branch);
         long offset = value - sets.low(node, branch);
         long lesser = sets.before(node, branch) + offset * sets.size(child);
-        if (offset < 0 || lesser >= sets.before(node, branch + 1)) {
-            return false;
-        }
+        checkState(offset >= 0 && lesser < sets.before(node, branch + 1), MoveTarget.NOT_CLOSED);
         taken[at + NODE] = node;
         taken[at + VALUE] = value;
         taken[at + CHILD] = child;
         taken[at + LESSER] = lesser;
-        return true;
     }
 }

@@ -42,7 +42,6 @@ final class MoveTarget {
     // last.
     private final int[] levelSources;
     private final long[] levelStops;
-    private final long[] values;
     private int levels;
     private long row;
     private long firstRank;
@@ -64,7 +63,6 @@ final class MoveTarget {
         key = new long[table.keys.words()];
         levelSources = new int[clockSources.length];
         levelStops = new long[clockSources.length];
-        values = new long[clockSources.length];
     }
 
     static MoveTarget ofStep(NumberedGraph graph, int configuration, int[] transitions) {
@@ -129,22 +127,23 @@ final class MoveTarget {
     }
 
     /**
-     * Returns the id of the state that it leads to from a source, after a wait.
+     * Gives some edges, which have their sources and waits, the ids of their targets.
      *
      * @param sourceVisit changes whenever the source's marking does
      */
-    long idAfter(long sourceVisit, long[] sourceKey, long[] clocks, long wait, MemberRanker ranker) {
+    void findTargets(long sourceVisit, NumberedEdges edges, MemberRanker ranker) {
+        NumberedStates states = edges.states;
         if (visit != sourceVisit) {
             visit = sourceVisit;
-            findMarking(sourceKey);
+            findMarking(states.key);
         }
+        // The initial state is the first of its marking, so the ids of one marking never wrap round.
+        ranker.begin(edges, root, graph.idOf(firstRank));
         for (int level = 0; level < levels; level++) {
-            int source = levelSources[level];
-            values[level] = source == RESET ? 0 : WaitRange.advance(clocks[source], wait, levelStops[level]);
+            boolean reset = levelSources[level] == RESET;
+            ranker.descend(
+                    edges, reset ? states.zeros : states.clocks(levelSources[level]), reset ? 0 : levelStops[level]);
         }
-        long rank = ranker.rankOf(root, values, levels);
-        checkState(rank >= 0, NOT_CLOSED);
-        return graph.idOf(firstRank + rank);
     }
 
     /** Sources come in order, and a step keeps that order. So each target lies a little after the last. */

@@ -85,7 +85,16 @@ record RankedSets(MemorySegment words) {
         return branch == branches(node) ? size(node) : word(node + HEADER_WORDS + 2L * branch + 1);
     }
 
+    /** Returns the branch that leads to the member with a rank. */
+    int branchOfMember(long node, long rank) {
+        int branch = 0;
+        for (int count = branches(node); count > 1; count -= count >> 1) {
+            branch += before(node, branch + (count >> 1)) <= rank ? count >> 1 : 0;
+        }
+        return branch;
+    }
+
     private long word(long index) {
-        return words.getAtIndex(ValueLayout.JAVA_LONG, index);
+        return words.getAtIndex(ValueLayout.JAVA_LONG_UNALIGNED, index);
     }
 }

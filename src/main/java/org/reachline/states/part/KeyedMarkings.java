@@ -1,5 +1,7 @@
 package org.reachline.states.part;
 
+import java.util.Arrays;
+
 import static com.google.common.base.Preconditions.checkArgument;
 
 import it.unimi.dsi.fastutil.longs.LongArrays;
@@ -16,23 +18,16 @@ public final class KeyedMarkings {
     public KeyedMarkings(PartMarkings markings, MarkingKeys keys, int[] places) {
         this.keys = keys;
         key = new long[keys.words()];
-        columns = new long[keys.words() + 1][markings.size()];
-        int[] tokens = new int[places.length];
-        int[] packed = new int[places.length];
-        for (int row = 0; row < markings.size(); row++) {
-            markings.unpackNext(row, tokens);
-            for (int place = 0; place < tokens.length; place++) {
-                if (tokens[place] != packed[place]) {
-                    keys.add(key, places[place], (long) tokens[place] - packed[place]);
-                    checkArgument(keys.tokensOf(key, places[place]) == tokens[place], "the keys are too narrow");
-                    packed[place] = tokens[place];
-                }
-            }
-            for (int word = 0; word < key.length; word++) {
-                columns[word][row] = key[word];
-            }
-            columns[key.length][row] = markings.setOf(row);
+        int[] widths = markings.widths();
+        for (int place = 0; place < widths.length; place++) {
+            checkArgument(widths[place] <= keys.widthOf(places[place]), "the keys are too narrow");
         }
+        columns = new long[keys.words() + 1][];
+        for (int word = 0; word < key.length; word++) {
+            columns[word] = markings.keyWords(keys, places, word);
+        }
+        columns[key.length] = new long[markings.size()];
+        Arrays.setAll(columns[key.length], markings::setOf);
         LongArrays.radixSort(columns);
     }
 

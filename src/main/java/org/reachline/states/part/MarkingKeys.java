@@ -1,5 +1,7 @@
 package org.reachline.states.part;
 
+import it.unimi.dsi.fastutil.ints.IntList;
+
 import java.util.Arrays;
 
 /**
@@ -15,6 +17,7 @@ public final class MarkingKeys {
     private final int[] wordOf;
     private final int[] shifts;
     private final int words;
+    private final int[] placeOfBit;
 
     public MarkingKeys(int[] widths) {
         this.widths = widths.clone();
@@ -32,6 +35,11 @@ public final class MarkingKeys {
             shifts[place] = free;
         }
         words = word + 1;
+        placeOfBit = new int[words * Long.SIZE];
+        for (int place = 0; place < widths.length; place++) {
+            int first = wordOf[place] * Long.SIZE + shifts[place];
+            Arrays.fill(placeOfBit, first, first + widths[place], place);
+        }
     }
 
     public int words() {
@@ -62,6 +70,27 @@ public final class MarkingKeys {
         for (int place = 0; place < widths.length; place++) {
             tokens[place] = tokensOf(key, place);
         }
+    }
+
+    /** Turns a key and its tokens into those of another key, and adds the places that differ to a list. */
+    public void change(long[] key, long[] next, int[] tokens, IntList changed) {
+        for (int word = 0; word < words; word++) {
+            for (long bits = key[word] ^ next[word]; bits != 0; ) {
+                int place = placeOfBit[word * Long.SIZE + Long.numberOfTrailingZeros(bits)];
+                bits &= -1L << shifts[place] + widths[place];
+                tokens[place] = tokensOf(next, place);
+                changed.add(place);
+            }
+            key[word] = next[word];
+        }
+    }
+
+    int wordOf(int place) {
+        return wordOf[place];
+    }
+
+    int widthOf(int place) {
+        return widths[place];
     }
 
     public int tokensOf(long[] key, int place) {

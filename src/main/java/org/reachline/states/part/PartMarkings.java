@@ -1,5 +1,8 @@
 package org.reachline.states.part;
 
+import it.unimi.dsi.fastutil.Hash;
+import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
+
 import com.google.common.primitives.Ints;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
@@ -123,6 +126,31 @@ public final class PartMarkings {
         for (int index = 0; index < places.length; index++) {
             tokens[places[index]] += sign * (int) own[index];
         }
+    }
+
+    /** Returns a word of each row's key. A key is a sum of tokens, so each value of a field adds a constant. */
+    long[] keyWords(MarkingKeys keys, int[] places, int word) {
+        long[] sums = new long[size()];
+        long[] key = new long[keys.words()];
+        for (Table table : tables) {
+            if (Arrays.stream(table.places()).noneMatch(place -> keys.wordOf(places[place]) == word)) {
+                continue;
+            }
+            Int2LongOpenHashMap terms = new Int2LongOpenHashMap(table.values().length, Hash.VERY_FAST_LOAD_FACTOR);
+            for (int value : table.values()) {
+                long[] tokens = table.tokensOf(value);
+                key[word] = 0;
+                for (int index = 0; index < tokens.length; index++) {
+                    keys.add(key, places[table.places()[index]], tokens[index]);
+                }
+                terms.put(value, key[word]);
+            }
+            long[] column = columns[table.field().word()];
+            for (int row = 0; row < sums.length; row++) {
+                sums[row] += terms.get(table.field().valueIn(column[row]));
+            }
+        }
+        return sums;
     }
 
     /** Returns, for each place, a number of bits that holds its tokens in every row. */

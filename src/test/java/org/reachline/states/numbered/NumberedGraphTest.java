@@ -54,6 +54,15 @@ class NumberedGraphTest {
             configuration C { instance a : Cell(4)  instance b : Cell(5) }
             """;
 
+    /** One marking has more states than a block holds, and one step of a block more edges. */
+    private static final String LONG_WINDOWS = """
+            module Cell(most) {
+              place busy = 1
+              transition again : busy[3, most] -> busy
+            }
+            configuration C { instance a : Cell(11)  instance b : Cell(13)  instance c : Cell(17) }
+            """;
+
     @TempDir
     Path folder;
 
@@ -79,7 +88,7 @@ class NumberedGraphTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {Models.PUSHER, STAGGERED})
+    @ValueSource(strings = {Models.PUSHER, STAGGERED, LONG_WINDOWS})
     void plantsAreTheInterpretersEdgeForEdge(String text) {
         assertIsTheInterpreters(text);
     }
@@ -162,8 +171,6 @@ class NumberedGraphTest {
     private static final class Recording implements GraphVisitor {
         final SortedMap<Long, State> states = new TreeMap<>();
         final ListMultimap<Long, String> edges = ArrayListMultimap.create();
-        private State marking;
-        private long source;
 
         static Recording of(NumberedGraph graph) {
             Recording recording = new Recording();
@@ -172,20 +179,17 @@ class NumberedGraphTest {
         }
 
         @Override
-        public void marking(int configuration, int[] tokens) {
-            marking = new State(configuration, tokens.clone(), new long[0]);
+        public void states(NumberedStates block, boolean anyEdges) {
+            for (int index = 0; index < block.size(); index++) {
+                assertThat(states.put(block.firstId() + index, block.state(index))).isNull();
+            }
         }
 
         @Override
-        public void state(long id, long[] clocks, boolean hasEdges) {
-            source = id;
-            assertThat(states.put(id, new State(marking.configuration(), marking.marking(), clocks.clone())))
-                    .isNull();
-        }
-
-        @Override
-        public void edge(long wait, EdgeAction action, long target) {
-            edges.put(source, wait + " " + action.label() + " " + target);
+        public void edges(EdgeAction action, NumberedEdges block) {
+            for (int edge = 0; edge < block.size(); edge++) {
+                edges.put(block.source(edge), block.waitBefore(edge) + " " + action.label() + " " + block.target(edge));
+            }
         }
     }
 }

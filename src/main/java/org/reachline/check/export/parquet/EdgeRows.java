@@ -1,5 +1,7 @@
 package org.reachline.check.export.parquet;
 
+import org.reachline.states.numbered.NumberedEdges;
+
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -31,8 +33,6 @@ final class EdgeRows {
     /** By the actions' indexes. */
     private final List<Bucket> buckets = new ArrayList<>();
 
-    private @Nullable EdgeAction lastAction;
-    private Bucket lastBucket = new Bucket();
     private int rows;
     private long written;
 
@@ -49,20 +49,21 @@ final class EdgeRows {
         indexes.defaultReturnValue(-1);
     }
 
-    @SuppressWarnings("ReferenceEquality") // It only saves a look-up.
-    void add(long source, long wait, EdgeAction action, long target) {
-        if (action != lastAction) {
-            lastBucket = bucketOf(action);
-            lastAction = action;
+    void add(EdgeAction action, NumberedEdges edges) {
+        Bucket bucket = bucketOf(action);
+        int at = bucket.length;
+        bucket.length += Bucket.WORDS_PER_EDGE * edges.size();
+        if (bucket.length > bucket.words.length) {
+            bucket.words = Arrays.copyOf(bucket.words, 2 * bucket.length);
         }
-        Bucket bucket = lastBucket;
-        if (bucket.length == bucket.words.length) {
-            bucket.words = Arrays.copyOf(bucket.words, 2 * bucket.length + Bucket.WORDS_PER_EDGE);
+        long[] words = bucket.words;
+        for (int edge = 0; edge < edges.size(); edge++) {
+            words[at++] = edges.source(edge);
+            words[at++] = edges.target(edge);
+            words[at++] = edges.waitBefore(edge);
         }
-        bucket.words[bucket.length++] = source;
-        bucket.words[bucket.length++] = target;
-        bucket.words[bucket.length++] = wait;
-        if (++rows == MOST_ROWS) {
+        rows += edges.size();
+        if (rows >= MOST_ROWS) {
             writeRowGroup();
         }
     }
@@ -83,7 +84,7 @@ final class EdgeRows {
         file.finish();
     }
 
-    @SuppressWarnings("ReferenceEquality") // Likewise.
+    @SuppressWarnings("ReferenceEquality") // It only saves a comparison.
     private Bucket bucketOf(EdgeAction action) {
         int index = indexes.get(action.id());
         if (index < 0) {

@@ -1,5 +1,8 @@
 package org.reachline.check.export.parquet;
 
+import org.reachline.states.numbered.NumberedStates;
+import org.reachline.states.numbered.NumberedEdges;
+
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.hash.Hasher;
@@ -80,7 +83,6 @@ public final class GraphStretches implements StretchWriter {
     private final class Rows implements GraphVisitor {
         private final StateRows states;
         private final EdgeRows edges;
-        private long source;
 
         Rows(OutputStream stateFile, OutputStream edgeFile) throws IOException {
             states = new StateRows(columns, digest, stateFile);
@@ -88,19 +90,13 @@ public final class GraphStretches implements StretchWriter {
         }
 
         @Override
-        public void marking(int configuration, int[] tokens) {
-            states.beginMarking(configuration, tokens);
+        public void states(NumberedStates block, boolean anyEdges) {
+            states.add(block);
         }
 
         @Override
-        public void state(long id, long[] clocks, boolean hasEdges) {
-            source = id;
-            states.add(id, clocks);
-        }
-
-        @Override
-        public void edge(long wait, EdgeAction action, long target) {
-            edges.add(source, wait, action, target);
+        public void edges(EdgeAction action, NumberedEdges block) {
+            edges.add(action, block);
         }
 
         Content finish() throws IOException {

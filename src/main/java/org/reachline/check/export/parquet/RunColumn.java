@@ -51,6 +51,15 @@ final class RunColumn {
         return 1;
     }
 
+    /** Gives some rows the first values of an array, and returns how many runs that begins. */
+    int setAll(int row, long[] values, int count) {
+        int begun = 0;
+        for (int index = 0; index < count; index++) {
+            begun += set(row + index, values[index]);
+        }
+        return begun;
+    }
+
     /** Writes the group, which has so many rows. The next begins with the present value. */
     @SuppressWarnings("deprecation") // Pages of the first version must name an encoding for the levels that they lack.
     void write(int rows, PageWriteStore store) throws IOException {

@@ -1,5 +1,9 @@
 package org.reachline.check.export.parquet;
 
+import org.reachline.states.numbered.NumberedStates;
+import it.unimi.dsi.fastutil.ints.IntList;
+import org.jspecify.annotations.Nullable;
+
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -20,8 +24,7 @@ final class StateRows {
     /** By their indexes. That of the ids is not used. */
     private final RunColumn[] columns;
 
-    private final IntArrayList clockedPlaces = new IntArrayList();
-    private int configuration = -1;
+    private @Nullable NumberedStates lastBlock;
     private long firstId;
     private int rows;
     private int runs;
@@ -37,40 +40,34 @@ final class StateRows {
                 index -> layout.model.configurations().get((int) index).name());
     }
 
-    /** Sets the marking of the next states. */
-    void beginMarking(int next, int[] tokens) {
-        if (next != configuration) {
-            configuration = next;
+    void add(NumberedStates states) {
+        if (states != lastBlock) {
+            lastBlock = states;
             for (int column = StateColumns.FIRST_OF_PLACES; column < columns.length; column++) {
                 set(column, 0);
             }
-            set(StateColumns.CONFIGURATION, next);
+            set(StateColumns.CONFIGURATION, states.configuration());
         }
-        int[] tokenColumns = layout.tokenColumns[configuration];
-        int[] clockColumns = layout.clockColumns[configuration];
-        clockedPlaces.clear();
-        for (int place = 0; place < tokens.length; place++) {
-            set(tokenColumns[place], tokens[place]);
-            if (clockColumns[place] != StateColumns.NONE) {
-                if (tokens[place] > 0) {
-                    clockedPlaces.add(place);
-                } else {
-                    set(clockColumns[place], 0);
-                }
+        int[] tokenColumns = layout.tokenColumns[states.configuration()];
+        int[] clockColumns = layout.clockColumns[states.configuration()];
+        IntList changed = states.changedPlaces();
+        for (int index = 0; index < changed.size(); index++) {
+            int place = changed.getInt(index);
+            set(tokenColumns[place], states.tokens(place));
+            if (clockColumns[place] != StateColumns.NONE && states.tokens(place) == 0) {
+                set(clockColumns[place], 0);
             }
         }
-    }
-
-    void add(long id, long[] clocks) {
+        IntList clocked = states.clockedPlaces();
+        for (int index = 0; index < clocked.size(); index++) {
+            int place = clocked.getInt(index);
+            runs += columns[clockColumns[place]].setAll(rows, states.clocks(place), states.size());
+        }
         if (rows == 0) {
-            firstId = id;
+            firstId = states.firstId();
         }
-        int[] clockColumns = layout.clockColumns[configuration];
-        for (int index = 0; index < clockedPlaces.size(); index++) {
-            int place = clockedPlaces.getInt(index);
-            set(clockColumns[place], clocks[place]);
-        }
-        if (++rows == MOST_ROWS || runs >= MOST_RUNS) {
+        rows += states.size();
+        if (rows >= MOST_ROWS || runs >= MOST_RUNS) {
             writeRowGroup();
         }
     }

@@ -1,16 +1,14 @@
 package org.reachline.check.export;
 
-import org.reachline.states.numbered.NumberedStates;
-import org.reachline.states.numbered.NumberedEdges;
-
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.Consumer;
-import org.reachline.model.State;
 import org.reachline.states.numbered.EdgeAction;
 import org.reachline.states.numbered.GraphVisitor;
+import org.reachline.states.numbered.NumberedEdges;
+import org.reachline.states.numbered.NumberedStates;
 
 /** Spells the states and edges that it is shown, and hands the text on in chunks. One thread uses it. */
 final class TextSpeller implements GraphVisitor {

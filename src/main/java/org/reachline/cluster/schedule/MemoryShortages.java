@@ -52,7 +52,8 @@ final class MemoryShortages {
         Run run = attempt.run;
         boolean firstOnDisk = run.retries.maySpill() && !run.diskFailedIt;
         run.diskFailedIt |= firstOnDisk;
-        return firstOnDisk && (run.didWithoutMissingNodes ? couldHaveMoreNodes(attempt) : couldHaveLargerNodes(attempt));
+        return firstOnDisk
+                && (run.didWithoutMissingNodes ? couldHaveMoreNodes(attempt) : couldHaveLargerNodes(attempt));
     }
 
     /** In a local check, an attempt that is alone has all the memory that it can get, so it need not fail before it goes to disk. */

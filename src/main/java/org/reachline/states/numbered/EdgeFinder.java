@@ -1,7 +1,5 @@
 package org.reachline.states.numbered;
 
-import org.reachline.semantics.step.Switcher;
-
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
@@ -15,6 +13,7 @@ import org.reachline.platform.concurrent.Interruption;
 import org.reachline.semantics.step.IndexedNet;
 import org.reachline.semantics.step.StepVisitor;
 import org.reachline.semantics.step.Stepper;
+import org.reachline.semantics.step.Switcher;
 
 /**
  * Finds the edges of one configuration's states, a block at a time. Their order depends only on the block. One thread uses it.

@@ -1,11 +1,9 @@
 package org.reachline.states.numbered;
 
-import org.reachline.states.part.ClockDiagrams;
-
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
-import org.reachline.model.State;
 import org.reachline.semantics.step.IndexedNet;
+import org.reachline.states.part.ClockDiagrams;
 
 /** Shows a visitor any stretches of a graph's states, with their edges. One thread uses it, and any number of them may share a graph. */
 public final class GraphWalker {

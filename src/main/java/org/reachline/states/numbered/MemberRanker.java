@@ -1,6 +1,7 @@
 package org.reachline.states.numbered;
 
 import static com.google.common.base.Preconditions.checkState;
+
 import org.reachline.semantics.step.WaitRange;
 
 /** Finds the ranks of members of {@link RankedSets}. It remembers the branches that it took lately, since neighbouring states take the same. One thread uses it. */

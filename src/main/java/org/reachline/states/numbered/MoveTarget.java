@@ -12,7 +12,6 @@ import java.util.function.IntUnaryOperator;
 import org.reachline.model.Switch;
 import org.reachline.model.Transition;
 import org.reachline.semantics.step.IndexedNet;
-import org.reachline.semantics.step.WaitRange;
 import org.reachline.states.part.ClockDiagrams;
 import org.reachline.states.part.MarkingKeys;
 

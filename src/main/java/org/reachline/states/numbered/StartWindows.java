@@ -6,7 +6,6 @@ import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.Arrays;
 import org.reachline.model.Transition.Take;
 import org.reachline.semantics.step.IndexedNet;
-import org.reachline.semantics.step.WaitRange;
 
 /** Finds after which waits each spontaneous transition starts steps, for all states of a block at once. One thread uses it. */
 final class StartWindows {

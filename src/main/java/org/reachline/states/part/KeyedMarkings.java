@@ -1,10 +1,9 @@
 package org.reachline.states.part;
 
-import java.util.Arrays;
-
 import static com.google.common.base.Preconditions.checkArgument;
 
 import it.unimi.dsi.fastutil.longs.LongArrays;
+import java.util.Arrays;
 
 /** The markings of a part as sorted {@link MarkingKeys keys}, each with the number of its set. Not thread-safe. */
 public final class KeyedMarkings {

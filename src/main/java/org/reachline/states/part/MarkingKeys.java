@@ -1,7 +1,6 @@
 package org.reachline.states.part;
 
 import it.unimi.dsi.fastutil.ints.IntList;
-
 import java.util.Arrays;
 
 /**

@@ -181,7 +181,8 @@ class NumberedGraphTest {
         @Override
         public void states(NumberedStates block, boolean anyEdges) {
             for (int index = 0; index < block.size(); index++) {
-                assertThat(states.put(block.firstId() + index, block.state(index))).isNull();
+                assertThat(states.put(block.firstId() + index, block.state(index)))
+                        .isNull();
             }
         }
 

@@ -1,7 +1,5 @@
 package org.reachline.check.export.parquet;
 
-import org.reachline.states.numbered.NumberedEdges;
-
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -11,8 +9,8 @@ import java.util.List;
 import org.apache.parquet.column.ColumnDescriptor;
 import org.apache.parquet.schema.MessageType;
 import org.apache.parquet.schema.MessageTypeParser;
-import org.jspecify.annotations.Nullable;
 import org.reachline.states.numbered.EdgeAction;
+import org.reachline.states.numbered.NumberedEdges;
 
 /**
  * Writes edges into a file. Within a row group they are sorted by their steps: the edges of one step have rising sources, and mostly

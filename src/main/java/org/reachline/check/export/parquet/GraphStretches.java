@@ -1,8 +1,5 @@
 package org.reachline.check.export.parquet;
 
-import org.reachline.states.numbered.NumberedStates;
-import org.reachline.states.numbered.NumberedEdges;
-
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.hash.Hasher;
@@ -20,7 +17,9 @@ import org.reachline.states.numbered.GraphSample;
 import org.reachline.states.numbered.GraphVisitor;
 import org.reachline.states.numbered.GraphWalker;
 import org.reachline.states.numbered.IdRange;
+import org.reachline.states.numbered.NumberedEdges;
 import org.reachline.states.numbered.NumberedGraph;
+import org.reachline.states.numbered.NumberedStates;
 
 /** Makes the files of a graph that this process has loaded. */
 public final class GraphStretches implements StretchWriter {

@@ -1,14 +1,12 @@
 package org.reachline.check.export.parquet;
 
-import org.reachline.states.numbered.NumberedStates;
 import it.unimi.dsi.fastutil.ints.IntList;
-import org.jspecify.annotations.Nullable;
-
-import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.util.List;
 import org.apache.parquet.column.ColumnDescriptor;
+import org.jspecify.annotations.Nullable;
+import org.reachline.states.numbered.NumberedStates;
 
 /** Writes states with consecutive ids into a file. One thread uses it. */
 final class StateRows {

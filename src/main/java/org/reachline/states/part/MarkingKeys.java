@@ -76,7 +76,7 @@ public final class MarkingKeys {
         for (int word = 0; word < words; word++) {
             for (long bits = key[word] ^ next[word]; bits != 0; ) {
                 int place = placeOfBit[word * Long.SIZE + Long.numberOfTrailingZeros(bits)];
-                bits &= -1L << shifts[place] + widths[place];
+                bits &= -1L << (shifts[place] + widths[place]);
                 tokens[place] = tokensOf(next, place);
                 changed.add(place);
             }

@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
 import org.reachline.check.report.Printable;
 import org.reachline.cli.option.CountConverter;
 import org.reachline.tools.generate.Generator;
+import org.reachline.tools.generate.UntimedNet;
 import org.reachline.tools.generate.family.Family;
 import org.reachline.tools.generate.family.LineClass;
 import org.reachline.tools.generate.night.NightManifest;
@@ -18,6 +19,7 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
 import picocli.CommandLine.Spec;
 
 /** Writes synthetic models. The file to check goes to standard output, and what it holds to standard error. */
@@ -156,6 +158,17 @@ final class GenerateCommand {
             @Mixin Output output)
             throws IOException {
         print(Generator.deep(levels, output.folder));
+    }
+
+    @Command(name = "net", description = "Write an untimed net as PNML, which other model checkers read too.")
+    void net(
+            @Parameters(index = "0", paramLabel = "KIND", description = "kanban, philosophers or line.")
+                    UntimedNet kind,
+            @Parameters(index = "1", paramLabel = "SIZE", description = "How many cards, philosophers or machines.")
+                    int size,
+            @Mixin Output output)
+            throws IOException {
+        print(Generator.net(kind, size, output.folder));
     }
 
     private void print(Path model) {

@@ -21,6 +21,7 @@ public final class Generator {
     private static final int MOST_REVISIONS = 999;
     private static final int MOST_LEVELS = 1_000_000_000;
     private static final int LEVELS_PER_PART = 9;
+    private static final int LARGEST_NET = 10_000;
 
     /** What a night's model describes. */
     public enum Plant {
@@ -59,6 +60,13 @@ public final class Generator {
         checkArgument(levels <= MOST_LEVELS, "a model is at most 1e9 levels deep");
         String order = String.valueOf(Math.ceilDiv(levels, LEVELS_PER_PART));
         return writeModel(ResourceText.read(Generator.class, "deep.template").replace("${order}", order), folder);
+    }
+
+    /** Writes an untimed net as PNML, and returns the file to check. */
+    public static Path net(UntimedNet kind, int size, Path folder) throws IOException {
+        checkArgument(size >= 2 && size <= LARGEST_NET, "a net's size is 2 to %s", LARGEST_NET);
+        requireEmpty(folder);
+        return Files.writeString(folder.resolve("main.pnml"), kind.pnml(size));
     }
 
     private static Path writeModel(String text, Path folder) throws IOException {

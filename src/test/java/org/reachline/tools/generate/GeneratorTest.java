@@ -29,6 +29,7 @@ import org.reachline.model.language.Sources;
 import org.reachline.model.language.diagnostic.ModelException;
 import org.reachline.model.task.CheckOptions;
 import org.reachline.semantics.interpreter.Interpreter;
+import org.reachline.testing.WholeGraph;
 import org.reachline.tools.generate.family.LineClass;
 import org.reachline.tools.generate.night.EditKind;
 import org.reachline.tools.generate.night.NightManifest;
@@ -169,6 +170,14 @@ final class GeneratorTest {
 
         assertThatThrownBy(() -> Generator.deep(10, folder)).hasMessageContaining("not empty");
         assertThat(mine).hasContent("mine");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"KANBAN, 2, 4600", "PHILOSOPHERS, 5, 243", "LINE, 4, 2187"})
+    void anUntimedNetHasItsKnownNumberOfStates(UntimedNet kind, int size, int states) throws IOException {
+        Sources net = Sources.collect(Generator.net(kind, size, folder));
+
+        assertThat(new WholeGraph(ModelReader.parse(net)).states()).hasSize(states);
     }
 
     private static Map<Path, String> contents(Path root) throws IOException {

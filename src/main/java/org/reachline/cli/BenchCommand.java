@@ -20,6 +20,7 @@ import org.reachline.tools.bench.ModelBench;
 import org.reachline.tools.bench.NightBench;
 import org.reachline.tools.bench.NodeFault;
 import org.reachline.tools.bench.PastNights;
+import org.reachline.tools.bench.PeerPlan;
 import org.reachline.tools.bench.SavedAnswers;
 import org.reachline.tools.bench.Setup;
 import org.reachline.tools.bench.ShortJobBench;
@@ -153,7 +154,7 @@ final class BenchCommand {
 
     @Command(
             name = "model",
-            description = "Time one model with --no-reuse, beside LTSmin if that is on the PATH.",
+            description = "Time one model from an empty store, beside other model checkers on the PATH.",
             footer = HelpNotes.BENCH_MODEL)
     int model(
             @Parameters(index = "0", paramLabel = "MODEL", description = "A .tnces or .pnml file.") Path model,
@@ -163,12 +164,26 @@ final class BenchCommand {
                             defaultValue = "1",
                             description = "Run each tool N times, in turn. Default: 1.")
                     int repeats,
-            @Option(names = "--no-peer", description = "Leave LTSmin out.") boolean noPeer,
+            @Option(names = "--reuse", description = "Time the default check, and not one with --no-reuse.")
+                    boolean reuse,
+            @Option(
+                            names = "--peer",
+                            paramLabel = "NAME",
+                            split = ",",
+                            defaultValue = "ltsmin",
+                            description = "ltsmin (the default), ltsmin-symbolic, spin or tchecker.")
+                    List<PeerPlan.Kind> peers,
+            @Option(
+                            names = "--peer-limit",
+                            paramLabel = "SECONDS",
+                            description = "Stop a peer's search after so long. Needs 'timeout' on the PATH.")
+                    int peerLimitSeconds,
+            @Option(names = "--no-peer", description = "Leave all peers out.") boolean noPeer,
             @Mixin Fault fault,
             @Mixin Common common)
             throws IOException, InterruptedException {
         return exitCode(new ModelBench(model, common.setup(), common.savedAnswers(null), out())
-                .run(repeats, !noPeer, fault.plan()));
+                .run(repeats, reuse, new PeerPlan(noPeer ? List.of() : peers, peerLimitSeconds), fault.plan()));
     }
 
     @Command(

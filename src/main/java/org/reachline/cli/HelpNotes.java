@@ -147,10 +147,18 @@ final class HelpNotes {
 
             It reports the median run: states a second, resident bytes a state, and bytes sent an edge.
 
-            For a PNML net, LTSmin follows each run on as many cores, and its counts are compared too. That is \
-            pnml2lts-mc --state=tree --strategy=bfs, with at least 1.6 slots a state. With --nodes it is \
-            pnml2lts-dist under Open MPI's mpirun; give --threads, so that both get the same cores. \
-            Both tools explore state by state here. Symbolic tools count some nets far faster than either.""" + FAULTS;
+            Each peer follows each run, on as many cores, with tables sized for the count that is then known.
+
+              Peer             Programs       Reads   Compared
+              ltsmin           pnml2lts-mc    PNML    States and edges
+              ltsmin-symbolic  pnml2lts-sym   PNML    States
+              spin             spin, gcc      Both    States
+              tchecker         tck-reach      .tnces  The invariants that hold
+
+            With --nodes, ltsmin is pnml2lts-dist under Open MPI's mpirun; give --threads, so that both get the same \
+            cores. Spin and TChecker get a translation, of one configuration with 'firing single'. Neither that nor \
+            Spin's compilation is timed. On a timed plant both use one core. A peer that is missing, or for which \
+            the model cannot be translated, is named and left out.""" + FAULTS;
 
     static final String BENCH_SHORT_JOBS = """
 

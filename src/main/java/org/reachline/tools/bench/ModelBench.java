@@ -7,14 +7,12 @@ import java.io.PrintWriter;
 import java.math.BigInteger;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
-import java.util.Optional;
 import org.reachline.tools.bench.CheckRun.Answered;
 
-/** Times the explicit exploration of one model, in turn with LTSmin where that can run. Use an instance once. */
+/** Times the check of one model, in turn with the peers that can run it. Use an instance once. */
 public final class ModelBench {
     private final Path model;
     private final String name;
@@ -23,7 +21,7 @@ public final class ModelBench {
     private final PrintWriter out;
     private final AnswerAudit audit;
     private final List<Trial> trials = new ArrayList<>();
-    private final List<Double> peerSeconds = new ArrayList<>();
+    private final List<PeerRuns> peers = new ArrayList<>();
 
     private record Trial(Answered job, Usage usage) {}
 
@@ -37,63 +35,62 @@ public final class ModelBench {
     }
 
     /** Runs each tool {@code repeats} times and reports the median runs. */
-    public AnswerAudit run(int repeats, boolean withPeer, FaultPlan fault) throws IOException, InterruptedException {
+    public AnswerAudit run(int repeats, boolean reuse, PeerPlan plan, FaultPlan fault)
+            throws IOException, InterruptedException {
         checkArgument(repeats > 0, "--repeats must be at least 1");
-        Optional<Ltsmin> peer = withPeer ? findPeer() : Optional.empty();
+        peers.addAll(peersOf(plan));
         for (int repeat = 0; repeat < repeats; repeat++) {
             CheckRun run;
             try (Testbed testbed = Testbed.open(setup)) {
-                run = fault.during(testbed, out, () -> testbed.check(List.of(model), false));
+                run = fault.during(testbed, out, () -> testbed.check(List.of(model), reuse));
             }
             out.println("Reachline: " + run.usage().describe());
             switch (run.jobs().getFirst()) {
                 case CheckRun.Unanswered unanswered -> audit.unanswered(name, unanswered);
                 case Answered answered -> {
                     trials.add(new Trial(answered, run.usage()));
-                    compare(answered.answer(), peer);
+                    compare(answered.answer());
+                    saved.offer(name, answered.answer(), reuse ? "cold" : "no-reuse");
                 }
             }
         }
-        out.println(name + ": " + (trials.isEmpty() ? "" : describeMedian() + "; ") + audit.describe());
+        out.println(name + ": " + (trials.isEmpty() ? "" : describeMedian(reuse) + "; ") + audit.describe());
         return audit;
     }
 
-    private Optional<Ltsmin> findPeer() {
+    private List<PeerRuns> peersOf(PeerPlan plan) {
         if (setup.clusterFile() != null) {
-            out.println("LTSmin is left out: it cannot run on the cluster's machines");
-            return Optional.empty();
+            plan.checkers(setup)
+                    .forEach(
+                            peer -> out.println(peer.name() + " is left out: it cannot run on the cluster's machines"));
+            return List.of();
         }
-        Integer threads = setup.threads();
-        int cores = threads == null ? Runtime.getRuntime().availableProcessors() : threads * Math.max(1, setup.nodes());
-        Ltsmin peer = new Ltsmin(setup.nodes() > 0, cores);
-        Optional<String> obstacle = peer.obstacle(model);
-        obstacle.ifPresent(out::println);
-        return obstacle.isPresent() ? Optional.empty() : Optional.of(peer);
+        return plan.checkers(setup).stream()
+                .map(peer -> new PeerRuns(peer, plan.limitSeconds(), out))
+                .toList();
     }
 
-    private void compare(ComparedAnswer answer, Optional<Ltsmin> peer) throws IOException {
+    private void compare(ComparedAnswer answer) throws IOException {
         List<Boolean> agreements = new ArrayList<>();
         saved.agreement(name, answer).ifPresent(agreements::add);
-        if (peer.isPresent()) {
-            Ltsmin.Run run = peer.get().explore(model, answer.states().longValueExact());
-            out.println(peer.get().name() + ": " + run.usage().describe());
-            peerSeconds.add(run.usage().wallSeconds());
-            agreements.add(run.agreesWith(answer));
+        for (PeerRuns peer : peers) {
+            peer.run(model, answer).ifPresent(agreements::add);
         }
         audit.answered(name, agreements);
-        saved.offer(name, answer, "no-reuse");
     }
 
-    private String describeMedian() {
+    private String describeMedian(boolean reuse) {
         trials.sort(Comparator.comparingDouble(trial -> trial.usage().wallSeconds()));
         Trial median = trials.get(trials.size() / 2);
         ComparedAnswer answer = median.job().answer();
         Usage usage = median.usage();
         double states = answer.states().doubleValue();
         List<String> figures = new ArrayList<>(List.of(answer.states() + " states", usage.describe()));
-        figures.add(figure(states / usage.wallSeconds() / 1e6, "M states/s"));
-        usage.peakResidentBytes()
-                .ifPresent(bytes -> figures.add(figure((double) bytes / states, "resident bytes a state")));
+        if (!reuse) {
+            figures.add(figure(states / usage.wallSeconds() / 1e6, "M states/s"));
+            usage.peakResidentBytes()
+                    .ifPresent(bytes -> figures.add(figure((double) bytes / states, "resident bytes a state")));
+        }
         BigInteger edges = answer.edges();
         if (edges != null && edges.signum() > 0) {
             figures.add(figure((double) median.job().work().bytesSent() / edges.doubleValue(), "bytes sent an edge"));
@@ -101,11 +98,7 @@ public final class ModelBench {
         if (median.job().work().resumedStates() > 0) {
             figures.add(median.job().work().resumedStates() + " resumed from a checkpoint");
         }
-        if (!peerSeconds.isEmpty()) {
-            Collections.sort(peerSeconds);
-            figures.add(
-                    figure(peerSeconds.get(peerSeconds.size() / 2) / usage.wallSeconds(), "times as fast as LTSmin"));
-        }
+        peers.forEach(peer -> peer.compare(usage.wallSeconds()).ifPresent(figures::add));
         return String.join(", ", figures);
     }
 

@@ -111,7 +111,7 @@ final class BenchTest {
                         .formatted(states, edges, deadlock));
 
         AnswerAudit audit = new ModelBench(model, LOCAL, SavedAnswers.read(answers, false), new PrintWriter(output))
-                .run(1, true, NO_FAULT);
+                .run(1, false, new PeerPlan(List.of(PeerPlan.Kind.LTSMIN), 0), NO_FAULT);
 
         assertThat(audit.foundWrong()).isEqualTo(wrong);
         assertThat(output.toString()).contains("reads only PNML");
@@ -122,8 +122,8 @@ final class BenchTest {
     void aModelWithNoVerdictGetsNoFigures() throws Exception {
         Path model = Files.writeString(folder.resolve("bad.tnces"), "module {");
 
-        AnswerAudit audit =
-                new ModelBench(model, LOCAL, SavedAnswers.none(), new PrintWriter(output)).run(1, false, NO_FAULT);
+        AnswerAudit audit = new ModelBench(model, LOCAL, SavedAnswers.none(), new PrintWriter(output))
+                .run(1, true, new PeerPlan(List.of(), 0), NO_FAULT);
 
         assertThat(audit.foundMissing()).isTrue();
         assertThat(lastLine()).isEqualTo("bad.tnces: answers: 0 right, 0 wrong, 0 unchecked, 1 missing");

@@ -73,6 +73,7 @@ final class CatalogRequestHandler implements AutoCloseable {
                     CatalogRequest.Close _,
                     CatalogRequest.Start _,
                     CatalogRequest.Probe _,
+                    CatalogRequest.Canvass _,
                     CatalogRequest.Confirm _ -> Runnable::run;
             case CatalogRequest.Read _, CatalogRequest.ListKeys _, CatalogRequest.ReadValues _ -> reads;
             case CatalogRequest.Ask _,
@@ -106,6 +107,7 @@ final class CatalogRequestHandler implements AutoCloseable {
                 case CatalogRequest.ReadValues call ->
                     reader.lend(call.digest(), table -> table.valuePage(call.keys()));
                 case CatalogRequest.Ask ask -> replica().answer(ask);
+                case CatalogRequest.Canvass canvass -> replica().answer(canvass);
                 case CatalogRequest.Raft call -> answer(call);
                 case CatalogRequest.Regroup(Group wanted) ->
                     replica().regroup(wanted).thenApply(_ -> wanted);

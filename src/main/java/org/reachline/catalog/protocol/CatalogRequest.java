@@ -56,6 +56,12 @@ public sealed interface CatalogRequest<R> extends NodeCall<R> {
         public record Reply(long ticket, long freeBytes, byte[] message) {}
     }
 
+    /** Asks whether a member has lost the leader of this term too, and would have the named one stand for election. */
+    record Canvass(String name, GroupId group, long term, Position last) implements CatalogRequest<Canvass.Reply> {
+        /** Has the ticket for the vote that may follow. */
+        public record Reply(boolean supports, long ticket) {}
+    }
+
     /** Asks the leader to add or remove one member. */
     record Regroup(Group wanted) implements CatalogRequest<Group> {}
 

@@ -1,101 +1,134 @@
 package org.reachline.catalog.raft;
 
+import com.google.common.base.Ticker;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
-import java.util.Optional;
-import java.util.concurrent.atomic.AtomicBoolean;
-import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
-import org.apache.ratis.proto.RaftProtos.StartLeaderElectionRequestProto;
-import org.apache.ratis.server.RaftServer;
-import org.apache.ratis.server.protocol.TermIndex;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Supplier;
+import org.reachline.catalog.guard.Tickets;
+import org.reachline.catalog.protocol.CatalogRequest;
+import org.reachline.catalog.protocol.Position;
+import org.reachline.catalog.protocol.RunStanding;
 import org.reachline.platform.transport.Peer;
+import org.reachline.platform.transport.Transport;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Has a member stand for election as soon as the others may vote, if the leader's process is gone. Ratis sleeps for a whole
- * timeout between two looks, and so takes up to three times as long. A leader that is only busy is left to Ratis. Thread-safe.
+ * Has one member stand for election as soon as the leader's process is gone, where Ratis would wait for seconds. Thread-safe, but
+ * for one caller of {@link #review}.
  *
- * <p>This changes only when an election starts. The trial vote that Ratis then skips is held here, and all votes pass the guard.
+ * <p>A member calls a leader that it has not heard for a moment. If that fails, it asks the others. It stands if a majority have lost the
+ * leader too, and nobody objects. So only the best placed one stands, and no vote is split. A leader that is busy or cut off fails no call
+ * in time, and is left to Ratis.
+ *
+ * <p>This changes only when an election starts: all votes still pass the guard. Ratis's own trial vote would not do for the asking,
+ * since a member that grants one refuses the next for a whole timeout.
  */
 final class LeaderWatch {
     private static final Logger LOG = LoggerFactory.getLogger(LeaderWatch.class);
+    private static final int LOOKS_PER_ELECTION_TIMEOUT = 6;
 
-    private final RaftServer.Division division;
-    private final RaftLinks links;
-    private final Duration timeout;
-    private final AtomicBoolean canvassing = new AtomicBoolean();
-    private volatile long heardNanos = System.nanoTime();
-
-    LeaderWatch(RaftServer.Division division, RaftLinks links, Duration electionTimeout) {
-        this.division = division;
-        this.links = links;
-        timeout = electionTimeout;
+    /** Starts an election without a trial vote. */
+    interface Candidacy {
+        /** Returns false if the member has another leader or term by now. */
+        boolean begin(Peer leader, Position last) throws IOException;
     }
 
-    /** Notes a call of the leader, or of a candidate that this member gives way to. */
+    private record Contact(long heardNanos, boolean lostSince) {}
+
+    private final Transport transport;
+    private final Tickets tickets;
+    private final Supplier<RunStanding> standing;
+    private final Candidacy candidacy;
+    private final long quietNanos;
+    private final Ticker clock;
+    private final AtomicReference<Contact> contact;
+    private CompletableFuture<Void> look = CompletableFuture.completedFuture(null);
+
+    LeaderWatch(
+            Transport transport,
+            Tickets tickets,
+            Supplier<RunStanding> standing,
+            Candidacy candidacy,
+            Duration electionTimeout,
+            Ticker clock) {
+        this.transport = transport;
+        this.tickets = tickets;
+        this.standing = standing;
+        this.candidacy = candidacy;
+        this.clock = clock;
+        quietNanos = electionTimeout.toNanos() / LOOKS_PER_ELECTION_TIMEOUT;
+        contact = new AtomicReference<>(new Contact(clock.read(), false));
+    }
+
+    /** Notes a sign of life from a leader. */
     void heard() {
-        heardNanos = System.nanoTime();
+        contact.set(new Contact(clock.read(), false));
     }
 
-    /** Does not block. */
-    void review(Peer leader, List<Peer> members) {
-        if (isLeaderSilent() && canvassing.compareAndSet(false, true)) {
-            Thread.startVirtualThread(() -> {
-                try {
-                    stand(leader, members);
-                } catch (IOException | IllegalStateException e) {
-                    LOG.debug("Could not stand for election early", e);
-                } finally {
-                    canvassing.set(false);
+    /** Gives way to a longer log, or to an equal one of an earlier name. */
+    boolean supports(CatalogRequest.Canvass candidate) {
+        RunStanding own = standing.get();
+        int lead = candidate.last().compareTo(own.last());
+        return contact.get().lostSince()
+                && candidate.group().equals(own.group())
+                && candidate.term() == own.term()
+                && (lead == 0 ? candidate.name().compareTo(transport.self().name()) < 0 : lead > 0);
+    }
+
+    /** Looks for the leader that this member follows, on another thread, if that is due. Returns the latest look. */
+    CompletableFuture<Void> review(Peer leader) {
+        Contact latest = contact.get();
+        if (look.isDone() && clock.read() - latest.heardNanos() > quietNanos) {
+            look = CompletableFuture.runAsync(() -> lookFor(leader, latest), Thread::startVirtualThread);
+        }
+        return look;
+    }
+
+    private void lookFor(Peer leader, Contact before) {
+        RunStanding own = standing.get();
+        var canvass = new CatalogRequest.Canvass(transport.self().name(), own.group(), own.term(), own.last());
+        Contact lost = new Contact(before.heardNanos(), true);
+        if (answers(leader, canvass)) {
+            heard();
+        } else if (contact.compareAndSet(before, lost)
+                && othersAgree(canvass, own.members().members(), leader)
+                && contact.get().lostSince()) {
+            try {
+                if (candidacy.begin(leader, own.last())) {
+                    LOG.info("The leader {} is gone, and this member stands for election", leader.name());
                 }
-            });
+            } catch (IOException e) {
+                LOG.debug("Could not stand for election early", e);
+            }
         }
     }
 
-    private boolean isLeaderSilent() {
-        return division.getInfo().isFollower() && System.nanoTime() - heardNanos > timeout.toNanos();
+    /** The first call may meet a link that the network has reset. The second opens a new one. */
+    private boolean answers(Peer leader, CatalogRequest.Canvass canvass) {
+        for (int call = 0; call < 2; call++) {
+            if (!ask(List.of(leader), canvass).isEmpty()) {
+                return true;
+            }
+        }
+        return false;
     }
 
-    private void stand(Peer leader, List<Peer> members) throws IOException {
-        String self = division.getId().toString();
-        TermIndex last = division.getRaftLog().getLastEntryTermIndex();
-        if (last == null || trialVote(self, leader.name(), last).isPresent()) {
-            return;
-        }
-        int needed = members.size() / 2;
-        long votes = members.stream()
-                .map(Peer::name)
-                .filter(voter -> !voter.equals(self)
-                        && !voter.equals(leader.name())
-                        && trialVote(self, voter, last).orElse(false))
-                .limit(needed)
-                .count();
-        if (votes == needed && isLeaderSilent()) {
-            LOG.info("The leader {} is gone, and this member stands for election", leader.name());
-            // Ratis takes this call only from its leader.
-            division.getRaftServer()
-                    .startLeaderElection(StartLeaderElectionRequestProto.newBuilder()
-                            .setServerRequest(Votes.header(division, leader.name(), self))
-                            .setLeaderLastEntry(last.toProto())
-                            .build());
-        }
+    private boolean othersAgree(CatalogRequest.Canvass canvass, List<Peer> members, Peer leader) {
+        List<Boolean> replies = ask(
+                members.stream()
+                        .filter(member -> !List.of(canvass.name(), leader.name()).contains(member.name()))
+                        .toList(),
+                canvass);
+        return replies.size() >= members.size() / 2 && !replies.contains(false);
     }
 
-    /** Returns nothing if the member cannot be reached. For one that is only silent, that takes longer than Ratis waits. */
-    private Optional<Boolean> trialVote(String self, String voter, TermIndex last) {
-        try {
-            return Optional.of(links.requestVote(RequestVoteRequestProto.newBuilder()
-                            .setServerRequest(Votes.header(division, self, voter))
-                            .setPreVote(true)
-                            .setCandidateTerm(division.getInfo().getCurrentTerm())
-                            .setCandidateLastEntry(last.toProto())
-                            .build())
-                    .getServerReply()
-                    .getSuccess());
-        } catch (IOException unreachable) {
-            return Optional.empty();
-        }
+    private List<Boolean> ask(List<Peer> members, CatalogRequest.Canvass canvass) {
+        var replies = canvass.sendToAll(transport, members, RaftLinks.TIMEOUT);
+        replies.forEach((member, reply) -> tickets.note(member.name(), reply.ticket()));
+        return replies.values().stream().map(CatalogRequest.Canvass.Reply::supports).toList();
     }
 }

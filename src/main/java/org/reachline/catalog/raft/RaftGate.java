@@ -9,7 +9,6 @@ import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotReplyProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotResult;
-import org.apache.ratis.proto.RaftProtos.RaftRpcReplyProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
 import org.apache.ratis.protocol.exceptions.TimeoutIOException;
@@ -57,16 +56,10 @@ final class RaftGate {
             case APPEND -> append(floor, AppendEntriesRequestProto.parseFrom(call.message()));
             case SNAPSHOT -> install(floor, InstallSnapshotRequestProto.parseFrom(call.message()));
         };
-        if (!(reply instanceof RequestVoteReplyProto vote) || yieldsTo(vote.getServerReply())) {
+        if (call.kind() != CatalogRequest.Raft.Kind.VOTE) {
             leaderWatch.heard();
         }
         return reply.toByteArray();
-    }
-
-    /** Of two members that grant each other's trial votes, the first by name must stand, or both would wait again and again. */
-    private static boolean yieldsTo(RaftRpcReplyProto vote) {
-        String candidate = vote.getRequestorId().toStringUtf8();
-        return vote.getSuccess() && candidate.compareTo(vote.getReplyId().toStringUtf8()) < 0;
     }
 
     private RequestVoteReplyProto vote(Floor floor, long ticket, RequestVoteRequestProto request) throws IOException {

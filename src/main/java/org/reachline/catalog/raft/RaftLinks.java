@@ -39,7 +39,8 @@ import org.reachline.platform.transport.Transport;
 
 /** Carries the calls that this member's Ratis makes. Thread-safe; each call blocks one of Ratis's threads. */
 final class RaftLinks implements RaftServerRpc {
-    private static final Duration TIMEOUT = Duration.ofSeconds(3);
+    static final Duration TIMEOUT = Duration.ofSeconds(3);
+
     private static final int MAX_IDLE_LOOKS = 60;
 
     private final Transport transport;
@@ -66,6 +67,10 @@ final class RaftLinks implements RaftServerRpc {
                 && replica.members().member(follower.getId().toString()).isPresent()) {
             replica.fail("its log cannot be sent to " + follower.getId());
         }
+    }
+
+    Tickets tickets() {
+        return tickets;
     }
 
     Setbacks setbacksOfNewcomer() {

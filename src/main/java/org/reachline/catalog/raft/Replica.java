@@ -3,6 +3,7 @@ package org.reachline.catalog.raft;
 import static com.google.common.base.Preconditions.checkArgument;
 import static com.google.common.base.Preconditions.checkState;
 
+import com.google.common.base.Ticker;
 import com.google.common.collect.Comparators;
 import com.google.common.collect.Sets;
 import java.io.IOException;
@@ -13,6 +14,7 @@ import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
+import org.apache.ratis.proto.RaftProtos.StartLeaderElectionRequestProto;
 import org.apache.ratis.protocol.RaftPeerId;
 import org.apache.ratis.server.DivisionInfo;
 import org.apache.ratis.server.RaftServer;
@@ -83,7 +85,7 @@ public final class Replica implements AutoCloseable {
         RaftServer server = RaftServers.build(self, copy, admission, tuning, machine, links, this::fail);
         division = server.getDivision(RaftTypes.groupId(group));
         membership = new Membership(division, admission, this::last);
-        leaderWatch = new LeaderWatch(division, links, tuning.electionTimeout());
+        leaderWatch = new LeaderWatch(transport, links.tickets(), this::glance, this::standInPlaceOf, tuning.electionTimeout(), Ticker.systemTicker());
         gate = new RaftGate(guard, division, machine, membership, leaderWatch, this);
         client = new RaftClient(server, RaftTypes.groupId(group));
         scrubber = new Scrubber(
@@ -201,6 +203,11 @@ public final class Replica implements AutoCloseable {
         }
     }
 
+    /** Needs neither the disk nor Ratis's lock. */
+    public CatalogRequest.Canvass.Reply answer(CatalogRequest.Canvass canvass) {
+        return new CatalogRequest.Canvass.Reply(leaderWatch.supports(canvass) && division.getInfo().isFollower(), guard.ticket());
+    }
+
     public CatalogRequest.Raft.Reply answer(CatalogRequest.Raft call) throws IOException {
         synchronized (calls) {
             checkState(call.group().equals(group), "this member runs in another group");
@@ -260,8 +267,9 @@ public final class Replica implements AutoCloseable {
         }
         scrubber.takeTurnIfDue();
         membership.review();
-        if (membership.hasReachedFloor()) {
-            leader().ifPresent(leader -> leaderWatch.review(leader, members().members()));
+        Optional<Peer> leader = leader();
+        if (leader.isPresent() && membership.hasReachedFloor() && division.getInfo().isFollower()) {
+            var _ = leaderWatch.review(leader.get());
         }
         if (links.hasStoppedCanvassing(
                 membership.hasReachedFloor() && division.getInfo().isCandidate())) {
@@ -313,6 +321,19 @@ public final class Replica implements AutoCloseable {
         if (hasFailed()) {
             throw new IOException("this member has stopped: " + failure().orElseThrow());
         }
+    }
+
+    private boolean standInPlaceOf(Peer leader, Position last) throws IOException {
+        requireRunning();
+        requireLiveDisk();
+        // Ratis takes this call only from its leader, and only in the term of that last entry.
+        return division.getRaftServer()
+                .startLeaderElection(StartLeaderElectionRequestProto.newBuilder()
+                        .setServerRequest(Votes.header(division, leader.name(), self.name()))
+                        .setLeaderLastEntry(RaftTypes.termIndex(last).toProto())
+                        .build())
+                .getServerReply()
+                .getSuccess();
     }
 
     private Position last() {

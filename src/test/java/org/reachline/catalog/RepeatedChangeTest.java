@@ -255,7 +255,7 @@ class RepeatedChangeTest {
     }
 
     /** Returns a transport that serves each call only once a future has completed. */
-    private static Transport holdingUp(Transport transport, Function<CatalogRequest<?>, CompletableFuture<Void>> gate) {
+    static Transport holdingUp(Transport transport, Function<CatalogRequest<?>, CompletableFuture<Void>> gate) {
         return Reflection.newProxy(Transport.class, (_, method, arguments) -> {
             if (!method.getName().equals("serve") || arguments[0] != Topic.CATALOG) {
                 return method.invoke(transport, arguments);

@@ -51,7 +51,8 @@ class DeadLeaderTest {
             requests.add(RequestVoteRequestProto.parseFrom(vote.message()));
         }
         boolean atOnce = votes.stream().allMatch(vote -> vote.caller().name().equals(successor))
-                && requests.stream().allMatch(request -> !request.getPreVote() && request.getCandidateTerm() == term + 1);
+                && requests.stream()
+                        .allMatch(request -> !request.getPreVote() && request.getCandidateTerm() == term + 1);
         assertThat(requests).isNotEmpty();
         startNotingVotes(group, dead);
         return atOnce;

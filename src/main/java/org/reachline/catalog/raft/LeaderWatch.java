@@ -120,7 +120,8 @@ final class LeaderWatch {
     private boolean othersAgree(CatalogRequest.Canvass canvass, List<Peer> members, Peer leader) {
         List<Boolean> replies = ask(
                 members.stream()
-                        .filter(member -> !List.of(canvass.name(), leader.name()).contains(member.name()))
+                        .filter(member ->
+                                !List.of(canvass.name(), leader.name()).contains(member.name()))
                         .toList(),
                 canvass);
         return replies.size() >= members.size() / 2 && !replies.contains(false);
@@ -129,6 +130,8 @@ final class LeaderWatch {
     private List<Boolean> ask(List<Peer> members, CatalogRequest.Canvass canvass) {
         var replies = canvass.sendToAll(transport, members, RaftLinks.TIMEOUT);
         replies.forEach((member, reply) -> tickets.note(member.name(), reply.ticket()));
-        return replies.values().stream().map(CatalogRequest.Canvass.Reply::supports).toList();
+        return replies.values().stream()
+                .map(CatalogRequest.Canvass.Reply::supports)
+                .toList();
     }
 }

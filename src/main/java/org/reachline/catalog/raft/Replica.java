@@ -85,7 +85,13 @@ public final class Replica implements AutoCloseable {
         RaftServer server = RaftServers.build(self, copy, admission, tuning, machine, links, this::fail);
         division = server.getDivision(RaftTypes.groupId(group));
         membership = new Membership(division, admission, this::last);
-        leaderWatch = new LeaderWatch(transport, links.tickets(), this::glance, this::standInPlaceOf, tuning.electionTimeout(), Ticker.systemTicker());
+        leaderWatch = new LeaderWatch(
+                transport,
+                links.tickets(),
+                this::glance,
+                this::standInPlaceOf,
+                tuning.electionTimeout(),
+                Ticker.systemTicker());
         gate = new RaftGate(guard, division, machine, membership, leaderWatch, this);
         client = new RaftClient(server, RaftTypes.groupId(group));
         scrubber = new Scrubber(
@@ -205,7 +211,8 @@ public final class Replica implements AutoCloseable {
 
     /** Needs neither the disk nor Ratis's lock. */
     public CatalogRequest.Canvass.Reply answer(CatalogRequest.Canvass canvass) {
-        return new CatalogRequest.Canvass.Reply(leaderWatch.supports(canvass) && division.getInfo().isFollower(), guard.ticket());
+        return new CatalogRequest.Canvass.Reply(
+                leaderWatch.supports(canvass) && division.getInfo().isFollower(), guard.ticket());
     }
 
     public CatalogRequest.Raft.Reply answer(CatalogRequest.Raft call) throws IOException {
@@ -268,7 +275,9 @@ public final class Replica implements AutoCloseable {
         scrubber.takeTurnIfDue();
         membership.review();
         Optional<Peer> leader = leader();
-        if (leader.isPresent() && membership.hasReachedFloor() && division.getInfo().isFollower()) {
+        if (leader.isPresent()
+                && membership.hasReachedFloor()
+                && division.getInfo().isFollower()) {
             var _ = leaderWatch.review(leader.get());
         }
         if (links.hasStoppedCanvassing(

@@ -100,9 +100,11 @@ class LeaderWatchTest {
         follow("a", "b");
         AtomicInteger calls = new AtomicInteger();
         network.join(LEADER)
-                .serve(Topic.CATALOG, _ -> calls.getAndIncrement() % 2 == 0
-                        ? failedFuture(new IOException("connection reset"))
-                        : completedFuture(reply(false)));
+                .serve(
+                        Topic.CATALOG,
+                        _ -> calls.getAndIncrement() % 2 == 0
+                                ? failedFuture(new IOException("connection reset"))
+                                : completedFuture(reply(false)));
 
         assertThat(candidatesAfterLooksBy("a", "b")).isEmpty();
     }
@@ -148,8 +150,9 @@ class LeaderWatchTest {
     }
 
     private void follow(String... names) {
-        Group group = new Group(Stream.concat(Stream.of(LEADER), Stream.of(names).map(MemoryNetwork::peer))
-                .toList());
+        Group group =
+                new Group(Stream.concat(Stream.of(LEADER), Stream.of(names).map(MemoryNetwork::peer))
+                        .toList());
         Ticker clock = new Ticker() {
             @Override
             public long read() {
@@ -174,8 +177,7 @@ class LeaderWatchTest {
                     clock);
             transport.serve(
                     Topic.CATALOG,
-                    bytes -> completedFuture(
-                            reply(watch.supports(Cbor.read(bytes, CatalogRequest.Canvass.class)))));
+                    bytes -> completedFuture(reply(watch.supports(Cbor.read(bytes, CatalogRequest.Canvass.class)))));
             watches.put(name, watch);
         }
     }

@@ -5,7 +5,6 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
 import org.reachline.catalog.guard.Tickets;
 import org.reachline.catalog.protocol.CatalogRequest;
@@ -45,7 +44,7 @@ final class LeaderWatch {
     private final Candidacy candidacy;
     private final long quietNanos;
     private final Ticker clock;
-    private final AtomicReference<Contact> contact;
+    private volatile Contact contact;
     private CompletableFuture<Void> look = CompletableFuture.completedFuture(null);
 
     LeaderWatch(
@@ -61,19 +60,19 @@ final class LeaderWatch {
         this.candidacy = candidacy;
         this.clock = clock;
         quietNanos = electionTimeout.toNanos() / LOOKS_PER_ELECTION_TIMEOUT;
-        contact = new AtomicReference<>(new Contact(clock.read(), false));
+        contact = new Contact(clock.read(), false);
     }
 
     /** Notes a sign of life from a leader. */
-    void heard() {
-        contact.set(new Contact(clock.read(), false));
+    synchronized void heard() {
+        contact = new Contact(clock.read(), false);
     }
 
     /** Gives way to a longer log, or to an equal one of an earlier name. */
     boolean supports(CatalogRequest.Canvass candidate) {
         RunStanding own = standing.get();
         int lead = candidate.last().compareTo(own.last());
-        return contact.get().lostSince()
+        return contact.lostSince()
                 && candidate.group().equals(own.group())
                 && candidate.term() == own.term()
                 && (lead == 0 ? candidate.name().compareTo(transport.self().name()) < 0 : lead > 0);
@@ -81,7 +80,7 @@ final class LeaderWatch {
 
     /** Looks for the leader that this member follows, on another thread, if that is due. Returns the latest look. */
     CompletableFuture<Void> review(Peer leader) {
-        Contact latest = contact.get();
+        Contact latest = contact;
         if (look.isDone() && clock.read() - latest.heardNanos() > quietNanos) {
             look = CompletableFuture.runAsync(() -> lookFor(leader, latest), Thread::startVirtualThread);
         }
@@ -91,12 +90,11 @@ final class LeaderWatch {
     private void lookFor(Peer leader, Contact before) {
         RunStanding own = standing.get();
         var canvass = new CatalogRequest.Canvass(transport.self().name(), own.group(), own.term(), own.last());
-        Contact lost = new Contact(before.heardNanos(), true);
         if (answers(leader, canvass)) {
             heard();
-        } else if (contact.compareAndSet(before, lost)
+        } else if (loseUnlessHeardSince(before)
                 && othersAgree(canvass, own.members().members(), leader)
-                && contact.get().lostSince()) {
+                && contact.lostSince()) {
             try {
                 if (candidacy.begin(leader, own.last())) {
                     LOG.info("The leader {} is gone, and this member stands for election", leader.name());
@@ -105,6 +103,11 @@ final class LeaderWatch {
                 LOG.debug("Could not stand for election early", e);
             }
         }
+    }
+
+    private synchronized boolean loseUnlessHeardSince(Contact before) {
+        contact = new Contact(contact.heardNanos(), contact.equals(before));
+        return contact.lostSince();
     }
 
     /** The first call may meet a link that the network has reset. The second opens a new one. */

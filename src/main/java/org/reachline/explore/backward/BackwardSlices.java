@@ -35,7 +35,7 @@ public final class BackwardSlices extends CountedShards {
     /** The smallest columns, such as the bits of most sets, may keep this part of the memory between them. */
     private static final int MEMORY_PER_KEPT_BYTE = 16;
 
-    /** What has been worked out for the clocks of all slices may keep this part. */
+    /** What has been worked out for the clocks of all slices may keep this part, and no more than is free. */
     private static final int MEMORY_PER_PLAN_BYTE = 4;
 
     private final StoredSlices stored;
@@ -230,7 +230,7 @@ public final class BackwardSlices extends CountedShards {
         if (anySets) {
             collect();
         }
-        if (!hasRoom(memoryPerRoom) && sets.planBytes() > stored.memoryBytes() / MEMORY_PER_PLAN_BYTE) {
+        if (!hasRoom(memoryPerRoom) && sets.planBytes() > Math.min(roomBytes(), stored.memoryBytes() / MEMORY_PER_PLAN_BYTE)) {
             sets.forgetPlans();
         }
         if (members.stream().noneMatch(member -> member.inMemory)) {

@@ -34,6 +34,9 @@ final class SlicePost implements Post {
     /** Batches stay in memory until they take this part of it. Most are too small to be worth a file. */
     private static final int MEMORY_PER_HELD_BYTE = 16;
 
+    /** Letters are put into batches once those would take this part. Until then they take some four times as much. */
+    private static final int MEMORY_PER_LOOSE_BYTE = 48;
+
     private final StoredSlices stored;
     private final OwnerFinder workers;
     private final MemoryAccount memory;
@@ -58,7 +61,8 @@ final class SlicePost implements Post {
         this.stored = stored;
         this.workers = workers;
         this.memory = memory;
-        batches = new BatchPost(graph.sets(), stored.self(), batchBytes, memory);
+        int looseBytes = (int) Math.min(batchBytes, stored.memoryBytes() / MEMORY_PER_LOOSE_BYTE);
+        batches = new BatchPost(graph.sets(), stored.self(), looseBytes, memory);
         naming = new int[BackwardMail.namingInts(graph.codec().words())];
         tree = stored.tree();
         slices = stored.slices().size();

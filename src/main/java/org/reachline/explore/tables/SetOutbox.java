@@ -30,6 +30,9 @@ public final class SetOutbox implements ClockSets.Roots {
 
     private static final int ROOM_PER_REMEMBERED = 512;
 
+    /** Empty queues keep their cells only while all could take at most a sixteenth of the room. There may be thousands. */
+    private static final int ROOM_PER_IDLE_CELL = 16 * Integer.BYTES;
+
     private final LabelledSets sets;
     private final int words;
     private final int batchBytes;
@@ -178,6 +181,9 @@ public final class SetOutbox implements ClockSets.Roots {
         size -= written;
         link.labels.removeElements(0, written);
         waiting.trim();
+        if (waiting.isEmpty() && (long) waiting.cells.length * links.size() > memory.roomBytes() / ROOM_PER_IDLE_CELL) {
+            waiting.free();
+        }
         return writer.finish();
     }
 }

@@ -33,6 +33,11 @@ public final class MemoryAccount implements AutoCloseable {
         return pool.surelyGrantedBytes() - pool.usedBytes();
     }
 
+    /** Returns the pool's limit. */
+    public long limitBytes() {
+        return pool.limitBytes();
+    }
+
     public void take(long bytes) {
         pool.reserve(bytes);
         heldBytes.addAndGet(bytes);

@@ -41,7 +41,7 @@ public final class ClockSets {
     private final Projector projector;
     private final TimeElapse elapse;
     private final MomentCounter counter;
-    private final CacheSize cacheSize = new CacheSize();
+    private final CacheSize cacheSize;
     private final Interner interner;
     private @Nullable BackwardSets backward;
     private long youngLimitWords = FIRST_YOUNG_WORDS;
@@ -57,6 +57,7 @@ public final class ClockSets {
         this.old = old;
         this.interner = interner;
         this.memory = memory;
+        cacheSize = new CacheSize(memory.limitBytes());
         store = new NodeStore(old.range, memory);
         stack = new EntryStack(memory);
         unique = old.join(store);

@@ -70,9 +70,6 @@ class FrugalPathsTest {
 
     /** The counts and the verdicts must stand even so. */
     @Test
-    @KnownIssue(
-            because = "a search backwards needs more memory than the count",
-            failsWith = "the paths that are missing")
     void memoryThatSufficesForATimedCountSufficesForItsPaths(@TempDir Path folder) {
         assertTimedPathsAreFound(1_000, folder);
     }

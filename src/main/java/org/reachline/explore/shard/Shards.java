@@ -186,6 +186,9 @@ public interface Shards extends AutoCloseable {
     /** Asks, before counting begins, for diagrams of the markings, unless those are too many or take too many bytes. */
     default void listWhileCounting(long mostMarkings, int mostBytes) {}
 
+    /** Says that {@link #parts} will follow {@link #markingLists}, so that the two can share their work. */
+    default void expectParts() {}
+
     /** Returns diagrams of all this owner's markings once they are counted, if they were asked for and could be made. */
     default Optional<List<MarkingDiagram>> markingLists() {
         return Optional.empty();

@@ -1,5 +1,9 @@
 package org.reachline.explore.untimed;
 
+import java.util.Queue;
+import java.util.ArrayDeque;
+import org.reachline.states.markings.PackedRows;
+
 import com.google.common.collect.Iterators;
 import java.util.Arrays;
 import java.util.Iterator;
@@ -52,6 +56,8 @@ final class PackedShards implements MemoryShards {
     private final long[] chunk;
     private final long[] states;
     private final MemoryPool memory;
+    private final Queue<PackedPart> listedParts = new ArrayDeque<>();
+    private boolean expectsParts;
     private int mostListedBytes = -1;
     private Routes routes;
     private long unsiftedPending;
@@ -276,11 +282,28 @@ final class PackedShards implements MemoryShards {
     public Optional<List<MarkingDiagram>> markingLists() {
         return mostListedBytes < 0
                 ? Optional.empty()
-                : StateLister.list(graph, visited, states, mostListedBytes, memory);
+                : StateLister.list(graph, visited, states, mostListedBytes, memory, this::cutIfExpected);
+    }
+
+    @Override
+    public void expectParts() {
+        expectsParts = true;
+    }
+
+    /** Reading and sorting the states takes half as long as finding them, so it is done once for the diagrams and the parts. */
+    private void cutIfExpected(PackedRows sorted, int configuration) {
+        if (expectsParts) {
+            listedParts.addAll(GraphPartCutter.cutUntimed(
+                    configuration, sorted, graph.fields(configuration), GraphPartCutter.unitsFor(memoryBytes())));
+        }
     }
 
     @Override
     public Iterator<PackedPart> parts() {
+        if (listedParts.stream().mapToLong(part -> part.name().states()).sum() == visited.size()) {
+            return Iterators.consumingIterator(listedParts.iterator());
+        }
+        listedParts.clear();
         return StateLister.parts(graph, visited, GraphPartCutter.unitsFor(memoryBytes()));
     }
 

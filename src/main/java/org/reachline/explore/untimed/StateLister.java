@@ -1,5 +1,8 @@
 package org.reachline.explore.untimed;
 
+import java.util.function.ObjIntConsumer;
+import org.reachline.states.markings.PackedRows;
+
 import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
@@ -25,7 +28,7 @@ final class StateLister {
      * order, so they share nodes only if sorted all at once.
      */
     static Optional<List<MarkingDiagram>> list(
-            StateGraph graph, VisitedSet visited, long[] states, int mostBytes, MemoryPool memory) {
+            StateGraph graph, VisitedSet visited, long[] states, int mostBytes, MemoryPool memory, ObjIntConsumer<PackedRows> onSorted) {
         try (MarkingCollector collector = new MarkingCollector(
                 states.length, graph::fields, graph.words(), mostBytes, new MemoryAccount(memory))) {
             for (int configuration = 0; configuration < states.length; configuration++) {
@@ -39,6 +42,7 @@ final class StateLister {
                     return false;
                 });
             }
+            collector.flush(onSorted);
             return collector.finish();
         }
     }

@@ -280,6 +280,9 @@ final class ShardOwner implements AutoCloseable {
         if (keeper == null) {
             shards.countSome().ifPresent(all -> {
                 tallies = all;
+                if (keepsParts) {
+                    shards.expectParts();
+                }
                 shards.markingLists().ifPresent(lists -> notes.add(new Note.Listed(lists)));
                 keeper = new PartKeeper(
                         session.environment(), worker, keepsParts ? shards.parts() : Collections.emptyIterator());

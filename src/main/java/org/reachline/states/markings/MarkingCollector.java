@@ -1,5 +1,7 @@
 package org.reachline.states.markings;
 
+import java.util.function.ObjIntConsumer;
+
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -79,11 +81,18 @@ public final class MarkingCollector implements AutoCloseable {
 
     /** Makes diagrams of the markings so far, which then take far less memory. Later ones share no nodes with them. */
     public void flush() {
+        flush((_, _) -> {});
+    }
+
+    /** Does the same, and shows the sorted rows of each diagram, with their configuration. */
+    public void flush(ObjIntConsumer<PackedRows> onSorted) {
         try {
             for (int index = 0; index < rows.length && !gaveUp(); index++) {
                 MarkingRows own = rows[index];
                 if (own != null) {
                     rows[index] = null;
+                    own.rows.sort();
+                    onSorted.accept(own.rows, index / KINDS.size());
                     add(own.finish(index / KINDS.size(), KINDS.get(index % KINDS.size())));
                 }
             }

@@ -19,6 +19,7 @@ final class MarkingRows {
 
     final PackedRows rows;
     private final PackedField[] levels;
+    private final int[] levelOfBit;
     private final MemoryAccount memory;
 
     /** For each level, the node that was closed last. */
@@ -32,13 +33,16 @@ final class MarkingRows {
     MarkingRows(List<PackedField> fields, int words, boolean weighted, MemoryAccount memory) {
         this.memory = memory;
         levels = FieldLevels.of(fields);
+        levelOfBit = new int[words * Long.SIZE];
+        for (int level = 0; level < levels.length; level++) {
+            Arrays.fill(levelOfBit, levels[level].bit(), levels[level].bit() + levels[level].width(), level);
+        }
         latestNodes = new int[levels.length];
         rows = new PackedRows(fields, words, weighted, memory);
     }
 
-    /** Makes the diagram, and gives back the rows' memory. */
+    /** Makes the diagram of the rows, which have been sorted, and gives back their memory. */
     MarkingDiagram finish(int configuration, MarkingDiagram.Kind kind) {
-        rows.sort();
         DiagramWriter writer =
                 new DiagramWriter(Arrays.stream(levels).map(PackedField::group).toList());
         try (MemoryAccount nodes = memory.newAccount()) {
@@ -83,11 +87,13 @@ final class MarkingRows {
     }
 
     private int partingLevel(int row) {
-        int level = 0;
-        while (level < levels.length - 1 && valueAt(level, row) == valueAt(level, row + 1)) {
-            level++;
+        for (int word = 0; word < rows.words(); word++) {
+            long differing = rows.column(word)[row] ^ rows.column(word)[row + 1];
+            if (differing != 0) {
+                return levelOfBit[(word + 1) * Long.SIZE - 1 - Long.numberOfLeadingZeros(differing)];
+            }
         }
-        return level;
+        return levels.length - 1;
     }
 
     private int valueAt(int level, int row) {

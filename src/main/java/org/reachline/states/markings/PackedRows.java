@@ -1,5 +1,8 @@
 package org.reachline.states.markings;
 
+import java.util.Arrays;
+import org.reachline.platform.memory.MemoryPool;
+
 import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.List;
 import org.reachline.platform.memory.MemoryAccount;
@@ -28,6 +31,14 @@ public final class PackedRows {
                 .filter(field -> field.width() > 0)
                 .forEach(field -> usedBits[field.word()] |= (long) field.mask() << field.bit());
         columns = new long[numbered ? words + 1 : words][0];
+    }
+
+    /** Copies some rows of another. They are few, and are not charged to its memory. */
+    public PackedRows(PackedRows other, int from, int to) {
+        memory = new MemoryAccount(new MemoryPool(Long.MAX_VALUE));
+        usedBits = other.usedBits;
+        columns = Arrays.stream(other.columns).map(column -> Arrays.copyOfRange(column, from, to)).toArray(long[][]::new);
+        size = to - from;
     }
 
     public int size() {

@@ -1,5 +1,8 @@
 package org.reachline.states.part;
 
+import org.reachline.platform.concurrent.Interruption;
+import java.util.ArrayList;
+
 import com.google.common.collect.AbstractIterator;
 import java.util.ArrayDeque;
 import java.util.Collections;
@@ -68,6 +71,21 @@ public final class GraphPartCutter extends AbstractIterator<PackedPart> {
         return Math.clamp(tableBytes / TABLE_BYTES_PER_UNIT, LEAST_UNITS, MOST_UNITS);
     }
 
+    /** Cuts the sorted states of a configuration without clocks, all at once. */
+    public static List<PackedPart> cutUntimed(int configuration, PackedRows sorted, List<PackedField> fields, int mostUnits) {
+        List<PackedField> levels = List.of(FieldLevels.of(fields));
+        PartDiagrams sets = new PartDiagrams();
+        int set = sets.copierFrom(ClockDiagrams.UNTIMED).applyAsInt(0);
+        List<PackedPart> parts = new ArrayList<>();
+        for (int from = 0, to; from < sorted.size(); from = to) {
+            Interruption.poll();
+            to = from + Math.min(sorted.size() - from, Math.ceilDiv(mostUnits, sorted.words()));
+            PartMarkings markings = PartMarkings.of(new PackedRows(sorted, from, to), _ -> set, levels);
+            parts.add(PackedPart.of(new GraphPart(configuration, new int[0], markings, sets)));
+        }
+        return parts;
+    }
+
     /** Takes a packed marking, and the number that its set has in the owner's diagrams. */
     public void add(int configuration, long[] marking, int set) {
         Draft draft = drafts.get(configuration);
@@ -97,10 +115,11 @@ public final class GraphPartCutter extends AbstractIterator<PackedPart> {
     private void finish(Draft draft) {
         drafts.remove(draft.configuration);
         units -= draft.units();
+        draft.markings.sort();
         finished.add(PackedPart.of(new GraphPart(
                 draft.configuration,
                 timedPlaces.apply(draft.configuration),
-                PartMarkings.of(draft.markings, draft.levels),
+                PartMarkings.of(draft.markings, row -> (int) draft.markings.numberOf(row), draft.levels),
                 draft.sets)));
     }
 

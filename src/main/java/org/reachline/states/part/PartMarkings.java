@@ -1,5 +1,7 @@
 package org.reachline.states.part;
 
+import java.util.function.IntUnaryOperator;
+
 import com.google.common.primitives.Ints;
 import it.unimi.dsi.fastutil.Hash;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
@@ -60,13 +62,12 @@ public final class PartMarkings {
         this.sets = sets;
     }
 
-    /** Takes the rows over, whose numbers are those of their sets. Every place is in one of the fields. */
-    static PartMarkings of(PackedRows rows, List<PackedField> fields) {
-        rows.sort();
+    /** Takes sorted rows over. Every place is in one of the fields. */
+    static PartMarkings of(PackedRows rows, IntUnaryOperator setOfRow, List<PackedField> fields) {
         long[][] columns = new long[rows.words()][];
         Arrays.setAll(columns, rows::column);
         int[] sets = new int[rows.size()];
-        Arrays.setAll(sets, row -> (int) rows.numberOf(row));
+        Arrays.setAll(sets, setOfRow);
         return new PartMarkings(
                 fields.stream()
                         .map(field -> Table.of(field, valuesOf(field, rows)))

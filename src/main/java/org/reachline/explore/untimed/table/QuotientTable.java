@@ -1,5 +1,7 @@
 package org.reachline.explore.untimed.table;
 
+import java.util.Arrays;
+
 import static com.google.common.base.Preconditions.checkState;
 
 import java.lang.foreign.Arena;
@@ -36,12 +38,16 @@ final class QuotientTable implements AutoCloseable {
     private final long bytes;
     private final Arena arena;
     private final long base;
+
+    /** For each rest of a division by the odd factor of the slots, what it adds to a key. */
+    private final int[] roundedRests;
+
     private long size;
 
     /** Of {@link #size}, the keys that an unfinished sifting has removed. They make no room in the slots ahead of it. */
     private long siftedOut;
 
-    /** The slots are at least 128, and with the remainder's bits they tell all keys apart. */
+    /** The slots are at least 128, are a power of 2 times a number under 16, and with the remainder's bits they tell all keys apart. */
     QuotientTable(MemoryPool memory, long slots, int remainderBits, int tailBytes) {
         this.memory = memory;
         this.slots = slots;
@@ -53,6 +59,9 @@ final class QuotientTable implements AutoCloseable {
         slotBytes = headBytes + tailBytes;
         window = new SlotWindow(headBytes, remainderBits);
         limit = remainderBits == 0 ? Long.MAX_VALUE : (long) (slots * MAX_LOAD);
+        int numerator = Math.toIntExact(slots >>> Long.numberOfTrailingZeros(slots));
+        roundedRests = new int[numerator];
+        Arrays.setAll(roundedRests, rest -> Math.ceilDiv(rest * Integer.highestOneBit(numerator), numerator));
         bytes = (slots + SPARE_SLOTS) * slotBytes + Long.BYTES;
         memory.reserveOffHeap(bytes);
         arena = Arena.ofConfined();
@@ -201,9 +210,9 @@ final class QuotientTable implements AutoCloseable {
     /** Undoes {@link #home} and {@link #headAtHome}, which multiply by a fraction from 1 to 2 and round down. */
     private long keyOf(long home, long head) {
         long product = home << remainderBits | (~head & (oneStep - 1));
-        long numerator = slots >>> Long.numberOfTrailingZeros(slots);
-        long denominator = Long.highestOneBit(numerator);
-        long key = product / numerator * denominator + Math.ceilDiv(product % numerator * denominator, numerator);
+        long numerator = roundedRests.length;
+        long whole = product / numerator;
+        long key = whole * Long.highestOneBit(numerator) + roundedRests[(int) (product - whole * numerator)];
         return key << (Long.numberOfLeadingZeros(slots) + 1 - remainderBits);
     }
 

@@ -230,7 +230,8 @@ public final class BackwardSlices extends CountedShards {
         if (anySets) {
             collect();
         }
-        if (!hasRoom(memoryPerRoom) && sets.planBytes() > Math.min(roomBytes(), stored.memoryBytes() / MEMORY_PER_PLAN_BYTE)) {
+        if (!hasRoom(memoryPerRoom)
+                && sets.planBytes() > Math.min(roomBytes(), stored.memoryBytes() / MEMORY_PER_PLAN_BYTE)) {
             sets.forgetPlans();
         }
         if (members.stream().noneMatch(member -> member.inMemory)) {

@@ -1,14 +1,12 @@
 package org.reachline.explore.untimed;
 
-import java.util.Queue;
-import java.util.ArrayDeque;
-import org.reachline.states.markings.PackedRows;
-
 import com.google.common.collect.Iterators;
+import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
+import java.util.Queue;
 import org.reachline.explore.shard.BitCensus;
 import org.reachline.explore.shard.MemoryShards;
 import org.reachline.explore.shard.Sample;
@@ -25,6 +23,7 @@ import org.reachline.states.graph.StateBuffer;
 import org.reachline.states.graph.StateGraph;
 import org.reachline.states.graph.Tally;
 import org.reachline.states.markings.MarkingDiagram;
+import org.reachline.states.markings.PackedRows;
 import org.reachline.states.part.GraphPartCutter;
 import org.reachline.states.part.PackedPart;
 

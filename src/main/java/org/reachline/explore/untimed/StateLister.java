@@ -1,11 +1,9 @@
 package org.reachline.explore.untimed;
 
-import java.util.function.ObjIntConsumer;
-import org.reachline.states.markings.PackedRows;
-
 import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.ObjIntConsumer;
 import org.reachline.explore.untimed.table.VisitedSet;
 import org.reachline.platform.memory.MemoryAccount;
 import org.reachline.platform.memory.MemoryPool;
@@ -13,6 +11,7 @@ import org.reachline.states.graph.StateGraph;
 import org.reachline.states.markings.MarkingCollector;
 import org.reachline.states.markings.MarkingDiagram;
 import org.reachline.states.markings.MarkingDiagram.Kind;
+import org.reachline.states.markings.PackedRows;
 import org.reachline.states.part.ClockDiagrams;
 import org.reachline.states.part.GraphPartCutter;
 import org.reachline.states.part.PackedPart;
@@ -28,7 +27,12 @@ final class StateLister {
      * order, so they share nodes only if sorted all at once.
      */
     static Optional<List<MarkingDiagram>> list(
-            StateGraph graph, VisitedSet visited, long[] states, int mostBytes, MemoryPool memory, ObjIntConsumer<PackedRows> onSorted) {
+            StateGraph graph,
+            VisitedSet visited,
+            long[] states,
+            int mostBytes,
+            MemoryPool memory,
+            ObjIntConsumer<PackedRows> onSorted) {
         try (MarkingCollector collector = new MarkingCollector(
                 states.length, graph::fields, graph.words(), mostBytes, new MemoryAccount(memory))) {
             for (int configuration = 0; configuration < states.length; configuration++) {

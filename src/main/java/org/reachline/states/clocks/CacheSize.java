@@ -22,7 +22,8 @@ final class CacheSize {
     private long operations;
 
     CacheSize(long memoryBytes) {
-        mostBits = Math.clamp(LongMath.log2(memoryBytes / MEMORY_PER_ENTRY + 1, RoundingMode.DOWN), USUAL_BITS, MOST_BITS);
+        mostBits =
+                Math.clamp(LongMath.log2(memoryBytes / MEMORY_PER_ENTRY + 1, RoundingMode.DOWN), USUAL_BITS, MOST_BITS);
     }
 
     void countOperation() {

@@ -1,11 +1,10 @@
 package org.reachline.states.markings;
 
-import java.util.Arrays;
-import org.reachline.platform.memory.MemoryPool;
-
 import it.unimi.dsi.fastutil.longs.LongArrays;
+import java.util.Arrays;
 import java.util.List;
 import org.reachline.platform.memory.MemoryAccount;
+import org.reachline.platform.memory.MemoryPool;
 
 /** Packed markings of one configuration, each with a number, which can be sorted without unpacking them. One thread uses it at a time. */
 public final class PackedRows {
@@ -37,7 +36,9 @@ public final class PackedRows {
     public PackedRows(PackedRows other, int from, int to) {
         memory = new MemoryAccount(new MemoryPool(Long.MAX_VALUE));
         usedBits = other.usedBits;
-        columns = Arrays.stream(other.columns).map(column -> Arrays.copyOfRange(column, from, to)).toArray(long[][]::new);
+        columns = Arrays.stream(other.columns)
+                .map(column -> Arrays.copyOfRange(column, from, to))
+                .toArray(long[][]::new);
         size = to - from;
     }
 

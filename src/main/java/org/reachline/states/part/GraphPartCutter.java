@@ -1,10 +1,8 @@
 package org.reachline.states.part;
 
-import org.reachline.platform.concurrent.Interruption;
-import java.util.ArrayList;
-
 import com.google.common.collect.AbstractIterator;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
@@ -14,6 +12,7 @@ import java.util.TreeMap;
 import java.util.function.IntFunction;
 import java.util.function.IntUnaryOperator;
 import org.jspecify.annotations.Nullable;
+import org.reachline.platform.concurrent.Interruption;
 import org.reachline.platform.memory.MemoryAccount;
 import org.reachline.platform.memory.MemoryPool;
 import org.reachline.states.markings.FieldLevels;
@@ -72,7 +71,8 @@ public final class GraphPartCutter extends AbstractIterator<PackedPart> {
     }
 
     /** Cuts the sorted states of a configuration without clocks, all at once. */
-    public static List<PackedPart> cutUntimed(int configuration, PackedRows sorted, List<PackedField> fields, int mostUnits) {
+    public static List<PackedPart> cutUntimed(
+            int configuration, PackedRows sorted, List<PackedField> fields, int mostUnits) {
         List<PackedField> levels = List.of(FieldLevels.of(fields));
         PartDiagrams sets = new PartDiagrams();
         int set = sets.copierFrom(ClockDiagrams.UNTIMED).applyAsInt(0);

@@ -1,7 +1,5 @@
 package org.reachline.states.part;
 
-import java.util.function.IntUnaryOperator;
-
 import com.google.common.primitives.Ints;
 import it.unimi.dsi.fastutil.Hash;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
@@ -11,6 +9,7 @@ import it.unimi.dsi.fastutil.ints.IntAVLTreeSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.reachline.platform.store.NumberReader;

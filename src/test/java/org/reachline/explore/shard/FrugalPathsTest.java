@@ -21,7 +21,6 @@ import org.reachline.platform.memory.MemoryPool;
 import org.reachline.platform.store.Store;
 import org.reachline.states.encoding.PackedGraphs;
 import org.reachline.states.graph.OutgrownException;
-import org.reachline.testing.KnownIssue;
 import org.reachline.testing.MemoryFiles;
 import org.reachline.testing.Models;
 import org.reachline.testing.PlainExplorer;

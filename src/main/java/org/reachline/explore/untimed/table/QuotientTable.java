@@ -1,10 +1,9 @@
 package org.reachline.explore.untimed.table;
 
-import java.util.Arrays;
-
 import static com.google.common.base.Preconditions.checkState;
 
 import java.lang.foreign.Arena;
+import java.util.Arrays;
 import org.reachline.platform.memory.MemoryPool;
 import org.reachline.platform.memory.RawMemory;
 

@@ -33,6 +33,7 @@ public final class MethodRace {
     private boolean composing;
     private boolean seeksOrder;
     private boolean searchHasYielded;
+    private boolean compositionIsBehind;
     private long givenUpMillis;
     private long idleMillis;
 
@@ -94,7 +95,11 @@ public final class MethodRace {
                         : searchPhase != Progress.Phase.TRACING
                                 && policy.mayStartComposing(standing, givenUpMillis, lacksRoom));
         boolean inTurn = !searchHasYielded && standing.searchedMillis() > 0;
-        boolean searches = maySearch && (!hasTurn || counted || (!roomForOne && policy.maySearch(standing, inTurn)));
+        // One that starts again on a spare core has earned no second head start. Else the two would stop each other for ever.
+        compositionIsBehind =
+                !hasTurn || (compositionIsBehind && !policy.mayStartComposing(standing, givenUpMillis, lacksRoom));
+        boolean mayWorkBeside = !roomForOne && (compositionIsBehind || policy.maySearch(standing, inTurn));
+        boolean searches = maySearch && (!hasTurn || counted || mayWorkBeside);
         searchHasYielded = !searches;
         if (!hasTurn) {
             givenUpMillis = Math.max(givenUpMillis, composed.preparationMillis() + composed.millis());

@@ -35,7 +35,8 @@ final class SearchCost {
         seenMillis += millis;
         oneCoreMillis += onOneCore;
         usefulCoreMillis += onOneCore * progress.usefulCores();
-        states = progress.states() > 0 ? progress.states() : states;
+        // An attempt that is loading its checkpoint shows only a part of the states.
+        states = Math.max(states, progress.states());
         if (progress.phase() != Progress.Phase.JUDGING && progress.phase() != Progress.Phase.TRACING) {
             countingMillis = oneCoreMillis();
         }

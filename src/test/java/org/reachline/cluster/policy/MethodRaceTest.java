@@ -163,6 +163,34 @@ final class MethodRaceTest {
                 .startsWith(Entitlement.DUE, expected);
     }
 
+    @Test
+    void aCompositionOnAGroupsSpareCoreStopsTheGroupOnlyOnceItShowsMoreThanBefore() {
+        Set<MethodRace.Circumstance> spread = Set.of(MethodRace.Circumstance.SEARCH_IS_SPREAD);
+        Progress searched = search(3_000, 15_000_000);
+        MethodRace race = race(null);
+        race.observe(searched, 0, composition(900, 3_000_000, false), 0, 0);
+        assertThat(race.decide(Set.of(), 0)).startsWith(Entitlement.DUE, Entitlement.NONE);
+        race.observe(searched, 16, Optional.empty(), 0, 0);
+        assertThat(race.decide(spread, 0)).startsWith(Entitlement.DUE, Entitlement.DUE);
+
+        race.observe(searched, 16, composition(100, 1_000, false), 0, 0);
+        assertThat(race.decide(spread, 0)).startsWith(Entitlement.DUE, Entitlement.DUE);
+
+        race.observe(searched, 16, composition(1_500, 100_000_000_000L, false), 0, 0);
+        assertThat(race.decide(spread, 0)).startsWith(Entitlement.NONE, Entitlement.DUE);
+    }
+
+    @Test
+    void aSearchThatHasLoadedAPartOfItsCheckpointIsNotTakenForSlow() {
+        MethodRace race = race(null);
+        race.observe(search(3_000, 60_000_000), 0, composition(900, 30_000_000, false), 0, 0);
+        assertThat(race.decide(Set.of(), 0)).startsWith(Entitlement.DUE, Entitlement.NONE);
+
+        race.observe(new Progress(500_000, 1, Progress.Phase.RESTORING, 3_100, 1, 0), 1, Optional.empty(), 0, 0);
+
+        assertThat(race.decide(Set.of(), 0)).startsWith(Entitlement.DUE, Entitlement.NONE);
+    }
+
     @ParameterizedTest
     @ValueSource(longs = {0, 3_600_000})
     void aSearchThatReportsNothingHoldsNoCompositionBack(long forecastMillis) {

@@ -95,7 +95,8 @@ public final class MethodRace {
                         : searchPhase != Progress.Phase.TRACING
                                 && policy.mayStartComposing(standing, givenUpMillis, lacksRoom));
         boolean inTurn = !searchHasYielded && standing.searchedMillis() > 0;
-        // One that starts again on a spare core has earned no second head start. Else the two would stop each other for ever.
+        // One that starts again on a spare core has earned no second head start. Else the two would stop each other for
+        // ever.
         compositionIsBehind =
                 !hasTurn || (compositionIsBehind && !policy.mayStartComposing(standing, givenUpMillis, lacksRoom));
         boolean mayWorkBeside = !roomForOne && (compositionIsBehind || policy.maySearch(standing, inTurn));

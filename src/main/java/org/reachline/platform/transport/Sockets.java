@@ -1,13 +1,13 @@
 package org.reachline.platform.transport;
 
-import jdk.net.ExtendedSocketOptions;
-import io.netty.channel.socket.nio.NioChannelOption;
-import io.netty.channel.ChannelConfig;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.PooledByteBufAllocator;
 import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelConfig;
 import io.netty.channel.ChannelOption;
+import io.netty.channel.socket.nio.NioChannelOption;
+import jdk.net.ExtendedSocketOptions;
 
 /** The settings of every link's socket: little memory for each, and short turns. */
 final class Sockets {

@@ -188,6 +188,11 @@ final class SliceWaits {
         return requireNonNull(moments.get(slice.project(whole))).longest;
     }
 
+    /** Whether a wait outlasts a move of the whole model. If not, the time {@link #from} its target is that of another wait. */
+    boolean goOnAfter(State whole, Move move) {
+        return continuing.takes(whole.configuration(), move);
+    }
+
     private void expand(Moment moment) {
         State state = moment.state;
         Consumer<State> atOnce = target -> link(moment, target, moment.atOnce);

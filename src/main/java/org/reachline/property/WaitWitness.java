@@ -97,6 +97,7 @@ final class WaitWitness {
                 return true;
             }
             edgesFrom(state)
+                    .filter(edge -> waits.goOnAfter(state, edge.move()))
                     .filter(edge -> edge.move().delay() + waits.from(edge.target()) == left)
                     .sorted(Comparator.<Edge>comparingLong(edge -> edge.move().delay())
                             .thenComparing(edge -> isDue(state, edge.move())))

@@ -32,6 +32,7 @@ import org.reachline.model.task.Verdict;
 import org.reachline.property.PlainVerdicts;
 import org.reachline.testing.CyclingLines;
 import org.reachline.testing.Models;
+import org.reachline.model.language.ModelReader;
 import org.reachline.testing.RandomClaims;
 
 /** Holds whole checks of random properties to the verdicts on the listed graph, and replays their traces by name. */
@@ -61,6 +62,30 @@ final class RandomPropertiesTest {
         assertThat(found)
                 .filteredOn(one -> one.trace().stream().anyMatch(entry -> entry.switchName() != null))
                 .hasSizeGreaterThan(SEEDS / 5);
+    }
+
+    /** By the press alone, a wait could carry over {@code resume}. That is never open, and {@code restart} leads to the same state. */
+    @ParameterizedTest
+    @EnumSource(names = {"COMPOSE", "EXPLORE"})
+    void aWaitDoesNotGoOnAfterASwitchThatEndsIt(CheckOptions.Method method, @TempDir Path data) {
+        ParsedModel parsed = ModelReader.parse(Models.sources("""
+                module Press {
+                  place down = 1, up
+                  transition rise : down[5, inf] -> up
+                  transition fall : up[1, inf] -> down
+                  property stroke : down leads to up within 9
+                }
+                module Key { place off = 1, turned  transition release : turned[1, inf] -> off }
+                configuration Start { instance press : Press  instance key : Key }
+                configuration Run extends Start { }
+                initial Start
+                urgent switch restart : Start -> Run
+                switch resume : Start -> Run when key.turned keep all
+                """));
+        CheckOptions options = new CheckOptions(true, method, 0, 1_000_000, false, 5_000);
+        try (LocalChecker checker = new LocalChecker(data, 2, 1 << 28)) {
+            assertRight(parsed, checker.check("press", () -> parsed, options).result().join(), method);
+        }
     }
 
     private static List<Counterexample> check(CheckOptions.Method method, Path data, LongFunction<ParsedModel> models) {

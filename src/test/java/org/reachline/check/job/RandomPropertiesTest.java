@@ -24,6 +24,7 @@ import org.reachline.model.Claim;
 import org.reachline.model.ClaimScope;
 import org.reachline.model.Location;
 import org.reachline.model.Property;
+import org.reachline.model.language.ModelReader;
 import org.reachline.model.language.ParsedModel;
 import org.reachline.model.language.text.Allowance;
 import org.reachline.model.task.CheckOptions;
@@ -32,7 +33,6 @@ import org.reachline.model.task.Verdict;
 import org.reachline.property.PlainVerdicts;
 import org.reachline.testing.CyclingLines;
 import org.reachline.testing.Models;
-import org.reachline.model.language.ModelReader;
 import org.reachline.testing.RandomClaims;
 
 /** Holds whole checks of random properties to the verdicts on the listed graph, and replays their traces by name. */
@@ -84,7 +84,10 @@ final class RandomPropertiesTest {
                 """));
         CheckOptions options = new CheckOptions(true, method, 0, 1_000_000, false, 5_000);
         try (LocalChecker checker = new LocalChecker(data, 2, 1 << 28)) {
-            assertRight(parsed, checker.check("press", () -> parsed, options).result().join(), method);
+            assertRight(
+                    parsed,
+                    checker.check("press", () -> parsed, options).result().join(),
+                    method);
         }
     }
 

@@ -1,6 +1,9 @@
 package org.reachline.audit;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.collect.Multiset;
+import com.google.common.collect.Multisets;
+import com.google.common.collect.TreeMultiset;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -32,7 +35,14 @@ final class AnswerRules {
     }
 
     private void checkReply(Exchange exchange) {
-        if (!exchange.succeeded() && !exchange.unserved() && exchange.status() != 404) {
+        // Other rules say when these refusals are right.
+        boolean isJudgedElsewhere = switch (exchange.status()) {
+            case 401 -> exchange.hasToken();
+            case 403 -> exchange.kind() == Exchange.Kind.OVERSTEP;
+            case 404 -> !exchange.job().isEmpty();
+            default -> false;
+        };
+        if (!exchange.succeeded() && !exchange.unserved() && !isJudgedElsewhere) {
             breaches.add(Breach.of(
                     Promise.DOCUMENTED_REPLIES, exchange, "HTTP " + exchange.status() + " " + exchange.reply()));
         }
@@ -45,7 +55,7 @@ final class AnswerRules {
         } else if (VERDICT_FIELDS.stream().anyMatch(exchange.reply()::has)) {
             breaches.add(
                     Breach.of(Promise.NO_PARTIAL_VERDICT, exchange, "A verdict with status " + exchange.jobStatus()));
-        } else if (!mayLackVerdict(exchange, expected == null)) {
+        } else if (!mayLackVerdict(exchange, expected)) {
             breaches.add(Breach.of(
                     Promise.EVERY_JOB_ENDS,
                     exchange,
@@ -54,13 +64,15 @@ final class AnswerRules {
         }
     }
 
-    private boolean mayLackVerdict(Exchange exchange, boolean unbounded) {
+    /** Nothing is {@code expected} of the unbounded model. */
+    private boolean mayLackVerdict(Exchange exchange, JsonNode expected) {
         return switch (exchange.jobStatus()) {
             case "queued", "running" -> exchange.kind() == Exchange.Kind.READ;
             case "cancelled" -> cancelledJobs.contains(exchange.job());
             case "stopped" ->
                 exchange.submission().has("fail_fast", true) && exchange.reply().has("counterexample");
-            case "failed" -> unbounded && exchange.reply().has("error");
+            case "failed" -> expected == null && exchange.reply().has("error");
+            case "invalid" -> expected != null && !expected.has("states");
             default -> false;
         };
     }
@@ -68,9 +80,13 @@ final class AnswerRules {
     private void compare(Exchange exchange, JsonNode expected) {
         JsonNode parts = exchange.reply().path("configurations");
         compareFields(exchange, exchange.reply(), expected);
-        if (!judgements(exchange.reply()).equals(judgements(expected))) {
+        Multiset<String> shown = judgements(exchange.reply());
+        Multiset<String> right = judgements(expected);
+        if (!shown.equals(right)) {
             breaches.add(Breach.of(
-                    Promise.RIGHT_ANSWER, exchange, judgements(exchange.reply()) + ", not " + judgements(expected)));
+                    Promise.RIGHT_ANSWER,
+                    exchange,
+                    Multisets.difference(shown, right) + ", not " + Multisets.difference(right, shown)));
         }
         if (parts.size() != expected.path("configurations").size()) {
             breaches.add(Breach.of(Promise.RIGHT_ANSWER, exchange, parts.size() + " configurations"));
@@ -91,10 +107,7 @@ final class AnswerRules {
 
     private void compareFields(Exchange exchange, JsonNode shown, JsonNode expected) {
         for (String field : List.of("name", "states", "edges", "deadlock", "violated")) {
-            boolean mayBeUnknown = field.equals("edges")
-                    && shown.path(field).isNull()
-                    && !exchange.submission().has("reuse", false);
-            if (!mayBeUnknown && !shown.path(field).equals(expected.path(field))) {
+            if (!shown.path(field).equals(expected.path(field))) {
                 breaches.add(Breach.of(
                         Promise.RIGHT_ANSWER,
                         exchange,
@@ -108,17 +121,26 @@ final class AnswerRules {
         }
     }
 
-    /** Returns what holds of the whole model: its properties, and its warnings, such as of transitions that never fire. */
-    private static List<String> judgements(JsonNode result) {
-        return Stream.concat(
-                        result.path("properties")
-                                .valueStream()
-                                .map(property -> property.path("name") + " " + property.path("holds")),
-                        result.path("warnings")
-                                .valueStream()
-                                .map(warning -> warning.path("message").asText()))
-                .sorted()
-                .toList();
+    /** Returns each property's verdict and times, what is undecided, and the warnings. */
+    private static Multiset<String> judgements(JsonNode result) {
+        Multiset<String> judgements = TreeMultiset.create();
+        for (JsonNode property : result.path("properties")) {
+            String name = property.path("name").asText();
+            judgements.add(verdict(name, property));
+            property.path("further").forEach(failure -> judgements.add(verdict(name, failure)));
+        }
+        result.path("undecided").forEach(open -> judgements.add(verdict("undecided " + open.path("name"), open)));
+        result.path("warnings")
+                .forEach(warning -> judgements.add(warning.path("message").asText() + " " + warning.path("subjects")));
+        return judgements;
+    }
+
+    private static String verdict(String name, JsonNode entry) {
+        return Stream.of("configuration", "subject", "holds", "value", "least")
+                .filter(entry::hasNonNull)
+                .map(field -> field + "=" + entry.path(field))
+                .collect(
+                        Collectors.joining(" ", name + " ", entry.hasNonNull("counterexample") ? " with a trace" : ""));
     }
 
     private static List<String> claims(JsonNode part) {

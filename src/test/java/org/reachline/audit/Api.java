@@ -19,11 +19,12 @@ final class Api implements AutoCloseable {
 
     record Reply(int status, JsonNode body) {}
 
-    private final List<String> members = new ArrayList<>();
+    private final List<String> members;
     private final String secret;
     private final HttpClient client;
 
     Api(Path connectionFile) throws IOException {
+        members = new ArrayList<>();
         JsonNode file = AuditJson.MAPPER.readTree(connectionFile.toFile());
         for (JsonNode member : file.path("catalog")) {
             String host = member.path("host").asText();
@@ -41,6 +42,17 @@ final class Api implements AutoCloseable {
                 .connectTimeout(CONNECT_LIMIT)
                 .sslContext(new PinnedCertificate(certificate).context())
                 .build();
+    }
+
+    private Api(Api shared, String secret) {
+        this.members = shared.members;
+        this.client = shared.client;
+        this.secret = secret;
+    }
+
+    /** Returns the API as a token's holder calls it. Closing either closes both. */
+    Api withSecret(String token) {
+        return new Api(this, token);
     }
 
     List<String> members() {

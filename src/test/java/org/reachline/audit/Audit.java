@@ -7,10 +7,10 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutionException;
-import java.util.stream.Stream;
 import picocli.CommandLine;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -18,7 +18,8 @@ import picocli.CommandLine.Parameters;
 /** The command behind {@code scripts/audit}. Exits with 0 if every promise was kept, and 1 if not. */
 @CommandLine.Command(name = "audit", mixinStandardHelpOptions = true, showDefaultValues = true)
 public final class Audit implements Callable<Integer> {
-    private static final Workload.Size SIZE = new Workload.Size(60, 200_000, 25_000_000);
+    private static final WorkloadGenerator.Size SIZE = new WorkloadGenerator.Size(40, 100_000, 25_000_000, 3, 3);
+    private static final int RANDOM_MODELS = 30;
 
     enum Step {
         RUN,
@@ -47,7 +48,10 @@ public final class Audit implements Callable<Integer> {
     @Option(names = "--faults", description = "For run.")
     private int faults = 200;
 
-    @Option(names = "--early-faults", description = "For run: further ones before the rush, while groups are resized.")
+    @Option(
+            names = "--early-faults",
+            description =
+                    "For run: further ones before the rush, while nodes help with exports and groups are resized.")
     private int earlyFaults = 50;
 
     @Option(names = "--only", split = ",", paramLabel = "FAULT", description = "For run: ${COMPLETION-CANDIDATES}.")
@@ -62,7 +66,10 @@ public final class Audit implements Callable<Integer> {
     @Option(names = "--cluster", description = "For record: the connection file of a cluster without jobs.")
     private Path connectionFile;
 
-    @Option(names = "--reference", description = "A folder with tnces.py, to replay counterexamples there too.")
+    @Option(
+            names = "--reference",
+            description =
+                    "A folder with tnces.py and properties.py, to replay the traces and judge some revisions there too.")
     private Path reference;
 
     public static void main(String[] arguments) {
@@ -81,13 +88,13 @@ public final class Audit implements Callable<Integer> {
         }
         Command reachline = Command.of(launcher);
         Path models = (workloadFolder == null ? folder.resolve("workload") : workloadFolder).toAbsolutePath();
-        Workload workload =
-                Files.exists(models) ? Workload.open(models) : Workload.generate(reachline, models, SIZE, seed);
+        Workload workload = Files.exists(models) ? Workload.open(models) : generate(reachline, models);
         var trial = new Trial(reachline, workload, folder.toAbsolutePath(), seed);
         return switch (step) {
             case PREPARE -> 0;
             case RECORD -> {
                 trial.recordClients(requireNonNull(connectionFile, "--cluster"), clients -> {
+                    clients.startLongSearches();
                     clients.startRush();
                     awaitStopFile();
                 });
@@ -105,6 +112,19 @@ public final class Audit implements Callable<Integer> {
         };
     }
 
+    private Workload generate(Command reachline, Path models)
+            throws IOException, InterruptedException, ExecutionException {
+        var generator = new WorkloadGenerator(reachline, models, SIZE, seed);
+        generator.addLargePlant();
+        secondOpinion("draw", models).run("--first", seed * RANDOM_MODELS, "--count", RANDOM_MODELS);
+        return generator.generate();
+    }
+
+    private Command secondOpinion(String task, Path models) {
+        Command script = Command.of(Path.of(System.getProperty("audit.scripts"), "second-opinion"), task, models);
+        return reference == null ? script : script.with("--reference", reference);
+    }
+
     private void awaitStopFile() throws InterruptedException {
         while (!Files.exists(folder.resolve("stop"))) {
             Thread.sleep(Duration.ofMillis(200));
@@ -112,15 +132,19 @@ public final class Audit implements Callable<Integer> {
     }
 
     private int judge(Trial trial, List<Breach> stalls) throws IOException, InterruptedException, ExecutionException {
-        List<Command> inReference = reference == null
-                ? List.of()
-                : List.of(Command.of(Path.of(System.getProperty("audit.scripts"), "replay-in-reference"), reference));
-        AuditVerdict verdict = trial.judge(trial.readRecord(), inReference);
-        List<Breach> breaches =
-                Stream.concat(stalls.stream(), verdict.breaches().stream()).toList();
+        AuditVerdict verdict = trial.judge(trial.readRecord());
+        var breaches = new ArrayList<>(stalls);
+        breaches.addAll(verdict.breaches());
+        Command.Output opinion = secondOpinion("judge", trial.workload().folder())
+                .attempt("--traces", trial.traces().resolve(Replays.CLAIMS));
+        if (opinion.exitCode() == 0) {
+            System.out.print(opinion.out());
+        } else {
+            breaches.add(new Breach(Breach.Promise.RIGHT_ANSWER, opinion.out() + opinion.error()));
+        }
         breaches.forEach(breach -> System.out.println(breach.promise() + " " + breach.evidence()));
         System.out.println(verdict.summary());
-        System.out.println(breaches.isEmpty() ? "Every promise was kept" : "FAILED");
+        System.out.println(breaches.isEmpty() ? "Every promise was kept" : "FAILED: " + breaches.size() + " breaches");
         return breaches.isEmpty() ? 0 : 1;
     }
 }

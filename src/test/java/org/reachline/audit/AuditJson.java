@@ -5,8 +5,10 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.TextNode;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.stream.Collectors;
 
 /** The audit's JSON, which shares no types with the product's. */
 final class AuditJson {
@@ -27,6 +29,10 @@ final class AuditJson {
         try (var values = MAPPER.readerFor(type).<T>readValues(file.toFile())) {
             return values.readAll();
         }
+    }
+
+    static void writeLines(Path file, List<?> values) throws IOException {
+        Files.writeString(file, values.stream().map(AuditJson::line).collect(Collectors.joining()));
     }
 
     static String line(Object value) {

@@ -4,14 +4,21 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
+import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
+import java.util.zip.GZIPInputStream;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.reachline.audit.Breach.Promise;
 import org.reachline.audit.Exchange.Kind;
 
@@ -38,8 +45,12 @@ class AuditTest {
 
     @BeforeAll
     static void recordUnderFaults() throws Exception {
-        Workload workload =
-                Workload.generate(REACHLINE, folder.resolve("workload"), new Workload.Size(3, 10_000, 100_000), SEED);
+        Workload workload = new WorkloadGenerator(
+                        REACHLINE,
+                        folder.resolve("workload"),
+                        new WorkloadGenerator.Size(3, 10_000, 100_000, 1, 1),
+                        SEED)
+                .generate();
         trial = new Trial(REACHLINE, workload, folder, SEED);
         Machines machines = new Machines.Shared();
         List<Fault> kinds = Fault.possibleOn(machines);
@@ -49,10 +60,11 @@ class AuditTest {
 
     @Test
     void everyPromiseIsKept() throws Exception {
-        AuditVerdict verdict = trial.judge(record, List.of());
+        AuditVerdict verdict = trial.judge(record);
         assertThat(stalls).isEmpty();
         assertThat(verdict.breaches()).isEmpty();
-        assertThat(verdict.counterexamples()).isPositive();
+        assertThat(verdict.counts().elementSet())
+                .contains("distinct traces", "verdicts with value", "queries that succeeded");
     }
 
     @Test
@@ -65,6 +77,83 @@ class AuditTest {
     @Test
     void aMissingPropertyIsCaught() {
         assertCaught(Promise.RIGHT_ANSWER, withReply(reply -> reply.without("properties")));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"holds", "value", "least", "configuration"})
+    void aWrongVerdictOrTimeIsCaught(String field) {
+        assertCaught(Promise.RIGHT_ANSWER, withReply(reply -> {
+            reply.withObject("/properties/0").put(field, 4711);
+            return reply;
+        }));
+    }
+
+    @Test
+    void aValidModelThatIsCalledInvalidIsCaught() {
+        assertCaught(
+                Promise.EVERY_JOB_ENDS, withReply(reply -> reply.removeAll().put("status", "invalid")));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"states", "holds", "value"})
+    void aWrongAnswerToAQueryIsCaught(String field) {
+        Exchange query = first(exchange -> exchange.kind() == Kind.QUERY);
+        assertCaught(
+                Promise.RIGHT_ANSWER,
+                query.withReply(200, query.reply().<ObjectNode>deepCopy().put(field, -1)));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"states", "edges", "edgeHashes", "stateHashes"})
+    void anExportThatOnlyLooksCompleteIsCaught(String field) {
+        ObjectNode reply = wholeExport().reply().deepCopy();
+        reply.withObject("/graph").put(field, "1");
+        assertCaught(Promise.EXPORT_IS_WHOLE, wholeExport().withReply(200, reply));
+        assertCaught(Promise.EXPORT_IS_WHOLE, wholeExport().withReply(Exchange.NO_REPLY, reply));
+    }
+
+    @Test
+    void anExportThatSucceedsWithoutAGraphIsCaught() {
+        assertCaught(Promise.EXPORT_IS_WHOLE, wholeExport().withReply(200, AuditJson.MAPPER.createObjectNode()));
+    }
+
+    @Test
+    void anEdgeToAnotherStateChangesTheSummary(@TempDir Path scratch) throws Exception {
+        Workload.KnownGraph known =
+                trial.workload().graphs().values().iterator().next();
+        Path local = folder.resolve("workload/graphs").resolve(known.model()).resolveSibling("graph.aut.gz");
+        try (var bytes = new GZIPInputStream(Files.newInputStream(local))) {
+            String text = new String(bytes.readAllBytes(), StandardCharsets.UTF_8);
+            Path same = Files.writeString(scratch.resolve("same.aut"), text);
+            Path bent = Files.writeString(scratch.resolve("bent.aut"), text.replaceFirst("\", 1\\)", "\", 2)"));
+            assertThat(known.summary().admits(GraphSummary.read(same).orElseThrow()))
+                    .isTrue();
+            assertThat(known.summary().admits(GraphSummary.read(bent).orElseThrow()))
+                    .isFalse();
+        }
+    }
+
+    @Test
+    void aRevokedTokenThatWorksIsCaught() {
+        assertCaught(
+                Promise.REVOKED_FOR_GOOD,
+                ofToken(0, Kind.CREATE_TOKEN, 201),
+                ofToken(1, Kind.REVOKE_TOKENS, 200),
+                ofToken(2, Kind.USE_TOKEN, 200));
+    }
+
+    @Test
+    void aTokenThatAnEarlierRevocationEndsIsCaught() {
+        assertCaught(
+                Promise.TOKEN_HAS_ITS_RIGHTS,
+                ofToken(0, Kind.REVOKE_TOKENS, 200),
+                ofToken(1, Kind.CREATE_TOKEN, 201),
+                ofToken(2, Kind.USE_TOKEN, 401));
+    }
+
+    @Test
+    void aTokenThatMakesAnotherIsCaught() {
+        assertCaught(Promise.TOKEN_HAS_ITS_RIGHTS, ofToken(0, Kind.CREATE_TOKEN, 201), ofToken(1, Kind.OVERSTEP, 201));
     }
 
     @Test
@@ -100,7 +189,7 @@ class AuditTest {
     void aSecondJobThatNoClientSawIsCaught() {
         Exchange list = record.getLast();
         ObjectNode reply = list.reply().deepCopy();
-        reply.withArray("jobs").add(reply.path("jobs").get(0));
+        reply.withArray("jobs").addObject().put("model", complete().submission().label());
         assertCaught(Promise.ONE_JOB_FOR_A_KEY, afterTheEnd(Kind.LIST, "", 200, reply));
     }
 
@@ -122,16 +211,30 @@ class AuditTest {
         ObjectNode reply = finding.reply().deepCopy();
         ((ArrayNode) reply.findValue("trace")).removeAll();
         var doctored = new Exchange(Kind.READ, finding.submission(), finding.job(), "", 0, 0, 200, reply);
-        assertThat(trial.judge(List.of(doctored), List.of()).breaches())
+        assertThat(trial.judge(List.of(doctored)).breaches())
                 .extracting(Breach::promise)
                 .contains(Promise.COUNTEREXAMPLE_REPLAYS);
     }
 
     private static Exchange complete() {
+        return first(exchange -> exchange.showsJob() && exchange.jobStatus().equals("complete"));
+    }
+
+    private static Exchange wholeExport() {
+        return first(exchange -> exchange.reply().has("graph"));
+    }
+
+    private static Exchange first(Predicate<Exchange> wanted) {
         return record.stream()
-                .filter(exchange -> exchange.jobStatus().equals("complete"))
+                .filter(Exchange::succeeded)
+                .filter(wanted)
                 .findFirst()
                 .orElseThrow();
+    }
+
+    private static Exchange ofToken(long time, Kind kind, int status) {
+        var token = new AuditedSubmission("forged", "forger", "", Map.of());
+        return new Exchange(kind, token, "", "doctored", time, time, status, AuditJson.MAPPER.createObjectNode());
     }
 
     private static Exchange withReply(UnaryOperator<ObjectNode> change) {
@@ -148,11 +251,10 @@ class AuditTest {
         return new Exchange(kind, complete().submission(), job, "doctored", end + 1, end + 2, status, reply);
     }
 
-    private static void assertCaught(Promise promise, Exchange forged) {
+    private static void assertCaught(Promise promise, Exchange... forged) {
         List<Exchange> doctored =
                 Stream.concat(record.stream(), Stream.of(forged)).toList();
-        assertThat(Stream.concat(
-                        AnswerRules.check(trial.workload(), doctored).stream(), HistoryRules.check(doctored).stream()))
+        assertThat(AuditVerdict.checkRules(trial.workload(), doctored))
                 .extracting(Breach::promise)
                 .contains(promise);
     }

@@ -1,51 +1,89 @@
 package org.reachline.audit;
 
+import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.collect.Multiset;
+import com.google.common.collect.TreeMultiset;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.Collection;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
-import java.util.TreeMap;
 import java.util.concurrent.ExecutionException;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
-/** What a record shows: the breaches, and how much was put to the test. */
-record AuditVerdict(
-        List<Breach> breaches,
-        Map<String, Long> jobsByStatus,
-        Map<String, Long> resumedJobs,
-        int requests,
-        int counterexamples) {
-    static AuditVerdict of(Workload workload, List<Exchange> record, List<Command> furtherReplayers, Path traces)
+/** What a record shows: the breaches, and how much was put to the test. A run says nothing of what it does not count. */
+record AuditVerdict(List<Breach> breaches, Multiset<String> counts) {
+    static AuditVerdict of(Workload workload, List<Exchange> record, Path traces)
             throws IOException, InterruptedException, ExecutionException {
-        var breaches = new LinkedHashSet<>(AnswerRules.check(workload, record));
-        breaches.addAll(HistoryRules.check(record));
-        breaches.addAll(Replays.check(workload, record, furtherReplayers, traces));
-        Collection<Exchange> ends = record.stream()
-                .filter(Exchange::showsEnd)
-                .collect(Collectors.toMap(Exchange::job, end -> end, (first, _) -> first))
-                .values();
-        Map<String, Long> jobsByStatus =
-                ends.stream().collect(Collectors.groupingBy(Exchange::jobStatus, TreeMap::new, Collectors.counting()));
-        if (!jobsByStatus.containsKey("complete")) {
+        var breaches = new LinkedHashSet<>(checkRules(workload, record));
+        breaches.addAll(Replays.check(workload, record, traces));
+        Multiset<String> counts = TreeMultiset.create();
+        counts.add("requests", record.size());
+        counts.add("distinct traces", Replays.claims(record).size());
+        var ended = new HashSet<String>();
+        for (Exchange exchange : record) {
+            if (exchange.showsEnd() && ended.add(exchange.job())) {
+                countJob(exchange, counts);
+            }
+            countRequest(exchange, counts);
+        }
+        if (!counts.contains("jobs complete")) {
             breaches.add(new Breach(Breach.Promise.EVERY_JOB_ENDS, "No job was completed"));
         }
-        Map<String, Long> resumed = new TreeMap<>(Map.of("timed", 0L, "untimed", 0L));
-        ends.stream()
-                .filter(end -> end.reply().at("/work/resumed_states").asLong() > 0)
-                .map(end -> end.submission().model().equals(Workload.UNTIMED) ? "untimed" : "timed")
-                .forEach(kind -> resumed.merge(kind, 1L, Long::sum));
-        return new AuditVerdict(
-                List.copyOf(breaches),
-                jobsByStatus,
-                resumed,
-                record.size(),
-                Replays.claims(record).size());
+        return new AuditVerdict(List.copyOf(breaches), counts);
+    }
+
+    /** Returns all breaches but those that take a replay to find. */
+    static List<Breach> checkRules(Workload workload, List<Exchange> record) {
+        return Stream.of(
+                        AnswerRules.check(workload, record),
+                        HistoryRules.check(record),
+                        GraphRules.check(workload, record),
+                        TokenRules.check(record))
+                .flatMap(List::stream)
+                .toList();
     }
 
     String summary() {
-        return "%d requests; jobs %s, resumed from a checkpoint %s; %d distinct counterexamples; %d breaches"
-                .formatted(requests, jobsByStatus, resumedJobs, counterexamples, breaches.size());
+        return counts.entrySet().stream()
+                .map(entry -> "%8d %s".formatted(entry.getCount(), entry.getElement()))
+                .collect(Collectors.joining("\n"));
+    }
+
+    private static void countJob(Exchange end, Multiset<String> counts) {
+        JsonNode result = end.reply();
+        counts.add("jobs " + end.jobStatus());
+        if (result.at("/work/resumed_states").asLong() > 0) {
+            counts.add("jobs that resumed from a checkpoint, "
+                    + (end.submission().model().equals(Workload.UNTIMED) ? "untimed" : "timed"));
+        }
+        if (result.at("/work/configurations_reused").asLong() > 0) {
+            counts.add("jobs that reused a configuration");
+        }
+        for (JsonNode property : result.path("properties")) {
+            counts.add(property.path("holds").asBoolean() ? "verdicts that hold" : "verdicts that fail");
+            Stream.of("value", "least")
+                    .filter(property::hasNonNull)
+                    .forEach(time -> counts.add("verdicts with " + time));
+        }
+    }
+
+    private static void countRequest(Exchange exchange, Multiset<String> counts) {
+        String outcome = exchange.succeeded() ? "that succeeded" : exchange.unserved() ? "cut short" : "refused";
+        switch (exchange.kind()) {
+            case QUERY -> counts.add("queries " + outcome);
+            case EXPORT -> {
+                counts.add("exports %s (%s)"
+                        .formatted(outcome, exchange.submission().options().get("way")));
+                if (exchange.reply().path("said").asText().matches("(?s).* nodes? made .*")) {
+                    counts.add("exports with files that nodes made");
+                }
+            }
+            case CREATE_TOKEN -> counts.add("token creations " + outcome);
+            case REVOKE_TOKENS -> counts.add("token revocations " + outcome);
+            case USE_TOKEN, OVERSTEP -> counts.add("token uses " + outcome);
+            default -> {}
+        }
     }
 }

@@ -13,7 +13,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 
 /**
- * The users of a cluster under audit. They submit, repeat, cancel and read until {@link #finish}. They judge nothing,
+ * The users of a cluster under audit. They submit, repeat, cancel, read, query and export until {@link #finish}. They judge nothing,
  * and need no access to the nodes' machines.
  */
 final class Clients implements AutoCloseable {
@@ -33,6 +33,8 @@ final class Clients implements AutoCloseable {
 
     private final Recorder recorder;
     private final Workload workload;
+    private final Path exports;
+    private final TokenUser tokens;
     private final SplittableRandom seeds;
     private final ExecutorService threads = Executors.newCachedThreadPool();
     private final List<Future<?>> running = new ArrayList<>();
@@ -40,13 +42,31 @@ final class Clients implements AutoCloseable {
     private volatile boolean finishing;
     private volatile long deadlineNanos;
 
-    Clients(Recorder recorder, Workload workload, long seed) {
+    Clients(Recorder recorder, Workload workload, Path exports, long seed) {
         this.recorder = recorder;
         this.workload = workload;
+        this.exports = exports;
+        this.tokens = new TokenUser(recorder);
         this.seeds = new SplittableRandom(seed);
     }
 
-    /** By themselves these leave cores idle, so their groups grow and shrink. */
+    /** By themselves these leave whole nodes idle, which then help with exports. */
+    void startGraphsAndTokens() {
+        repeat("doorkeeper", THINKING, (_, random) -> tokens.takeTurn(anyMember(random), random));
+        for (String owner : List.of("analyst", "archivist")) {
+            var graphs = new GraphUser(recorder, workload, exports.resolve(owner));
+            repeat(owner, THINKING, (submissions, random) -> {
+                Exchange job = follow(submissions.withKnownGraph(owner.equals("archivist")), random);
+                // The graph may have lost parts by the second time, or be held by other nodes.
+                for (int time = 0; job.succeeded() && time < (finishing ? 1 : 2); time++) {
+                    graphs.export(job, random);
+                    graphs.query(job, random);
+                }
+            });
+        }
+    }
+
+    /** These still leave cores idle, so their groups grow and shrink. */
     void startLongSearches() {
         for (String model : List.of(Workload.TIMED, Workload.UNTIMED)) {
             repeat(
@@ -76,7 +96,7 @@ final class Clients implements AutoCloseable {
     }
 
     /**
-     * Call once the faults have stopped. Waits for every job, reads it once more, and lists the jobs at each member.
+     * Call once the faults have stopped. Waits for every job, reads it once more, tries every token, and lists the jobs at each member.
      */
     void finish() throws IOException, InterruptedException, ExecutionException {
         deadlineNanos = System.nanoTime() + TIME_TO_END.toNanos();
@@ -87,6 +107,7 @@ final class Clients implements AutoCloseable {
         for (Exchange job : accepted) {
             awaitEnd(job, seeds);
         }
+        tokens.useAllEverywhere();
         for (String member : recorder.members()) {
             insist(_ -> recorder.list(member), seeds);
         }
@@ -104,7 +125,7 @@ final class Clients implements AutoCloseable {
         }));
     }
 
-    private void follow(AuditedSubmission submission, SplittableRandom random)
+    private Exchange follow(AuditedSubmission submission, SplittableRandom random)
             throws IOException, InterruptedException {
         Exchange job = submit(submission, random);
         if (job.succeeded()) {
@@ -113,6 +134,7 @@ final class Clients implements AutoCloseable {
                 insist(member -> recorder.submit(member, submission), random);
             }
         }
+        return job;
     }
 
     private void cancelSoon(AuditedSubmission submission, SplittableRandom random)

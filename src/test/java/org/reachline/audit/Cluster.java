@@ -64,22 +64,49 @@ final class Cluster implements AutoCloseable {
         return nodes.stream().filter(node -> node.name().equals(name)).findFirst();
     }
 
-    /** Waits until all nodes have joined and all members count, and returns the leader. Gives up if a node crashes. */
+    /** Waits until all nodes have joined, all members count and the slowed are taken back. Returns the leader, or gives up if a node crashes. */
     Optional<AuditedNode> awaitHealth(Duration limit) throws IOException, InterruptedException {
         long start = System.nanoTime();
         for (int turn = 0;
                 System.nanoTime() - start < limit.toNanos() && nodes.stream().allMatch(AuditedNode::isAlive);
                 turn++) {
             if (lagging().isEmpty()) {
-                JsonNode status = api.get(api.members().get(turn % api.members().size()), "status")
-                        .body();
-                if (status.path("nodes").size() == nodes.size()) {
+                JsonNode status = status(turn);
+                nodesShown(status, false).forEach(AuditedNode::noteFullSpeed);
+                if (status.path("nodes").size() == nodes.size() && slowed().isEmpty()) {
                     return named(status.path("leader").asText());
                 }
             }
             Thread.sleep(POLL_PAUSE);
         }
         return Optional.empty();
+    }
+
+    boolean awaitNamedSlow(AuditedNode node, Duration limit) throws InterruptedException {
+        long start = System.nanoTime();
+        for (int turn = 0; System.nanoTime() - start < limit.toNanos() && node.isAlive(); turn++) {
+            if (nodesShown(status(turn), true).contains(node)) {
+                return true;
+            }
+            Thread.sleep(POLL_PAUSE);
+        }
+        return false;
+    }
+
+    List<AuditedNode> slowed() {
+        return nodes.stream().filter(AuditedNode::wasSlowed).toList();
+    }
+
+    private JsonNode status(int turn) throws InterruptedException {
+        return api.get(api.members().get(turn % api.members().size()), "status").body();
+    }
+
+    private List<AuditedNode> nodesShown(JsonNode status, boolean slow) {
+        return status.path("nodes")
+                .valueStream()
+                .filter(node -> node.path("slow").asBoolean() == slow)
+                .flatMap(node -> named(node.findPath("name").asText()).stream())
+                .toList();
     }
 
     List<AuditedNode> lagging() throws IOException {

@@ -13,8 +13,27 @@ import java.util.stream.Stream;
 /** The start of a command line, such as the path of the launcher. Thread-safe. */
 record Command(List<String> prefix, Map<String, String> environment) {
     private static final Duration LIMIT = Duration.ofMinutes(15);
+    private static final Duration POLL_PAUSE = Duration.ofMillis(20);
 
-    record Output(int exitCode, String out, String error) {}
+    record Output(int exitCode, String out, String error) {
+        private static final int KILLED = 128 + 9;
+
+        /** Returns the HTTP status that stands for this ending of a command that should succeed. */
+        int status() {
+            if (exitCode == 3 && (out + error).contains("the cluster is unreachable")) {
+                return Exchange.NO_REPLY;
+            }
+            return exitCode == 0 ? 200 : 500;
+        }
+
+        boolean wasKilled() {
+            return exitCode == KILLED;
+        }
+    }
+
+    private interface Onlooker {
+        void watch(Process process, Path error) throws IOException, InterruptedException;
+    }
 
     static Command of(Object... words) {
         return new Command(List.of(), Map.of()).with(words);
@@ -40,15 +59,34 @@ record Command(List<String> prefix, Map<String, String> environment) {
     }
 
     Output attempt(Object... words) throws IOException, InterruptedException {
+        return with(words).complete((_, _) -> {});
+    }
+
+    /** Kills the command a while after its standard error has shown a text, unless it has ended by then. */
+    Output killAfter(String text, Duration delay) throws IOException, InterruptedException {
+        return complete((process, error) -> {
+            long start = System.nanoTime();
+            while (process.isAlive() && !Files.readString(error).contains(text)) {
+                checkState(System.nanoTime() - start < LIMIT.toNanos(), "%s did not end", prefix);
+                Thread.sleep(POLL_PAUSE);
+            }
+            if (!process.waitFor(delay)) {
+                // The launcher ends only after its JVM, so nothing writes once it has.
+                process.children().findFirst().orElse(process.toHandle()).destroyForcibly();
+            }
+        });
+    }
+
+    private Output complete(Onlooker onlooker) throws IOException, InterruptedException {
         Path out = Files.createTempFile("audit", ".out");
         Path error = Files.createTempFile("audit", ".err");
-        Process process = with(words)
-                .builder()
+        Process process = builder()
                 .redirectOutput(out.toFile())
                 .redirectError(error.toFile())
                 .start();
         try {
-            checkState(process.waitFor(LIMIT), "%s did not end", with(words).prefix);
+            onlooker.watch(process, error);
+            checkState(process.waitFor(LIMIT), "%s did not end", prefix);
             return new Output(process.exitValue(), Files.readString(out), Files.readString(error));
         } finally {
             process.destroyForcibly();

@@ -106,7 +106,7 @@ final class Disk {
         Command.of("cp").run("-a", Files.createDirectories(from), to);
     }
 
-    private static void delete(Path folder) throws IOException {
+    static void delete(Path folder) throws IOException {
         if (Files.exists(folder)) {
             MoreFiles.deleteRecursively(folder, RecursiveDeleteOption.ALLOW_INSECURE);
         }

@@ -8,7 +8,7 @@ import java.util.Set;
  *
  * @param submission null for the job list
  * @param job the id that was asked about, or that a submission was given; else empty
- * @param status the HTTP status, or {@link #NO_REPLY}
+ * @param status the HTTP status, one that stands for a command's ending, or {@link #NO_REPLY}
  */
 record Exchange(
         Kind kind,
@@ -25,7 +25,18 @@ record Exchange(
         SUBMIT,
         READ,
         CANCEL,
-        LIST
+        LIST,
+        QUERY,
+        EXPORT,
+        CREATE_TOKEN,
+        REVOKE_TOKENS,
+        USE_TOKEN,
+        /** A token's holder asks for what only the operator may do. */
+        OVERSTEP
+    }
+
+    Exchange withReply(int newStatus, JsonNode newReply) {
+        return new Exchange(kind, submission, job, server, sentNanos, repliedNanos, newStatus, newReply);
     }
 
     boolean succeeded() {
@@ -35,6 +46,14 @@ record Exchange(
     /** Whether the request is worth repeating: it met a fault or an overload. */
     boolean unserved() {
         return status == NO_REPLY || status == 503 || status == 429;
+    }
+
+    boolean hasToken() {
+        return kind == Kind.USE_TOKEN || kind == Kind.OVERSTEP;
+    }
+
+    boolean precedes(Exchange other) {
+        return repliedNanos < other.sentNanos;
     }
 
     boolean showsJob() {

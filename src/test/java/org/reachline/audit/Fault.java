@@ -11,23 +11,36 @@ enum Fault {
     KILL_LEADER,
     PAUSE_LEADER,
     KILL_ALL,
+    /** Flips bits in all running nodes' stores and checkpoints. */
     FLIP_STORES,
+    /** Flips bits anywhere in a stopped node's folder. */
     FLIP_DISK,
     WIPE_DISK,
     OLD_DISK,
+    /** Leaves up only members that missed the last writes, or forgot them with an old disk. */
     STALE_MAJORITY,
     PARTITION,
     PARTITION_LEADER,
     ONE_WAY_PARTITION,
     CUT_LINK,
     FULL_DISK,
+    /** Leaves 100 kB free, like the next two. */
     FULL_LEADER_DISK,
     FULL_MEMBER_DISKS,
     FULL_FOLLOWER_AND_NEW_LEADER,
+    /** Sets a clock off by 2 hours, 31 days or 10 years, one way and then the other. */
     WRONG_CLOCK,
     WRONG_LEADER_CLOCK,
+    /** Kills all nodes, and starts the workers 10 s after the members. */
     LATE_WORKERS,
-    KILL_IN_RESIZE;
+    KILL_IN_RESIZE,
+    /** Lets a node run for 20 ms in every 100. */
+    SLOW,
+    /** Lets a node run for 0.1 s in every 2. */
+    STUTTER,
+    /** Has a node hand its work over and exit, while the next faults hit. */
+    TERM,
+    TERM_LEADER;
 
     /** Returns the faults that can be done on these machines. */
     static List<Fault> possibleOn(Machines machines) throws IOException, InterruptedException {
@@ -53,7 +66,7 @@ enum Fault {
 
     boolean aimsAtLeader() {
         return switch (this) {
-            case KILL_LEADER, PAUSE_LEADER, PARTITION_LEADER, STALE_MAJORITY -> true;
+            case KILL_LEADER, PAUSE_LEADER, TERM_LEADER, PARTITION_LEADER, STALE_MAJORITY -> true;
             case FULL_LEADER_DISK, FULL_FOLLOWER_AND_NEW_LEADER, WRONG_LEADER_CLOCK -> true;
             default -> false;
         };

@@ -65,7 +65,7 @@ final class HistoryRules {
             if (exchange.showsEnd() && !exchange.reply().equals(end.reply())) {
                 breaches.add(Breach.of(
                         Promise.RESULT_NEVER_CHANGES, exchange, "It differs from what " + end.server() + " showed"));
-            } else if (exchange.showsJob() && !exchange.showsEnd() && exchange.sentNanos() > end.repliedNanos()) {
+            } else if (exchange.showsJob() && !exchange.showsEnd() && end.precedes(exchange)) {
                 breaches.add(Breach.of(
                         Promise.NOTHING_LOST,
                         exchange,
@@ -77,7 +77,8 @@ final class HistoryRules {
     private void checkNoLabelTwice(Exchange list) {
         var labels = new HashSet<String>();
         for (JsonNode job : list.reply().path("jobs")) {
-            if (!labels.add(job.path("model").asText())) {
+            if (!job.path("owner").asText().equals(GraphUser.OWNER)
+                    && !labels.add(job.path("model").asText())) {
                 breaches.add(new Breach(
                         Promise.ONE_JOB_FOR_A_KEY, list.server() + " lists " + job.path("model") + " twice"));
             }

@@ -13,6 +13,7 @@ import java.util.stream.Stream;
 record Injector(Cluster cluster, Machines machines, FaultLog log) {
     private static final Duration TIME_TO_WRITE = Duration.ofSeconds(3);
     private static final Duration TIME_TO_RESTART_AND_ELECT = Duration.ofSeconds(12);
+    private static final Duration TIME_TO_FIND_SLOW = Duration.ofSeconds(10);
     private static final Duration WORKERS_DELAY = Duration.ofSeconds(10);
     private static final Duration TIME_TO_RESIZE = Duration.ofMillis(700);
     private static final List<Duration> CLOCK_ERRORS =
@@ -28,6 +29,9 @@ record Injector(Cluster cluster, Machines machines, FaultLog log) {
             case KILL, KILL_LEADER -> victim.kill().backUp();
             case KILL_IN_RESIZE -> killInResize(victim, leader, random);
             case PAUSE, PAUSE_LEADER -> victim.pause();
+            case SLOW -> slowDown(victim, Duration.ofMillis(20), Duration.ofMillis(80));
+            case STUTTER -> slowDown(victim, Duration.ofMillis(100), Duration.ofMillis(1900));
+            case TERM, TERM_LEADER -> victim.terminate();
             case KILL_ALL -> cluster.nodes().parallelStream().forEach(AuditedNode::kill);
             case FLIP_STORES -> {
                 for (AuditedNode node : cluster.nodes()) {
@@ -84,6 +88,13 @@ record Injector(Cluster cluster, Machines machines, FaultLog log) {
         for (AuditedNode node : nodes) {
             node.run();
         }
+    }
+
+    /** Gives the leader time to move the node's work. Other faults may keep it from that, so it is only noted. */
+    private void slowDown(AuditedNode victim, Duration running, Duration stopped)
+            throws IOException, InterruptedException {
+        victim.throttle(running, stopped);
+        log.note(cluster.awaitNamedSlow(victim, TIME_TO_FIND_SLOW) ? "  named slow" : "  not named slow");
     }
 
     /** Kills a node while a group takes on others or moves its shards, and every other time its coordinator too. */

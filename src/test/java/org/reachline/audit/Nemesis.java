@@ -93,6 +93,12 @@ final class Nemesis {
 
     /** Undoes every fault, and starts the nodes that are down, as a supervisor would. */
     private boolean recover() throws IOException, InterruptedException {
+        for (AuditedNode node : cluster.nodes()) {
+            if (!node.awaitHandOver()) {
+                breaches.add(
+                        new Breach(Breach.Promise.CLUSTER_RECOVERS, log.note("  " + node + " did not end on TERM")));
+            }
+        }
         if (machines instanceof Machines.Isolated isolated) {
             isolated.reconnect();
         }
@@ -108,7 +114,8 @@ final class Nemesis {
         long start = System.nanoTime();
         Optional<AuditedNode> found = cluster.awaitHealth(TIME_TO_RECOVER);
         if (found.isEmpty()) {
-            String evidence = log.note("  not recovered; down or behind: " + cluster.lagging());
+            String evidence =
+                    log.note("  not recovered; down or behind: " + cluster.lagging() + "; slow: " + cluster.slowed());
             breaches.add(new Breach(Breach.Promise.CLUSTER_RECOVERS, evidence));
             return false;
         }

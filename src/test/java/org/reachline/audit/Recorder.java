@@ -12,20 +12,29 @@ import org.reachline.audit.Exchange.Kind;
 
 /** Sends single requests, and appends each with its reply to the record. Thread-safe. */
 final class Recorder {
-    private static final int MOST_LISTED_JOBS = 5000;
-
     private static final int BULK_BYTES = 1 << 20;
 
     private final Api api;
-    private final Command submitCommand;
+    private final Command reachline;
+    private final Path connectionFile;
     private final Workload workload;
     private final Path record;
 
-    Recorder(Api api, Command submitCommand, Workload workload, Path record) throws IOException {
+    Recorder(Api api, Command reachline, Path connectionFile, Workload workload, Path record) throws IOException {
         this.api = api;
-        this.submitCommand = submitCommand;
+        this.reachline = reachline;
+        this.connectionFile = connectionFile;
         this.workload = workload;
         this.record = Files.createFile(record);
+    }
+
+    Api api() {
+        return api;
+    }
+
+    /** Returns one of the product's commands, for this cluster. */
+    Command command(String name) {
+        return reachline.with(name, "--cluster", connectionFile);
     }
 
     List<String> members() {
@@ -62,9 +71,11 @@ final class Recorder {
         Path path =
                 Files.createSymbolicLink(links.resolve(label), main.getParent()).resolve(main.getFileName());
         long sent = System.nanoTime();
-        Command.Output output = submitCommand.attempt(path);
+        Command.Output output = command("submit").attempt(path);
         int status = switch (output.exitCode()) {
             case 0 -> 201;
+            // A model with a mistake gets a job too.
+            case 2 -> output.out().isBlank() || workload.answers().get(model).has("states") ? 400 : 201;
             case 3 -> Exchange.NO_REPLY;
             default -> 400;
         };
@@ -90,13 +101,22 @@ final class Recorder {
         return append(Kind.CANCEL, accepted.submission(), accepted.job(), member, sent, reply);
     }
 
+    /** Records all pages as one reply. */
     Exchange list(String member) throws IOException, InterruptedException {
         long sent = System.nanoTime();
-        return append(Kind.LIST, null, "", member, sent, api.get(member, "jobs?limit=" + MOST_LISTED_JOBS));
+        ObjectNode all = AuditJson.MAPPER.createObjectNode();
+        Api.Reply page = api.get(member, "jobs");
+        while (page.status() == 200) {
+            page.body().path("jobs").forEach(all.withArray("jobs")::add);
+            if (!page.body().hasNonNull("next")) {
+                return append(Kind.LIST, null, "", member, sent, new Api.Reply(200, all));
+            }
+            page = api.get(member, "jobs?after=" + page.body().path("next").asText());
+        }
+        return append(Kind.LIST, null, "", member, sent, page);
     }
 
-    private Exchange append(
-            Kind kind, AuditedSubmission submission, String job, String server, long sent, Api.Reply reply)
+    Exchange append(Kind kind, AuditedSubmission submission, String job, String server, long sent, Api.Reply reply)
             throws IOException {
         var exchange =
                 new Exchange(kind, submission, job, server, sent, System.nanoTime(), reply.status(), reply.body());

@@ -13,17 +13,14 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutionException;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
-import java.util.concurrent.Future;
 import org.reachline.cli.Main;
 
 /**
- * Replays each distinct counterexample of a record with {@code replay}, and with further commands that take a model and
- * a trace file. There are thousands, so {@code replay} runs within this process.
+ * Replays each distinct trace of a record with {@code replay}. There are thousands, so it runs within this process.
  */
 final class Replays {
-    private static final int THREADS = Math.min(6, Runtime.getRuntime().availableProcessors());
+    /** The file that has each trace with its model, for {@code scripts/second-opinion}. */
+    static final String CLAIMS = "claims.jsonl";
 
     record Claim(String model, JsonNode counterexample) {}
 
@@ -32,7 +29,7 @@ final class Replays {
     static Set<Claim> claims(List<Exchange> record) {
         var claims = new LinkedHashSet<Claim>();
         record.stream()
-                .filter(Exchange::showsEnd)
+                .filter(exchange -> exchange.showsEnd() || exchange.kind() == Exchange.Kind.QUERY)
                 .forEach(exchange -> exchange.reply()
                         .findParents("trace")
                         .forEach(counterexample ->
@@ -41,26 +38,18 @@ final class Replays {
     }
 
     /** Leaves the trace files in the given folder. */
-    static List<Breach> check(Workload workload, List<Exchange> record, List<Command> furtherReplayers, Path traces)
+    static List<Breach> check(Workload workload, List<Exchange> record, Path traces)
             throws IOException, InterruptedException, ExecutionException {
         Files.createDirectories(traces);
+        AuditJson.writeLines(traces.resolve(CLAIMS), List.copyOf(claims(record)));
         var replays = new ArrayList<Callable<Optional<Breach>>>();
         for (Claim claim : claims(record)) {
             Path trace =
                     Files.writeString(traces.resolve(replays.size() + ".json"), AuditJson.line(claim.counterexample()));
             Path model = workload.folder().resolve(claim.model());
             replays.add(() -> judge(Command.of("replay", model, trace), replayHere(model, trace)));
-            for (Command replayer : furtherReplayers) {
-                replays.add(() -> judge(replayer.with(model, trace), replayer.attempt(model, trace)));
-            }
         }
-        var breaches = new ArrayList<Breach>();
-        try (ExecutorService threads = Executors.newFixedThreadPool(THREADS)) {
-            for (Future<Optional<Breach>> outcome : threads.invokeAll(replays)) {
-                outcome.get().ifPresent(breaches::add);
-            }
-        }
-        return breaches;
+        return SideBySide.call(replays).stream().flatMap(Optional::stream).toList();
     }
 
     private static Command.Output replayHere(Path model, Path trace) {

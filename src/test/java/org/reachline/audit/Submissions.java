@@ -20,19 +20,38 @@ final class Submissions {
     }
 
     AuditedSubmission revision() {
-        Map<String, Object> options = switch (random.nextInt(12)) {
+        String model = pickRevision();
+        Map<String, Object> options = switch (random.nextInt(14)) {
             case 0, 1 -> Map.of("reuse", false);
             case 2 -> spread();
             case 3 -> Map.of("method", "explore", "checkpoint_seconds", 1);
-            case 4, 5 -> Map.of("method", "compose");
+            // Composition refuses some of the oracle's models.
+            case 4, 5 -> model.startsWith("random/") ? Map.of() : Map.of("method", "compose");
             case 6 -> Map.of("fail_fast", true);
+            case 7 -> Map.of("method", "words");
+            case 8 -> Map.of("keep_graph", true);
             default -> Map.of();
         };
-        return of(pick("night"), options);
+        return of(model, options);
+    }
+
+    /** Returns a job to query or export. Some keep no graph, which must then be made. */
+    AuditedSubmission withKnownGraph(boolean preferLarge) {
+        List<String> known = List.copyOf(workload.graphs().keySet());
+        List<String> large =
+                workload.models("large").stream().filter(known::contains).toList();
+        Map<String, Object> options = switch (random.nextInt(6)) {
+            case 0 -> Map.of();
+            case 1 -> Map.of("keep_graph", true);
+            case 2 -> Map.of("keep_graph", true, "reuse", false, "method", "words");
+            case 3 -> Map.of("keep_graph", true, "reuse", false, "spread", 3, "checkpoint_seconds", 1);
+            default -> Map.of("keep_graph", true, "method", "explore");
+        };
+        return of(pick(preferLarge && !large.isEmpty() ? large : known), options);
     }
 
     AuditedSubmission large() {
-        return of(pick("large"), random.nextInt(3) == 0 ? Map.of("reuse", false) : spread());
+        return of(pick(workload.models("large")), random.nextInt(3) == 0 ? Map.of("reuse", false) : spread());
     }
 
     /** Without a spread, the scheduler resizes the group as other tasks come and go. */
@@ -45,7 +64,7 @@ final class Submissions {
     }
 
     AuditedSubmission smallSearches() {
-        return of(pick("night"), Map.of("reuse", false));
+        return of(pickRevision(), Map.of("reuse", false));
     }
 
     AuditedSubmission unbounded() {
@@ -56,9 +75,15 @@ final class Submissions {
         return Map.of("reuse", false, "spread", random.nextInt(2, MOST_SPREAD + 1), "checkpoint_seconds", 1);
     }
 
-    private String pick(String part) {
-        List<String> models = workload.models(part);
-        return models.get(random.nextInt(models.size()));
+    private String pickRevision() {
+        return pick(pick(Workload.NIGHTS.stream()
+                .map(workload::models)
+                .filter(night -> !night.isEmpty())
+                .toList()));
+    }
+
+    private <T> T pick(List<T> choices) {
+        return choices.get(random.nextInt(choices.size()));
     }
 
     private AuditedSubmission of(String model, Map<String, Object> options) {

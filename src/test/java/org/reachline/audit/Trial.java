@@ -1,5 +1,9 @@
 package org.reachline.audit;
 
+import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.collect.Interner;
+import com.google.common.collect.Interners;
+import com.google.common.collect.Streams;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -10,14 +14,15 @@ import java.util.concurrent.ExecutionException;
 
 /** One audit, whose record, logs and traces lie in one folder. */
 record Trial(Command reachline, Workload workload, Path folder, long seed) {
-    /** What happens to the cluster while the clients work. The rush is left for it to start. */
+    /** What happens to the cluster while the clients work. The long searches and the rush are left for it to start. */
     interface Weather {
         void pass(Clients clients) throws IOException, InterruptedException;
     }
 
     /**
      * Records clients on a cluster of this machine's processes, and returns what the nemesis holds against it. The
-     * {@code earlyFaults} come before the rush, and a third of them wait for a resize.
+     * {@code earlyFaults} come before the rush: a third while only graphs are used, and the others beside the long
+     * searches, where a third of them wait for a resize.
      */
     List<Breach> recordUnderFaults(Machines machines, int nodes, List<Fault> kinds, int earlyFaults, int faults)
             throws IOException, InterruptedException, ExecutionException {
@@ -30,7 +35,9 @@ record Trial(Command reachline, Workload workload, Path folder, long seed) {
                 earlyKinds.addAll(Collections.nCopies(kinds.size() / 2, Fault.KILL_IN_RESIZE));
             }
             recordClients(connectionFile, clients -> {
-                nemesis.inject(earlyKinds, earlyFaults);
+                nemesis.inject(kinds, earlyFaults / 3);
+                clients.startLongSearches();
+                nemesis.inject(earlyKinds, earlyFaults - earlyFaults / 3);
                 clients.startRush();
                 nemesis.inject(kinds, faults);
             });
@@ -41,22 +48,36 @@ record Trial(Command reachline, Workload workload, Path folder, long seed) {
     void recordClients(Path connectionFile, Weather weather)
             throws IOException, InterruptedException, ExecutionException {
         Files.createDirectories(folder);
-        Command submit = reachline.with("submit", "--cluster", connectionFile);
         try (var api = new Api(connectionFile);
-                var clients = new Clients(new Recorder(api, submit, workload, recordFile()), workload, seed)) {
-            clients.startLongSearches();
+                var clients = new Clients(
+                        new Recorder(api, reachline, connectionFile, workload, recordFile()),
+                        workload,
+                        folder.resolve("exports"),
+                        seed)) {
+            clients.startGraphsAndTokens();
             weather.pass(clients);
             clients.finish();
         }
     }
 
+    /** A result is shown many times, and held once. */
     List<Exchange> readRecord() throws IOException {
-        return AuditJson.readLines(recordFile(), Exchange.class);
+        Interner<JsonNode> replies = Interners.newStrongInterner();
+        try (var lines = AuditJson.MAPPER
+                .readerFor(Exchange.class)
+                .<Exchange>readValues(recordFile().toFile())) {
+            return Streams.stream(lines)
+                    .map(exchange -> exchange.withReply(exchange.status(), replies.intern(exchange.reply())))
+                    .toList();
+        }
     }
 
-    AuditVerdict judge(List<Exchange> record, List<Command> furtherReplayers)
-            throws IOException, InterruptedException, ExecutionException {
-        return AuditVerdict.of(workload, record, furtherReplayers, folder.resolve("traces"));
+    AuditVerdict judge(List<Exchange> record) throws IOException, InterruptedException, ExecutionException {
+        return AuditVerdict.of(workload, record, traces());
+    }
+
+    Path traces() {
+        return folder.resolve("traces");
     }
 
     private Path recordFile() {

@@ -19,6 +19,7 @@ import org.reachline.audit.Workload.KnownGraph;
 
 /** Writes a {@link Workload}: the models of a seed, and what this machine alone says of them. */
 record WorkloadGenerator(Command reachline, Path folder, Size size, long seed) {
+    private static final int CANDIDATES = 4;
     private static final int LARGE_REVISIONS_WITH_FINDINGS = 2;
     private static final int LARGE_REVISION_SECONDS = 60;
     private static final Pattern PROPERTY = Pattern.compile("(?m)^property \\w+ : (.*)");
@@ -40,14 +41,14 @@ record WorkloadGenerator(Command reachline, Path folder, Size size, long seed) {
 
     /** Also takes in the models that have been added under {@code random} and {@code large/plant}. */
     Workload generate() throws IOException, InterruptedException, ExecutionException {
-        night("lines", size.revisions()).run("--largest", size.nightStates());
-        night("modes", size.revisions()).run("--plant", "modes", "--largest", "4e3");
+        night("lines", CANDIDATES * size.revisions()).run("--largest", size.nightStates());
+        night("modes", CANDIDATES * size.revisions()).run("--plant", "modes", "--largest", "4e3");
         var models = new ArrayList<>(writeLargeModels());
         var studied = new ArrayList<>(revisions("large/plant"));
         models.addAll(studied);
-        for (String night : Workload.NIGHTS) {
-            models.addAll(revisions(night));
-        }
+        models.addAll(revisions("random"));
+        SideBySide.<List<String>>call(List.of(() -> chooseRevisions("lines"), () -> chooseRevisions("modes")))
+                .forEach(models::addAll);
         var answers = new ArrayList<>(results(local("check", "--no-reuse"), models));
         answers.addAll(answerLargeRevisionsWithFindings());
         for (JsonNode answer : answers) {
@@ -62,7 +63,7 @@ record WorkloadGenerator(Command reachline, Path folder, Size size, long seed) {
             Stream<String> valid = answers.stream()
                     .filter(answer -> answer.path("edges").asLong() > 0)
                     .map(answer -> answer.path("model").asText());
-            studied.addAll(draw(size.graphs(), valid.filter(model -> model.startsWith(night + "/"))));
+            studied.addAll(draw(night, size.graphs(), valid.filter(model -> model.startsWith(night + "/"))));
         }
         AuditJson.writeLines(
                 folder.resolve(Workload.GRAPHS),
@@ -70,6 +71,18 @@ record WorkloadGenerator(Command reachline, Path folder, Size size, long seed) {
                         .<Callable<KnownGraph>>map(model -> () -> study(model))
                         .toList()));
         return Workload.open(folder);
+    }
+
+    /** Few revisions have a mistake, so they are sought out for up to half of a night. */
+    private List<String> chooseRevisions(String night) throws IOException, InterruptedException {
+        Stream<String> mistaken = results(local("check"), revisions(night)).stream()
+                .filter(result -> !result.has("states") || result.findValue("trace") != null)
+                .limit(size.revisions() / 2)
+                .map(result -> result.path("model").asText());
+        return Stream.concat(mistaken, revisions(night).stream())
+                .distinct()
+                .limit(size.revisions())
+                .toList();
     }
 
     /** Returns those that have an answer. */
@@ -103,7 +116,8 @@ record WorkloadGenerator(Command reachline, Path folder, Size size, long seed) {
                 .map(result -> result.path("model").asText())
                 .toList();
         return results(check.with("--no-reuse"), withFindings).stream()
-                .filter(result -> result.has("states") && result.at("/work/seconds").asDouble() < LARGE_REVISION_SECONDS)
+                .filter(result ->
+                        result.has("states") && result.at("/work/seconds").asDouble() < LARGE_REVISION_SECONDS)
                 .toList();
     }
 
@@ -124,7 +138,8 @@ record WorkloadGenerator(Command reachline, Path folder, Size size, long seed) {
         String text = Files.readString(file);
         var formulas = new ArrayList<String>();
         for (Pattern part : List.of(PROPERTY, PREMISE)) {
-            formulas.addAll(draw(size.formulas(), part.matcher(text).results().map(found -> found.group(1))));
+            formulas.addAll(
+                    draw(model, size.formulas(), part.matcher(text).results().map(found -> found.group(1))));
         }
         formulas.add("not deadlock");
         var queries = new ArrayList<JsonNode>();
@@ -139,9 +154,9 @@ record WorkloadGenerator(Command reachline, Path folder, Size size, long seed) {
         return new KnownGraph(model, summary, queries);
     }
 
-    private List<String> draw(int most, Stream<String> choices) {
+    private List<String> draw(String purpose, int most, Stream<String> choices) {
         var all = new ArrayList<>(choices.toList());
-        Collections.shuffle(all, new Random(seed + all.hashCode()));
+        Collections.shuffle(all, new Random(seed + purpose.hashCode()));
         return all.subList(0, Math.min(most, all.size()));
     }
 

@@ -2,6 +2,7 @@ package org.reachline.check.plan;
 
 import com.google.common.primitives.Longs;
 import java.util.List;
+import org.reachline.platform.concurrent.Interruption;
 import org.jspecify.annotations.Nullable;
 import org.reachline.check.Answer;
 import org.reachline.check.Source;
@@ -61,6 +62,7 @@ final class ComposingBudget implements Budget {
     public void poll(long statesKnown) {
         moments = statesKnown;
         allKnown = nextPollHasAll;
+        Interruption.awaitEndOfPause();
         run.throwIfCancelled();
         if (options.method() == CheckOptions.Method.COMPOSE) {
             requireHeadway(clock.millis(), states());

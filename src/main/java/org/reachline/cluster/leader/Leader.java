@@ -82,6 +82,10 @@ public final class Leader {
         return sessions.count();
     }
 
+    public boolean hasNodesBack() {
+        return scheduler.hasNodesBack();
+    }
+
     public TokenService tokens() {
         return tokens;
     }

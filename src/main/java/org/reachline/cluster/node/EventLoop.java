@@ -3,6 +3,7 @@ package org.reachline.cluster.node;
 import com.google.common.base.Suppliers;
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.UncheckedIOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -14,6 +15,7 @@ import java.util.function.Supplier;
 import org.reachline.cluster.protocol.ClusterEnvironment;
 import org.reachline.cluster.protocol.Packet;
 import org.reachline.cluster.protocol.Sender;
+import org.reachline.platform.concurrent.Interruption;
 import org.reachline.platform.store.Cbor;
 import org.reachline.platform.transport.Listener;
 import org.reachline.platform.transport.Peer;
@@ -133,6 +135,11 @@ public final class EventLoop implements ClusterEnvironment, AutoCloseable {
     @Override
     public boolean heapFull() {
         return heap.full();
+    }
+
+    @Override
+    public CompletableFuture<Void> pauseChecks(Duration longest) {
+        return Interruption.pauseAll(longest);
     }
 
     @Override

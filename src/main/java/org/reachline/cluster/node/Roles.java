@@ -40,6 +40,7 @@ final class Roles implements EventLoop.Handler {
     private final ClusterEnvironment environment;
     private final LedgerLimits limits;
     private final Standbys standbys = new Standbys();
+    private final ElectionPause pause;
     private Optional<Opening> opening = Optional.empty();
     private Optional<Term> term = Optional.empty();
 
@@ -56,6 +57,7 @@ final class Roles implements EventLoop.Handler {
         this.worker = worker;
         this.environment = environment;
         this.limits = limits;
+        pause = new ElectionPause(environment::pauseChecks);
     }
 
     Optional<Term> term() {
@@ -92,6 +94,10 @@ final class Roles implements EventLoop.Handler {
 
     @Override
     public void tick() {
+        pause.review(
+                catalog.leader(),
+                worker.leader(),
+                term.stream().allMatch(held -> held.leader().hasNodesBack()));
         if (term.filter(held -> held.lead().ended().isDone()).isPresent()) {
             LOG.warn("No longer leading");
             term = Optional.empty();

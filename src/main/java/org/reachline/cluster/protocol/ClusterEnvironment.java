@@ -1,5 +1,6 @@
 package org.reachline.cluster.protocol;
 
+import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
@@ -31,6 +32,11 @@ public interface ClusterEnvironment extends Executor {
     /** Tells whether this process is about to run out of Java heap. */
     default boolean heapFull() {
         return false;
+    }
+
+    /** Has this process's checks leave the cores to the rest of it, until the caller completes the result or the time is up. */
+    default CompletableFuture<Void> pauseChecks(Duration longest) {
+        return new CompletableFuture<>();
     }
 
     /** Handles a future's value, or else its failure, on the one thread. */

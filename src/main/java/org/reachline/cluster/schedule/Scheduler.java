@@ -198,6 +198,11 @@ public final class Scheduler {
         return takeover.over(now());
     }
 
+    /** Tells whether all nodes but the lost leader have joined. */
+    public boolean hasNodesBack() {
+        return fleet.lacksAtMostOneNode();
+    }
+
     /** Returns the progress of a job that is under way. */
     public Optional<Progress> progress(String job) {
         return drivers.find(job).filter(drivers::underWay).map(ScheduledJob::progress);

@@ -3,6 +3,8 @@ package org.reachline.platform.concurrent;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.CancellationException;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 
@@ -13,6 +15,8 @@ import java.util.function.Supplier;
  */
 public final class Interruption {
     private static final ScopedValue<BooleanSupplier> UNWANTED = ScopedValue.newInstance();
+
+    private static volatile CompletableFuture<Void> pause = CompletableFuture.completedFuture(null);
 
     private Interruption() {}
 
@@ -66,8 +70,24 @@ public final class Interruption {
         return () -> System.nanoTime() - deadlineNanos >= 0;
     }
 
+    /** Has all such work of this process wait at its next poll, until the caller completes the result or the time is up. */
+    public static CompletableFuture<Void> pauseAll(Duration longest) {
+        CompletableFuture<Void> end =
+                new CompletableFuture<Void>().completeOnTimeout(null, longest.toNanos(), TimeUnit.NANOSECONDS);
+        pause = end;
+        return end;
+    }
+
+    /** Takes the place of {@link #poll} in work that is ended in another way, or not at all. */
+    public static void awaitEndOfPause() {
+        if (!pause.isDone() && UNWANTED.isBound()) {
+            pause.join();
+        }
+    }
+
     /** Throws {@link CancellationException} if the work of this thread is no longer wanted. */
     public static void poll() {
+        awaitEndOfPause();
         if (ofThisThread().getAsBoolean()) {
             throw new CancellationException();
         }

@@ -53,7 +53,7 @@ public final class ShortJobBench {
                 .collect(Collectors.joining());
     }
 
-    /** Cancels what is left of the night at the end. */
+    /** On a cluster that outlives it, it cancels what is left of the night at the end. */
     public AnswerAudit run(int jobs, FaultPlan fault) throws IOException, InterruptedException {
         checkArgument(jobs > 0, "--jobs must be at least 1");
         try (Testbed testbed = Testbed.open(setup);
@@ -66,7 +66,9 @@ public final class ShortJobBench {
             try {
                 report(fault.during(testbed, out, () -> probeEachSecond(client, jobs)), client);
             } finally {
-                backlog.forEach(job -> client.cancel(job.join()));
+                if (setup.clusterFile() != null) {
+                    backlog.forEach(job -> client.cancel(job.join()));
+                }
             }
         }
         return audit;
@@ -84,6 +86,9 @@ public final class ShortJobBench {
             }
         }
         double[] seconds = probes.stream().mapToDouble(Probe::seconds).toArray();
+        out.println(probes.stream()
+                .map(probe -> String.format(Locale.ROOT, "%.1f", probe.seconds()))
+                .collect(Collectors.joining(" ", "Seconds for each job: ", "")));
         out.println(String.format(
                 Locale.ROOT,
                 "%d short jobs: median %.2f s, p90 %.2f s, p99 %.2f s, longest %.2f s; %d tasks still wait; %s",

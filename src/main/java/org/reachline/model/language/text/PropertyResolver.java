@@ -10,6 +10,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import org.reachline.platform.concurrent.Interruption;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -95,6 +96,7 @@ public final class PropertyResolver implements PropertyNames {
 
     @Override
     public StateFormula live(Reference path) {
+        Interruption.awaitEndOfPause();
         return StateFormula.allGlobally(StateFormula.existsFinally(fires(path)));
     }
 

@@ -18,6 +18,8 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.reachline.check.Result;
 import org.reachline.cluster.ClusterFile;
 import org.reachline.cluster.ClusterStatus;
@@ -62,7 +64,7 @@ class ImperfectClusterTest {
 
     /** The backlog has more owners than the nodes have seats, and none of it can end or be suspended. */
     @Test
-    void aShortJobPassesABacklogAlsoAfterTheLeaderIsKilled() throws Exception {
+    void aShortJobPassesABacklogAlsoAfterTheLeaderOrAWorkerIsKilled() throws Exception {
         List<String> backlog = IntStream.range(0, 140)
                 .mapToObj(owner -> submit("owner-" + owner, endless(owner), CheckOptions.Method.COMPOSE))
                 .toList();
@@ -79,14 +81,19 @@ class ImperfectClusterTest {
         process(client.status().leader()).destroyForcibly();
         assertThat(await(submit("guest", counter(3), CheckOptions.Method.AUTO)).states())
                 .isEqualTo(4);
+
+        process("node-" + NODES).destroyForcibly();
+        assertThat(await(submit("guest", counter(4), CheckOptions.Method.AUTO)).states())
+                .isEqualTo(5);
         assertThat(backlog).allMatch(job -> client.result(job, Duration.ZERO) instanceof Result.Pending);
     }
 
-    @Test
-    void aNodeThatBarelyRunsIsNamedLeavesItsGroupAndComesBack() throws Exception {
+    @ParameterizedTest
+    @EnumSource(names = {"SLOW", "STUTTER"})
+    void aSickNodeIsNamedLeavesItsGroupAndComesBack(NodeFault fault) throws Exception {
         String job = startSearchOnSeveralNodes();
         String sick = busyNodes().getLast();
-        try (var _ = NodeFault.STUTTER.begin(process(sick))) {
+        try (var _ = fault.begin(process(sick))) {
             while (!slowNodes().contains(sick) || busyNodes().contains(sick)) {
                 Thread.sleep(200);
             }
@@ -101,6 +108,9 @@ class ImperfectClusterTest {
             Thread.sleep(200);
         }
         assertLostNothing(job);
+        if (fault == NodeFault.SLOW) {
+            assertNeverWentBack(job);
+        }
     }
 
     @Test
@@ -110,6 +120,7 @@ class ImperfectClusterTest {
         node.destroy();
         node.onExit().join();
         assertLostNothing(job);
+        assertNeverWentBack(job);
     }
 
     @Test
@@ -153,6 +164,14 @@ class ImperfectClusterTest {
                 .filteredOn(line -> line.startsWith("reachline_attempts_failed_total"))
                 .isNotEmpty()
                 .allMatch(line -> line.endsWith(" 0.0"));
+    }
+
+    /** An attempt that the leader stops has not failed, but its states are lost all the same. */
+    private void assertNeverWentBack(String job) {
+        assertThat(folder.resolve("cluster/logs/" + client.status().leader() + ".log"))
+                .content()
+                .contains(job + " answered")
+                .doesNotContainPattern(job + " stopped: .*phase=searching");
     }
 
     /** Leaves out the leader. */

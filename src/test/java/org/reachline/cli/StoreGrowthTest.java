@@ -15,6 +15,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.reachline.check.Result;
+import org.reachline.cluster.ClusterFile;
+import org.reachline.cluster.web.ClusterClient;
 import org.reachline.platform.store.Folders;
 import org.reachline.testing.ReservedPorts;
 
@@ -58,6 +60,52 @@ class StoreGrowthTest {
             }
         }
         assertThat(reusedConfigurations()).isEqualTo(MODES);
+    }
+
+    @Test
+    void resultsOutliveAWholeRack() throws Exception {
+        Files.writeString(folder.resolve("line.tnces"), line());
+        up(1);
+        List<Integer> rack = List.of(2, 3, 4);
+        List<Process> processes = new ArrayList<>();
+        try {
+            for (int node : rack) {
+                processes.add(startInRack(node));
+            }
+            try (var client = new ClusterClient(ClusterFile.read(folder.resolve("cluster/cluster.json")))) {
+                while (client.status().nodes().size() <= rack.size()) {
+                    assertThat(processes).allMatch(Process::isAlive);
+                    Thread.sleep(200);
+                }
+            }
+            while (reusedConfigurations() < MODES
+                    || entriesOn(rack).size() < MODES
+                    || !entriesOn(List.of(1)).containsAll(entriesOn(rack))) {
+                Thread.sleep(200);
+            }
+        } finally {
+            processes.forEach(node -> node.destroyForcibly().onExit().join());
+        }
+        stop();
+        up(1);
+        assertThat(reusedConfigurations()).isEqualTo(MODES);
+    }
+
+    private Process startInRack(int node) throws IOException {
+        return new ProcessBuilder(
+                        Main.launcher().toString(),
+                        "node",
+                        "--cluster=cluster/cluster.json",
+                        "--machine=rack",
+                        "--name=node-" + node,
+                        "--data=cluster/node-" + node,
+                        "--port=" + (firstPort + 2 * node),
+                        "--threads=1",
+                        "--memory=200m")
+                .directory(folder.toFile())
+                .redirectErrorStream(true)
+                .redirectOutput(ProcessBuilder.Redirect.DISCARD)
+                .start();
     }
 
     private static boolean haveTwoCopies(Set<Path> stored, Multiset<Path> entries) {

@@ -2,7 +2,6 @@ package org.reachline.check.plan;
 
 import com.google.common.primitives.Longs;
 import java.util.List;
-import org.reachline.platform.concurrent.Interruption;
 import org.jspecify.annotations.Nullable;
 import org.reachline.check.Answer;
 import org.reachline.check.Source;
@@ -13,6 +12,7 @@ import org.reachline.model.task.ClaimAtHand;
 import org.reachline.model.task.ClaimSharing;
 import org.reachline.model.task.Outcome;
 import org.reachline.model.task.Progress;
+import org.reachline.platform.concurrent.Interruption;
 import org.reachline.platform.failure.NoVerdictException;
 
 /** Shows in a run what its composition does, and ends that once the run is cancelled. The composing thread makes it. */

@@ -10,7 +10,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import org.reachline.platform.concurrent.Interruption;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -34,6 +33,7 @@ import org.reachline.model.language.syntax.Operand;
 import org.reachline.model.language.syntax.PropertyExpression;
 import org.reachline.model.language.syntax.PropertyParser;
 import org.reachline.model.language.syntax.Reference;
+import org.reachline.platform.concurrent.Interruption;
 
 /** Resolves the names in queries and in the properties of the top level, in every configuration of a flat model. Not thread-safe. */
 public final class PropertyResolver implements PropertyNames {

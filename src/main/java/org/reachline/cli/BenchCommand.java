@@ -171,7 +171,7 @@ final class BenchCommand {
                             paramLabel = "NAME",
                             split = ",",
                             defaultValue = "ltsmin",
-                            description = "ltsmin (the default), ltsmin-symbolic, spin or tchecker.")
+                            description = "ltsmin (the default), ltsmin-symbolic, greatspn, spin or tchecker.")
                     List<PeerPlan.Kind> peers,
             @Option(
                             names = "--peer-limit",

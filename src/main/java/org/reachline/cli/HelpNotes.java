@@ -149,15 +149,17 @@ final class HelpNotes {
 
             Each peer follows each run, on as many cores, with tables sized for the count that is then known.
 
-              Peer             Programs       Reads   Compared
-              ltsmin           pnml2lts-mc    PNML    States and edges
-              ltsmin-symbolic  pnml2lts-sym   PNML    States
-              spin             spin, gcc      Both    States
-              tchecker         tck-reach      .tnces  The invariants that hold
+              Peer             Programs            Reads   Compared
+              ltsmin           pnml2lts-mc         PNML    States and edges
+              ltsmin-symbolic  pnml2lts-sym        PNML    States
+              greatspn         DSPN-Tool, RGMEDD5  PNML    States
+              spin             spin, gcc           Both    States
+              tchecker         tck-reach           .tnces  The invariants that hold
 
             With --nodes, ltsmin is pnml2lts-dist under Open MPI's mpirun; give --threads, so that both get the same \
-            cores. Spin and TChecker get a translation, of one configuration with 'firing single'. Neither that nor \
-            Spin's compilation is timed. On a timed plant both use one core. A peer that is missing, or for which \
+            cores. The last three get a translation, of one configuration with 'firing single'. Neither that nor \
+            Spin's compilation is timed. Of these, only Spin uses several cores, and only without timers. \
+            A peer that is missing, or for which \
             the model cannot be translated, is named and left out.""" + FAULTS;
 
     static final String BENCH_SHORT_JOBS = """

@@ -18,16 +18,21 @@ record Ltsmin(Tool tool, int cores) implements PeerChecker {
             "(?:Explored|state space has (?:\\d+ levels|precisely)) (\\d+) states(?: (\\d+) transitions)?");
     private static final int SMALLEST_TREE_BITS = 20;
 
-    /** The distributed tool talks over TCP on loopback, as node processes do. The symbolic one uses Sylvan. */
+    /** The distributed tool talks over TCP on loopback, as node processes do. The symbolic one uses Sylvan, and no one order of places suits it on all nets. */
     enum Tool {
         MULTI_CORE,
         DISTRIBUTED,
-        SYMBOLIC
+        SYMBOLIC,
+        SYMBOLIC_REORDERED
     }
 
     @Override
     public String name() {
-        return tool == Tool.SYMBOLIC ? "LTSmin symbolic" : "LTSmin";
+        return switch (tool) {
+            case MULTI_CORE, DISTRIBUTED -> "LTSmin";
+            case SYMBOLIC -> "symbolic LTSmin";
+            case SYMBOLIC_REORDERED -> "symbolic LTSmin with reordering";
+        };
     }
 
     @Override
@@ -35,7 +40,7 @@ record Ltsmin(Tool tool, int cores) implements PeerChecker {
         return switch (tool) {
             case MULTI_CORE -> List.of("pnml2lts-mc");
             case DISTRIBUTED -> List.of("pnml2lts-dist", "mpirun");
-            case SYMBOLIC -> List.of("pnml2lts-sym");
+            case SYMBOLIC, SYMBOLIC_REORDERED -> List.of("pnml2lts-sym");
         };
     }
 
@@ -63,9 +68,10 @@ record Ltsmin(Tool tool, int cores) implements PeerChecker {
                         "mpirun --allow-run-as-root -np " + cores + " --host localhost:" + cores + " --bind-to none"
                                 + " --mca btl self,tcp --mca btl_tcp_if_include lo --mca oob_tcp_if_include lo pnml2lts-dist --mpi net.pnml");
             // Lace's default queue takes seconds to clear.
-            case SYMBOLIC ->
+            case SYMBOLIC, SYMBOLIC_REORDERED ->
                 List.of("pnml2lts-sym --lace-workers=" + cores
-                        + " --lace-dqsize=1000000 --vset=lddmc --saturation=sat -rbcm --precise net.pnml");
+                        + " --lace-dqsize=1000000 --vset=lddmc --saturation=sat --precise net.pnml"
+                        + (tool == Tool.SYMBOLIC ? "" : " -rbcm"));
         };
     }
 

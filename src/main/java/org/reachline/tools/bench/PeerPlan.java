@@ -4,6 +4,8 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.base.CaseFormat;
 import java.util.List;
+import java.util.stream.Stream;
+import org.reachline.tools.bench.Ltsmin.Tool;
 
 /** The peers that a model is timed beside, and the seconds after which each search is stopped, or 0 for no limit. */
 public record PeerPlan(List<Kind> kinds, int limitSeconds) {
@@ -11,6 +13,7 @@ public record PeerPlan(List<Kind> kinds, int limitSeconds) {
     public enum Kind {
         LTSMIN,
         LTSMIN_SYMBOLIC,
+        GREATSPN,
         SPIN,
         TCHECKER;
 
@@ -29,12 +32,13 @@ public record PeerPlan(List<Kind> kinds, int limitSeconds) {
         Integer threads = setup.threads();
         int cores = threads == null ? Runtime.getRuntime().availableProcessors() : threads * Math.max(1, setup.nodes());
         return kinds.stream()
-                .<PeerChecker>map(kind -> switch (kind) {
-                    case LTSMIN ->
-                        new Ltsmin(setup.nodes() > 0 ? Ltsmin.Tool.DISTRIBUTED : Ltsmin.Tool.MULTI_CORE, cores);
-                    case LTSMIN_SYMBOLIC -> new Ltsmin(Ltsmin.Tool.SYMBOLIC, cores);
-                    case SPIN -> new Spin(cores);
-                    case TCHECKER -> new Tchecker();
+                .<PeerChecker>flatMap(kind -> switch (kind) {
+                    case LTSMIN -> Stream.of(new Ltsmin(setup.nodes() > 0 ? Tool.DISTRIBUTED : Tool.MULTI_CORE, cores));
+                    case LTSMIN_SYMBOLIC ->
+                        Stream.of(new Ltsmin(Tool.SYMBOLIC, cores), new Ltsmin(Tool.SYMBOLIC_REORDERED, cores));
+                    case GREATSPN -> Stream.of(new GreatSpn());
+                    case SPIN -> Stream.of(new Spin(cores));
+                    case TCHECKER -> Stream.of(new Tchecker());
                 })
                 .toList();
     }

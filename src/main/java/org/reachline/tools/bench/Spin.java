@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 import java.util.stream.LongStream;
+import org.reachline.model.Configuration;
 import org.reachline.model.Model;
 import org.reachline.model.language.ModelReader;
 import org.reachline.tools.translate.PromelaWriter;
@@ -23,11 +24,12 @@ import org.reachline.tools.translate.PromelaWriter;
  */
 final class Spin implements PeerChecker {
     private static final Pattern STATES =
-            Pattern.compile("(?s)\\A(?!.*not completed).*errors: 0\\s+(\\S+) states, stored");
+            Pattern.compile("(?s)\\A(?!.*(?:not completed|states lost)).*errors: 0\\s+(\\S+) states, stored");
     private static final int MOST_DEPTH = 100_000_000;
 
     private final int cores;
-    private long[] clockStops = {};
+    private boolean timed;
+    private int stateBytes;
 
     Spin(int cores) {
         this.cores = cores;
@@ -48,14 +50,15 @@ final class Spin implements PeerChecker {
         checkArgument(answer.states().bitLength() < Integer.SIZE, "it would have to store over 2e9 states");
         Model model = ModelReader.read(file);
         Files.writeString(folder.resolve("net.pml"), PromelaWriter.write(model));
-        clockStops = model.configurations().getFirst().clockStops();
+        Configuration net = model.configurations().getFirst();
+        timed = Arrays.stream(net.clockStops()).anyMatch(stop -> stop > 0);
+        stateBytes = Long.BYTES
+                * Math.ceilDiv(12 + net.places().size() + net.transitions().size() / Byte.SIZE, Long.BYTES);
     }
 
     @Override
     public List<String> preparation(ComparedAnswer answer) {
-        // The parallel search clears all its memory first, so it gets little more than it needs.
-        long mebibytes = 256 + ((answer.states().longValue() * (clockStops.length + 128)) >> 20);
-        String search = isTimed() ? "-DNOCOMP -DSFH" : cores == 1 ? "-DBFS" : "-DBFS_PAR -DNO_HC -DMEMLIM=" + mebibytes;
+        String search = timed ? "-DNOCOMP -DSFH" : cores == 1 ? "-DBFS" : parallelOptions(answer);
         return List.of(
                 "spin -a net.pml",
                 "gcc -w -O2 -march=native -DSAFETY -DNOREDUCE -DNOBOUNDCHECK -DNOFAIR " + search + " -o pan pan.c");
@@ -65,7 +68,7 @@ final class Spin implements PeerChecker {
     public List<String> searches(ComparedAnswer answer) {
         // With -b, a search that is cut off at its depth ends with an error, and not with too few states.
         String search =
-                "./pan -E -n -b -w" + PeerChecker.tableBits(answer) + (isTimed() || cores == 1 ? "" : " -u" + cores);
+                "./pan -E -n -b -w" + PeerChecker.tableBits(answer) + (timed || cores == 1 ? "" : " -u" + cores);
         long states = answer.states().longValue();
         return LongStream.of(states, 4 * states)
                 .map(depth -> Math.clamp(depth, 10_000, MOST_DEPTH))
@@ -87,7 +90,11 @@ final class Spin implements PeerChecker {
                 == 0;
     }
 
-    private boolean isTimed() {
-        return Arrays.stream(clockStops).anyMatch(stop -> stop > 0);
+    /** The parallel search clears its table first, so that is kept small. A slot holds a quarter of VECTORSZ. */
+    private String parallelOptions(ComparedAnswer answer) {
+        long tableBytes = (stateBytes + 16L) << PeerChecker.tableBits(answer);
+        long queueBytes = (stateBytes + 64L) * answer.states().longValue();
+        return "-DBFS_PAR -DNO_HC -DVECTORSZ=%s -DMEMLIM=%s"
+                .formatted(4 * stateBytes, 256 + ((tableBytes + queueBytes) >> 20));
     }
 }

@@ -92,6 +92,19 @@ final class TranslationTest {
                 .withMessageContaining(reason);
     }
 
+    @Test
+    void greatSpnGetsWeightsBeforePlacesWhichItCountsFromOne() {
+        Model net = Models.parse(
+                "module M { place a = 5, b transition t : 2 * a -> 3 * b } configuration C { instance m : M }");
+
+        assertThat(GreatSpnWriter.write(net.configurations().getFirst()))
+                .contains("f 0 2 0 1 0 0 0\np3 5 ")
+                .endsWith("\n   2 1 0 0\n   1\n   3 2 0 0\n   0\n");
+        assertThatIllegalArgumentException()
+                .isThrownBy(() -> GreatSpnWriter.write(
+                        Models.parse(PLANT).configurations().getFirst()));
+    }
+
     private static String automata(String plant) {
         return TimedAutomataWriter.write(Models.parse(plant), Formula.always());
     }

@@ -245,7 +245,8 @@
         <artifactId>maven-surefire-plugin</artifactId>
         <version>3.5.6</version>
         <configuration>
-          <argLine>-Xms96m -Xmx4g --enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow -Djdk.attach.allowAttachSelf=true -XX:+EnableDynamicAgentLoading</argLine>
+          <!-- The limits on inlining are the launcher's. Many of these JVMs run at once, so each has few threads to collect and compile. -->
+          <argLine>-Xms96m -Xmx4g -XX:InlineSmallCode=500 -XX:FreqInlineSize=100 -XX:ParallelGCThreads=3 -XX:CICompilerCount=3 --enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow -Djdk.attach.allowAttachSelf=true -XX:+EnableDynamicAgentLoading</argLine>
         </configuration>
       </plugin>
       <plugin>

@@ -1,5 +1,7 @@
 package org.reachline.explore.node;
 
+import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junit.jupiter.api.parallel.Execution;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -41,6 +43,7 @@ import org.reachline.testing.Outcomes;
 import org.reachline.testing.RandomClaims;
 import org.reachline.testing.RandomModels;
 
+@Execution(ExecutionMode.CONCURRENT)
 class LocalExplorerTest {
     private static final CheckOptions OPTIONS = Grids.options(0, Long.MAX_VALUE, 5_000);
 

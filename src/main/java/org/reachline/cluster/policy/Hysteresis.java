@@ -6,7 +6,7 @@ import java.util.List;
 
 /**
  * Turns the ideal sizes of groups into the changes that are worth making, since a task stands still while its group
- * changes. A group grows only if that gains more time than it costs, and shrinks only when its cores are wanted.
+ * changes. A group grows only if that is likely to gain more time than it costs, and shrinks only when its cores are wanted.
  */
 final class Hysteresis {
     /** A group keeps its size for this many moves' time, unless a task cannot do without its cores. */
@@ -24,8 +24,11 @@ final class Hysteresis {
     /** A group gives cores to another if it has this many times as large a part of its target. */
     private static final int LEAST_IMBALANCE = 4;
 
-    /** A move must gain this many times what it costs, unless idle cores double the group. */
+    /** A move must gain this many times what it costs. */
     private static final int GAIN_MOVES = 2;
+
+    /** This is enough if idle cores double the group. A task may take far longer than is forecast, while the cost is known. */
+    private static final double GAIN_MOVES_IF_IDLE = 1.0 / 3;
 
     /** A task, and the cores that it would have if moves were free. */
     private record Target(Grant grant, int cores) {
@@ -129,7 +132,7 @@ final class Hysteresis {
         return cores
                         >= (cores < grant.demand.progress().usefulCores() ? LEAST_GROWTH : LEAST_GROWTH_TO_FULL)
                                 * grant.cores
-                && before - grant.millisOn(cores) > (doublesFreely ? 1 : GAIN_MOVES) * grant.costOfMoveTo(cores);
+                && before - grant.millisOn(cores) > (doublesFreely ? GAIN_MOVES_IF_IDLE : GAIN_MOVES) * grant.costOfMoveTo(cores);
     }
 
     /** A receiver that would double loses more by waiting than by another move. */

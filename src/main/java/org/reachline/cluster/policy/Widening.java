@@ -1,5 +1,7 @@
 package org.reachline.cluster.policy;
 
+import java.util.function.Consumer;
+import java.util.Optional;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import java.util.Comparator;
@@ -24,7 +26,11 @@ final class Widening {
      */
     private static final int LATENESS_POWER = 4;
 
-    private record Candidate(Grant grant, double gain) {}
+    /** The night ends with its last task, so the gain of the one that would be last counts this many times. */
+    private static final int WEIGHT_OF_LAST = 2;
+
+    /** A task that can use one core more than these. */
+    private record Candidate(Grant grant, int cores, double millis, double gain) {}
 
     private final Capacity capacity;
     private int freeCores;
@@ -56,23 +62,36 @@ final class Widening {
     }
 
     private void fill(List<Grant> grants, ToIntFunction<Grant> mostCores) {
-        Queue<Candidate> bestFirst = new PriorityQueue<>(Comparator.comparingDouble(candidate -> -candidate.gain()));
-        grants.forEach(grant -> offer(bestFirst, grant, mostCores));
+        Queue<Candidate> bestFirst = new PriorityQueue<>(Comparator.comparingDouble(candidate -> -candidate.gain));
+        Queue<Candidate> latestFirst = new PriorityQueue<>(Comparator.comparingDouble(candidate -> -candidate.millis));
+        Consumer<Grant> offer = grant -> candidate(grant, mostCores.applyAsInt(grant)).ifPresent(candidate -> {
+            bestFirst.add(candidate);
+            latestFirst.add(candidate);
+        });
+        grants.forEach(offer);
         for (; freeCores > 0 && !bestFirst.isEmpty(); freeCores--) {
-            Grant grant = bestFirst.remove().grant();
+            Candidate best = bestFirst.element();
+            Candidate last = latestFirst.element();
+            Grant grant = WEIGHT_OF_LAST * last.gain > best.gain ? last.grant : best.grant;
             grant.cores++;
-            offer(bestFirst, grant, mostCores);
+            dropServed(bestFirst);
+            dropServed(latestFirst);
+            offer.accept(grant);
         }
     }
 
-    private void offer(Queue<Candidate> queue, Grant grant, ToIntFunction<Grant> mostCores) {
-        if (grant.cores < mostCores.applyAsInt(grant)) {
-            double millis = grant.millisOn(grant.cores);
-            if (millis > capacity.moveMillis()) {
-                double gain =
-                        Math.pow(millis, LATENESS_POWER) - Math.pow(grant.millisOn(grant.cores + 1), LATENESS_POWER);
-                queue.add(new Candidate(grant, gain));
-            }
+    private static void dropServed(Queue<Candidate> queue) {
+        while (!queue.isEmpty() && queue.element().cores < queue.element().grant.cores) {
+            queue.remove();
         }
+    }
+
+    private Optional<Candidate> candidate(Grant grant, int mostCores) {
+        double millis = grant.millisOn(grant.cores);
+        if (grant.cores >= mostCores || millis <= capacity.moveMillis()) {
+            return Optional.empty();
+        }
+        double gain = Math.pow(millis, LATENESS_POWER) - Math.pow(grant.millisOn(grant.cores + 1), LATENESS_POWER);
+        return Optional.of(new Candidate(grant, grant.cores, millis, gain));
     }
 }

@@ -17,11 +17,10 @@ class AllocatorTest {
     private static final long BYTES_PER_CORE = 1_000_000;
     private static final long LONG_AGO_MILLIS = 60_000;
 
-    /** On 20 and 10 both would end after 17 s. Here the longer takes 18 s, and the shorter has slack for a wrong forecast. */
     @Test
-    void groupsAreSizedSoThatTheirTasksEndNearlyTogether() {
+    void groupsAreSizedSoThatTheirTasksEndTogether() {
         assertThat(allocate(30, searching("ann", 200, 1), searching("ann", 100, 1)))
-                .containsExactly(19, 11);
+                .containsExactly(20, 10);
     }
 
     @Test

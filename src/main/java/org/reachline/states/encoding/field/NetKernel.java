@@ -2,7 +2,6 @@ package org.reachline.states.encoding.field;
 
 import java.util.Arrays;
 import java.util.BitSet;
-import org.reachline.states.encoding.kernel.FewValues;
 import org.reachline.states.encoding.kernel.Kernel;
 import org.reachline.states.encoding.kernel.MaskTable;
 import org.reachline.states.encoding.kernel.Packing;
@@ -13,9 +12,6 @@ import org.reachline.states.graph.StateBuffer;
 
 /** Expands a place/transition net by table look-up, 64 transitions at a time. One thread uses it at a time. */
 final class NetKernel implements Kernel {
-    /** With fewer banks, nearly all have work in every block, and it does not pay to ask first. */
-    private static final int MANY_BANKS = StateBlock.CAPACITY / 2;
-
     private final Packing packing;
     private final NetTables tables;
     private final int words;
@@ -27,7 +23,6 @@ final class NetKernel implements Kernel {
     private final long[] enabledBefore = new long[StateBlock.CAPACITY];
     private final Picks picks = new Picks();
     private final long[] firedRanks;
-    private final FewValues fewValues;
 
     NetKernel(Packing packing, NetTables tables) {
         this.packing = packing;
@@ -37,7 +32,6 @@ final class NetKernel implements Kernel {
         sources = new StateBlock(tables.implied().words());
         predecessors = new StateBlock(tables.implied().words());
         firedRanks = new long[tables.banks().length];
-        fewValues = new FewValues(sources.words());
     }
 
     @Override
@@ -48,14 +42,7 @@ final class NetKernel implements Kernel {
             findPredecessors(block);
         }
         Arrays.fill(block.edges(), 0, block.size(), 0);
-        boolean wide = tables.banks().length >= MANY_BANKS;
-        if (wide) {
-            fewValues.collect(sources);
-        }
         for (NetTables.Bank bank : tables.banks()) {
-            if (wide && !fewValues.mayAllow(bank.enabling())) {
-                continue;
-            }
             MaskTable.intersect(bank.enabling(), bank.possible(), sources, enabled);
             long anywhere = countEdges(block);
             firedRanks[bank.firstRank() / Long.SIZE] |= anywhere;

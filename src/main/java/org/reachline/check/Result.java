@@ -69,19 +69,6 @@ public sealed interface Result {
             @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable
             RevisionComparison against)
             implements Result {
-        public Complete(
-                String model,
-                String job,
-                BigInteger states,
-                @Nullable BigInteger edges,
-                boolean deadlock,
-                List<ConfigurationResult> configurations,
-                List<PropertyResult> properties,
-                List<Warning> warnings,
-                JobWork work) {
-            this(model, job, states, edges, deadlock, configurations, properties, List.of(), warnings, work, null);
-        }
-
         public Complete {
             properties = Objects.requireNonNullElse(properties, List.of());
             undecided = Objects.requireNonNullElse(undecided, List.of());

@@ -30,7 +30,11 @@ public final class KeptGraphs {
                     .join();
         }
         PartStore parts = new PartStore(store);
-        return load(parsed.model(), new WholeGraphs(parts).of(parsed.model()).orElseThrow(), parts, folder);
+        return load(
+                parsed.model(),
+                parts.manifest(WholeGraphs.subjectOf(parsed.model())).orElseThrow(),
+                parts,
+                folder);
     }
 
     public static NumberedGraph load(Model model, GraphManifest manifest, GraphSource parts, Path folder) {

@@ -119,21 +119,17 @@ public final class Planner implements AutoCloseable {
                 () -> OptionalWork.run(KEPT_GRAPH, () -> wholeGraphs.join(model, cover)), planners);
     }
 
-    /** Returns what a scheduler needs to know to give each method its turns, unless the options allow only one. May block. */
-    public Optional<RaceTerms> raceTerms(byte[] task, CheckOptions options) {
+    /** Prepares for both methods to take turns, unless the options allow only one. May block. */
+    public Optional<PlannedRace> race(byte[] task, CheckOptions options) {
         if (!mayShareResults(options)) {
             return Optional.empty();
         }
         TaskProfile profile = TaskProfile.of(CanonicalTask.decode(task));
-        return Optional.of(new RaceTerms(
+        RaceTerms terms = new RaceTerms(
                 profile.clockRange() > 0,
                 profile.claims(),
-                history.forecast(profile).orElse(null)));
-    }
-
-    /** Keeps what a task took, for the forecasts of similar ones. */
-    public void remember(byte[] task, Forecast took) {
-        history.record(() -> TaskProfile.of(CanonicalTask.decode(task)), took);
+                history.forecast(profile).orElse(null));
+        return Optional.of(new PlannedRace(terms, took -> history.record(profile, took)));
     }
 
     /**
@@ -195,7 +191,7 @@ public final class Planner implements AutoCloseable {
         try {
             Answer answer = withParts(decoded, answer(decoded, options, run), run);
             return stored.join().orElseGet(() -> {
-                var _ = OptionalWork.run("storing an answer", () -> keep(task, answer, keepGraph, run));
+                var _ = OptionalWork.run("storing an answer", () -> keep(task, decoded, answer, keepGraph, run));
                 return answer;
             });
         } catch (RuntimeException failure) {
@@ -260,9 +256,8 @@ public final class Planner implements AutoCloseable {
         return answer;
     }
 
-    private void keep(byte[] task, Answer answer, boolean keepGraph, PlannedRun run) {
+    private void keep(byte[] task, Task decoded, Answer answer, boolean keepGraph, PlannedRun run) {
         Outcome outcome = answer.outcome();
-        Task decoded = CanonicalTask.decode(task);
         if (!outcome.knowsTimeLocks()
                 && !TimeLockProof.suspects(decoded, outcome.shares()).isEmpty()) {
             // Memory was short, and a later check may have more.

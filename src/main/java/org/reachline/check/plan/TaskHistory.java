@@ -8,7 +8,6 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.ExecutorService;
-import java.util.function.Supplier;
 import org.reachline.platform.concurrent.ThreadPools;
 import org.reachline.platform.failure.OptionalWork;
 import org.reachline.platform.store.Cbor;
@@ -69,9 +68,9 @@ final class TaskHistory implements AutoCloseable {
     }
 
     /** Adds a task in the background. */
-    void record(Supplier<TaskProfile> profile, Forecast took) {
+    void record(TaskProfile profile, Forecast took) {
         if (!took.composed() || took.cpuMillis() >= LEAST_COMPOSED_MILLIS) {
-            writer.execute(() -> OptionalWork.run(WHAT, () -> add(new Entry(profile.get(), took))));
+            writer.execute(() -> OptionalWork.run(WHAT, () -> add(new Entry(profile, took))));
         }
     }
 

@@ -75,11 +75,6 @@ public final class WholeGraphs implements GraphShelf {
         store.putManifest(subjectOf(model), whole);
     }
 
-    /** Returns a model's graph, in its own indexes. */
-    public Optional<GraphManifest> of(Model model) {
-        return store.manifest(subjectOf(model));
-    }
-
     /** Returns bytes that are equal only for models with the same states under the same indexes. */
     public static byte[] subjectOf(Model model) {
         TaskDynamics dynamics = dynamicsOf(Task.of(model));

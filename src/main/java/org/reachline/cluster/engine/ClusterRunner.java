@@ -18,6 +18,7 @@ import org.reachline.check.Failures;
 import org.reachline.check.TaskRun;
 import org.reachline.check.TaskRunner;
 import org.reachline.check.plan.AssembledRun;
+import org.reachline.check.plan.PlannedRace;
 import org.reachline.check.plan.Planner;
 import org.reachline.check.plan.RunRequest;
 import org.reachline.cluster.protocol.LeaderOrder;
@@ -140,14 +141,15 @@ public final class ClusterRunner implements TaskRunner {
             byte[] task = request.task();
             CheckOptions options = request.options();
             TaskSpec plain = TaskSpec.of(task, options, scope, Estimate.UNKNOWN, requests.isLocal());
-            TaskSpec spec = planner.raceTerms(task, options).map(plain::raced).orElse(plain);
+            Optional<PlannedRace> race = planner.race(task, options);
+            TaskSpec spec = race.map(PlannedRace::terms).map(plain::raced).orElse(plain);
             ask(spec.asked(request.claimNames(), request.questions(), request.patient()), reply -> {
                 Answer given = answerOf(reply);
-                if (spec.race() != null
+                if (race.isPresent()
                         && !reply.shared()
                         && reply.ending() instanceof TaskEnding.Answered answered
                         && answered.took() != null) {
-                    planner.remember(task, answered.took());
+                    race.orElseThrow().history().accept(answered.took());
                 }
                 if (options.keepGraph() && !wasAskedForGraph(reply) && scope.isEmpty() && !planner.hasKeptGraph(task)) {
                     ask(request, KEEPING_GRAPH);

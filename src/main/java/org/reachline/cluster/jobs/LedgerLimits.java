@@ -13,8 +13,4 @@ import java.time.Duration;
 public record LedgerLimits(int openJobs, int openJobsOfOneOwner, long heapBytes, long diskBytes, Duration retention) {
     public static final LedgerLimits DEFAULT =
             new LedgerLimits(10_000, 4_000, 320 << 20, 8L << 30, Duration.ofDays(30));
-
-    public LedgerLimits withRetention(Duration newRetention) {
-        return new LedgerLimits(openJobs, openJobsOfOneOwner, heapBytes, diskBytes, newRetention);
-    }
 }

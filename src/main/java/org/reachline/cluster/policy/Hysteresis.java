@@ -132,7 +132,8 @@ final class Hysteresis {
         return cores
                         >= (cores < grant.demand.progress().usefulCores() ? LEAST_GROWTH : LEAST_GROWTH_TO_FULL)
                                 * grant.cores
-                && before - grant.millisOn(cores) > (doublesFreely ? GAIN_MOVES_IF_IDLE : GAIN_MOVES) * grant.costOfMoveTo(cores);
+                && before - grant.millisOn(cores)
+                        > (doublesFreely ? GAIN_MOVES_IF_IDLE : GAIN_MOVES) * grant.costOfMoveTo(cores);
     }
 
     /** A receiver that would double loses more by waiting than by another move. */

@@ -1,13 +1,13 @@
 package org.reachline.cluster.policy;
 
-import java.util.function.Consumer;
-import java.util.Optional;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.PriorityQueue;
 import java.util.Queue;
+import java.util.function.Consumer;
 import java.util.function.ToIntFunction;
 
 /**
@@ -64,10 +64,11 @@ final class Widening {
     private void fill(List<Grant> grants, ToIntFunction<Grant> mostCores) {
         Queue<Candidate> bestFirst = new PriorityQueue<>(Comparator.comparingDouble(candidate -> -candidate.gain));
         Queue<Candidate> latestFirst = new PriorityQueue<>(Comparator.comparingDouble(candidate -> -candidate.millis));
-        Consumer<Grant> offer = grant -> candidate(grant, mostCores.applyAsInt(grant)).ifPresent(candidate -> {
-            bestFirst.add(candidate);
-            latestFirst.add(candidate);
-        });
+        Consumer<Grant> offer =
+                grant -> candidate(grant, mostCores.applyAsInt(grant)).ifPresent(candidate -> {
+                    bestFirst.add(candidate);
+                    latestFirst.add(candidate);
+                });
         grants.forEach(offer);
         for (; freeCores > 0 && !bestFirst.isEmpty(); freeCores--) {
             Candidate best = bestFirst.element();

@@ -58,12 +58,7 @@ public final class ApiServer implements AutoCloseable {
         this(jobs, graphs, credentials, listen, !listen.getAddress().isLoopbackAddress());
     }
 
-    ApiServer(JobService jobs, Credentials credentials, InetSocketAddress listen, boolean secure) throws IOException {
-        this(jobs, GraphService.NONE, credentials, listen, secure);
-    }
-
-    private ApiServer(
-            JobService jobs, GraphService graphs, Credentials credentials, InetSocketAddress listen, boolean secure)
+    ApiServer(JobService jobs, GraphService graphs, Credentials credentials, InetSocketAddress listen, boolean secure)
             throws IOException {
         server = Javalin.create(config -> {
             config.startup.showJavalinBanner = false;

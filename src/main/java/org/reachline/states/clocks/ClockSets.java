@@ -341,12 +341,7 @@ public final class ClockSets {
         return old.isCrowded();
     }
 
-    /** Frees all sets but the roots, which are updated several times. It has no siblings. */
-    public void collect(Roots roots) {
-        collect(List.of(this), roots, new Crew());
-    }
-
-    /** Does the same for a store and all its siblings, on a crew of as many threads. */
+    /** Frees all sets of a store and its siblings but the roots, which are updated several times. The crew has a thread for each. */
     public static void collect(List<ClockSets> siblings, Roots roots, Crew crew) {
         crew.run(member -> siblings.get(member).dropYoung());
         siblings.getFirst().old.collect(roots, crew);

@@ -8,7 +8,7 @@ import org.reachline.states.clocks.Interval;
  * @param switchIndex that of a {@link Kind#SWITCH}
  * @param resets for a step, the timed places that it takes from or puts into, in the order of their clocks
  */
-public record Effect(int id, Kind kind, int switchIndex, Window[] guard, Reset[] resets) {
+public record Effect(Kind kind, int switchIndex, Window[] guard, Reset[] resets) {
     @SuppressWarnings("EnumOrdinal") // A code stands only in keys that never leave the process.
     public enum Kind {
         STEP,

@@ -73,14 +73,14 @@ final class Effects {
         for (Effect.Reset reset : resets) {
             key.write(reset.marked() ? reset.place() : ~reset.place());
         }
-        return effects.intern(key, id -> {
+        return effects.intern(key, _ -> {
             memory.take(WINDOW_BYTES * guard.size() + RESET_BYTES * resets.size());
             Effect.Window[] windows = new Effect.Window[guard.size()];
             Arrays.setAll(
                     windows,
                     index -> new Effect.Window(
                             guard.place(index), new Interval(guard.low(index), Math.min(guard.high(index), INFINITY))));
-            return new Effect(id, kind, switchIndex, windows, resets.toArray(Effect.Reset[]::new));
+            return new Effect(kind, switchIndex, windows, resets.toArray(Effect.Reset[]::new));
         });
     }
 }

@@ -98,7 +98,7 @@ final class TaskHistoryTest {
 
     private void record(String text, Forecast took) {
         try (TaskHistory history = new TaskHistory(store)) {
-            history.record(() -> profile(text), took);
+            history.record(profile(text), took);
         }
     }
 

@@ -100,19 +100,17 @@ class WholeGraphsTest {
                     .isInstanceOf(Result.Complete.class);
         }
 
-        assertThat(new WholeGraphs(new PartStore(whole)).of(parsed.model())).isEmpty();
+        assertThat(new PartStore(whole).manifest(WholeGraphs.subjectOf(parsed.model())))
+                .isEmpty();
     }
 
     private static List<State> keptStates(Store store, Model model) {
         PartStore parts = new PartStore(store);
-        return new WholeGraphs(parts)
-                .of(model).orElseThrow().sections().stream()
-                        .flatMap(section -> section.parts().stream()
-                                .map(name -> parts.get(name)
-                                        .flatMap(PackedPart::unpack)
-                                        .orElseThrow())
-                                .flatMap(part ->
-                                        PartStates.of(part, model, section.configuration(), section.places()).stream()))
-                        .toList();
+        return parts.manifest(WholeGraphs.subjectOf(model)).orElseThrow().sections().stream()
+                .flatMap(section -> section.parts().stream()
+                        .map(name -> parts.get(name).flatMap(PackedPart::unpack).orElseThrow())
+                        .flatMap(
+                                part -> PartStates.of(part, model, section.configuration(), section.places()).stream()))
+                .toList();
     }
 }

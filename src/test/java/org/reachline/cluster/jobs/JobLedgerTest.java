@@ -28,6 +28,7 @@ import org.reachline.cluster.protocol.PackedSources;
 import org.reachline.cluster.protocol.SourcePacker;
 import org.reachline.model.language.Sources;
 import org.reachline.model.task.CheckOptions;
+import org.reachline.testing.RetentionLimits;
 
 /** What a key means, and what happens when room runs out. */
 @Timeout(300)
@@ -64,7 +65,7 @@ class JobLedgerTest {
     @Test
     void aJobMayLeaveOutOnlyPartsThatAreStoredOrOnTheirWay() throws IOException {
         Sources sources = oneFile(200_000);
-        try (TestLedger ledger = TestLedger.form(folder, LedgerLimits.DEFAULT.withRetention(RETENTION))) {
+        try (TestLedger ledger = TestLedger.form(folder, RetentionLimits.of(RETENTION))) {
             JobSpec bare = withoutParts(submission("bare", sources));
             assertThatThrownBy(() -> ledger.jobs.submit(bare))
                     .isInstanceOfSatisfying(

@@ -28,11 +28,12 @@ import org.reachline.cluster.protocol.Packed;
 import org.reachline.model.language.Sources;
 import org.reachline.model.task.CheckOptions;
 import org.reachline.platform.transport.Peer;
+import org.reachline.testing.RetentionLimits;
 
 /** Two catalogs that went their own ways, of which one is merged into the other. */
 @Timeout(120)
 class LeftoverImporterTest {
-    private static final LedgerLimits LIMITS = LedgerLimits.DEFAULT.withRetention(Duration.ofHours(1));
+    private static final LedgerLimits LIMITS = RetentionLimits.of(Duration.ofHours(1));
 
     @TempDir
     Path root;

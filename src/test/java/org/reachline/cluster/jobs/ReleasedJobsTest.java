@@ -19,13 +19,14 @@ import org.reachline.cluster.Submission;
 import org.reachline.model.language.Sources;
 import org.reachline.platform.transport.Peer;
 import org.reachline.testing.ReleasedFiles;
+import org.reachline.testing.RetentionLimits;
 
 /** The jobs in a catalog that a released version left. */
 @Timeout(120)
 @ParameterizedClass
 @CsvSource({"db93b1b, 25871", "6543d02, 27471"})
 class ReleasedJobsTest {
-    private static final LedgerLimits LIMITS = LedgerLimits.DEFAULT.withRetention(Duration.ofHours(1));
+    private static final LedgerLimits LIMITS = RetentionLimits.of(Duration.ofHours(1));
 
     private final String release;
     private final Peer member;

@@ -17,6 +17,7 @@ import org.reachline.cluster.Submission;
 import org.reachline.cluster.protocol.JobSpec;
 import org.reachline.model.language.Sources;
 import org.reachline.model.task.CheckOptions;
+import org.reachline.testing.RetentionLimits;
 
 /** A job stays for its retention, and no longer, whatever the clocks do. */
 @Timeout(120)
@@ -30,7 +31,7 @@ class RetentionTest {
 
     @BeforeEach
     void form(@TempDir Path folder) throws IOException {
-        ledger = TestLedger.form(folder, LedgerLimits.DEFAULT.withRetention(RETENTION));
+        ledger = TestLedger.form(folder, RetentionLimits.of(RETENTION));
     }
 
     @AfterEach

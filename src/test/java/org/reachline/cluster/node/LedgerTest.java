@@ -9,6 +9,7 @@ import org.junit.jupiter.api.Test;
 import org.reachline.check.Status;
 import org.reachline.cluster.jobs.LedgerLimits;
 import org.reachline.model.task.CheckOptions;
+import org.reachline.testing.RetentionLimits;
 
 /** The limits on what the catalog holds, in a simulated cluster. */
 class LedgerTest {
@@ -28,7 +29,7 @@ class LedgerTest {
 
     @Test
     void aFileIsStoredOnceAndForgottenWithTheLastJobThatNamesIt() {
-        Simulation cluster = cluster(LedgerLimits.DEFAULT.withRetention(Duration.ofSeconds(60)));
+        Simulation cluster = cluster(RetentionLimits.of(Duration.ofSeconds(60)));
         cluster.submit("ann", CheckOptions.DEFAULT, QUICK);
         cluster.time.pass(30_000);
         cluster.submit("bob", CheckOptions.DEFAULT, QUICK);

@@ -10,18 +10,17 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.StdErr;
 import org.junitpioneer.jupiter.StdIo;
-import org.reachline.cluster.jobs.LedgerLimits;
 import org.reachline.cluster.jobs.RetentionLedger;
 import org.reachline.model.task.CheckOptions;
 import org.reachline.platform.transport.Peer;
+import org.reachline.testing.RetentionLimits;
 
 /** Which member's retention counts, in a simulated cluster whose job is to be kept for ten minutes. */
 class MembersRetentionTest {
     private static final long LONG_MILLIS = 600_000;
     private static final long SHORT_MILLIS = 20_000;
 
-    private final Simulation cluster =
-            new Simulation(1, 6, 1, LedgerLimits.DEFAULT.withRetention(Duration.ofMillis(SHORT_MILLIS)));
+    private final Simulation cluster = new Simulation(1, 6, 1, RetentionLimits.of(Duration.ofMillis(SHORT_MILLIS)));
 
     @BeforeEach
     void endAJob() {

@@ -141,6 +141,16 @@ final class SimulatedEngine implements Engine {
         // The time differs between drivers, which shows if one's result replaces another's.
         JobWork work = new JobWork(explored, 0, 0, 0, 0, 0, 0, simulation.time.nowMillis() / 1000.0);
         return new Result.Complete(
-                job.model(), job.id(), BigInteger.valueOf(states), null, false, List.of(), List.of(), List.of(), work);
+                job.model(),
+                job.id(),
+                BigInteger.valueOf(states),
+                null,
+                false,
+                List.of(),
+                List.of(),
+                List.of(),
+                List.of(),
+                work,
+                null);
     }
 }

@@ -31,6 +31,7 @@ import org.reachline.check.Status;
 import org.reachline.check.report.Json;
 import org.reachline.cluster.ConflictException;
 import org.reachline.cluster.TooLargeException;
+import org.reachline.cluster.export.GraphService;
 import org.reachline.cluster.local.LocalChecker;
 import org.reachline.model.language.ModelReader;
 import org.reachline.model.task.CheckOptions;
@@ -246,7 +247,7 @@ class ApiServerTest {
 
     @Test
     void tlsPresentsTheClustersCertificate() throws Exception {
-        try (ApiServer secure = new ApiServer(jobs, CREDENTIALS, ANY_PORT, true)) {
+        try (ApiServer secure = new ApiServer(jobs, GraphService.NONE, CREDENTIALS, ANY_PORT, true)) {
             URI metrics = URI.create("https://127.0.0.1:" + secure.port() + "/metrics");
 
             assertThat(send(HttpRequest.newBuilder(metrics)

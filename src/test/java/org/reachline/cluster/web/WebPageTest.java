@@ -35,6 +35,7 @@ import org.reachline.check.Status;
 import org.reachline.check.comparison.RevisionComparer;
 import org.reachline.cluster.Submission;
 import org.reachline.cluster.UnavailableException;
+import org.reachline.cluster.export.GraphService;
 import org.reachline.cluster.local.LocalChecker;
 import org.reachline.model.language.ModelReader;
 import org.reachline.model.language.Sources;
@@ -94,7 +95,12 @@ class WebPageTest {
             stoppedAtStandstill = check(checker, STANDSTILL, failFast);
         }
 
-        server = new ApiServer(JOBS, CREDENTIALS, new InetSocketAddress(InetAddress.ofLiteral("127.0.0.1"), 0), true);
+        server = new ApiServer(
+                JOBS,
+                GraphService.NONE,
+                CREDENTIALS,
+                new InetSocketAddress(InetAddress.ofLiteral("127.0.0.1"), 0),
+                true);
         ChromeOptions options = new ChromeOptions()
                 .addArguments(
                         "--headless",

@@ -23,6 +23,7 @@ import org.reachline.explore.tables.ShardFunction;
 import org.reachline.explore.tables.StoreCursor;
 import org.reachline.model.task.Share;
 import org.reachline.model.task.Task;
+import org.reachline.platform.concurrent.Crew;
 import org.reachline.platform.failure.NoVerdictException;
 import org.reachline.platform.memory.MemoryAccount;
 import org.reachline.platform.memory.MemoryPool;
@@ -79,7 +80,7 @@ class ClockSetShardsTest {
 
             for (StoreCursor cursor = new StoreCursor(shards.store, _ -> false); cursor.advance(); ) {
                 assertThat(sets.size(cursor.pending)).isEqualTo(sizes.remove());
-                sets.collect(shards.store);
+                ClockSets.collect(List.of(sets), shards.store, new Crew());
             }
         }
     }

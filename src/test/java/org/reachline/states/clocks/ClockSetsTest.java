@@ -20,6 +20,7 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.reachline.platform.concurrent.Crew;
 import org.reachline.platform.store.NumberReader;
 import org.reachline.platform.store.NumberWriter;
 
@@ -265,7 +266,7 @@ class ClockSetsTest {
                 other.assertMembers(other.sets.unlabel(read), vectors);
                 other.sets.intern(other.diagram(other.vectors()));
                 reader.internKnown();
-                other.sets.collect(reader);
+                ClockSets.collect(List.of(other.sets), reader, new Crew());
             }
             assertThat(length).isLessThanOrEqualTo(2);
         });
@@ -285,7 +286,7 @@ class ClockSetsTest {
                     plain.sets.intern(plain.diagram(plain.vectors()));
                     plain.sets.tidy();
                 }
-                plain.sets.collect(keep -> roots.replaceAll(keep::applyAsInt));
+                ClockSets.collect(List.of(plain.sets), keep -> roots.replaceAll(keep::applyAsInt), new Crew());
 
                 assertThat(plain.sets.intern(
                                 plain.diagram(List.copyOf(expected.getFirst()).reversed())))

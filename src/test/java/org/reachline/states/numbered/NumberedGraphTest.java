@@ -113,7 +113,7 @@ class NumberedGraphTest {
         MemoryStore store = new MemoryStore();
         KeptGraphs.of(STAGGERED, store, folder).close();
         PartStore parts = new PartStore(store);
-        GraphManifest manifest = new WholeGraphs(parts).of(model).orElseThrow();
+        GraphManifest manifest = parts.manifest(WholeGraphs.subjectOf(model)).orElseThrow();
         GraphManifest.Section section = manifest.sections().getFirst();
         int[] clockOrder = Arrays.stream(parts.load(section.parts().getFirst()).timedPlaces())
                 .map(place -> section.places()[place])

@@ -21,8 +21,13 @@ final class EdgeRows {
             "message edges { required int64 source; required int64 target; required int64 wait; required int64 step; }");
     private static final int MOST_ROWS = 1 << 17;
 
+    /** Buckets keep their room up to this sum. Other steps may be common in each group. */
+    private static final int MOST_KEPT_WORDS = 4 * Bucket.WORDS_PER_EDGE * MOST_ROWS;
+
     private final ParquetFile file;
     private final List<ColumnDescriptor> columns = SCHEMA.getColumns();
+    private final IdColumn sources = new IdColumn(columns.get(0));
+    private final IdColumn targets = new IdColumn(columns.get(1));
     private final RunColumn waits = new RunColumn(columns.get(2), null);
     private final RunColumn steps = new RunColumn(columns.get(3), null);
     private final Long2IntOpenHashMap indexes = new Long2IntOpenHashMap();
@@ -52,7 +57,7 @@ final class EdgeRows {
         int at = bucket.length;
         bucket.length += Bucket.WORDS_PER_EDGE * edges.size();
         if (bucket.length > bucket.words.length) {
-            bucket.words = Arrays.copyOf(bucket.words, 2 * bucket.length);
+            bucket.words = Arrays.copyOf(bucket.words, bucket.length + bucket.length / 2);
         }
         long[] words = bucket.words;
         for (int edge = 0; edge < edges.size(); edge++) {
@@ -97,8 +102,7 @@ final class EdgeRows {
     }
 
     private void writeRowGroup() {
-        IdColumn sources = new IdColumn(columns.get(0));
-        IdColumn targets = new IdColumn(columns.get(1));
+        long capacity = 0;
         for (int index = 0, row = 0; index < buckets.size(); index++) {
             Bucket bucket = buckets.get(index);
             steps.set(row, actions.get(index).id());
@@ -107,11 +111,11 @@ final class EdgeRows {
                 targets.add(bucket.words[at + 1]);
                 waits.set(row++, bucket.words[at + 2]);
             }
-            // A step that was common in an earlier group does not keep its room.
-            if (bucket.length < bucket.words.length / 4) {
-                bucket.words = new long[0];
-            }
+            capacity += bucket.words.length;
             bucket.length = 0;
+        }
+        if (capacity > MOST_KEPT_WORDS) {
+            buckets.forEach(bucket -> bucket.words = new long[0]);
         }
         file.writeRowGroup(rows, store -> {
             sources.write(rows, store);

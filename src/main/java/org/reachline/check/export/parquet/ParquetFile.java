@@ -1,5 +1,9 @@
 package org.reachline.check.export.parquet;
 
+import java.util.Arrays;
+import it.unimi.dsi.fastutil.bytes.ByteArrays;
+import it.unimi.dsi.fastutil.io.FastByteArrayOutputStream;
+
 import com.github.luben.zstd.Zstd;
 import com.google.common.io.CountingOutputStream;
 import java.io.IOException;
@@ -37,6 +41,7 @@ final class ParquetFile {
     private final MessageType schema;
     private final String graph;
     private final ParquetFileWriter writer;
+    private final Zstandard compressor = new Zstandard();
 
     /** The stream stays open. */
     ParquetFile(MessageType schema, String graph, OutputStream output) throws IOException {
@@ -58,7 +63,7 @@ final class ParquetFile {
     void writeRowGroup(long rows, Pages pages) {
         try (ColumnChunkPageWriteStore store = ColumnChunkPageWriteStore.builder()
                 .withSchema(schema)
-                .withCompressorProvider(_ -> new Zstandard())
+                .withCompressorProvider(_ -> compressor)
                 .withAllocator(BUFFERS)
                 .withColumnIndexTruncateLength(ParquetProperties.DEFAULT_COLUMN_INDEX_TRUNCATE_LENGTH)
                 .withPageWriteChecksumEnabled(true)
@@ -83,9 +88,16 @@ final class ParquetFile {
     }
 
     private static final class Zstandard implements CompressionCodecFactory.BytesInputCompressor {
+        private final FastByteArrayOutputStream plain = new FastByteArrayOutputStream();
+        private byte[] packed = {};
+
         @Override
         public BytesInput compress(BytesInput page) throws IOException {
-            return BytesInput.from(Zstd.compress(page.toInputStream().readAllBytes(), COMPRESSION_LEVEL));
+            plain.reset();
+            page.writeAllTo(plain);
+            packed = ByteArrays.grow(packed, Math.toIntExact(Zstd.compressBound(plain.length)), 0);
+            long length = Zstd.compressByteArray(packed, 0, packed.length, plain.array, 0, plain.length, COMPRESSION_LEVEL);
+            return BytesInput.from(Arrays.copyOf(packed, Math.toIntExact(length)));
         }
 
         @Override

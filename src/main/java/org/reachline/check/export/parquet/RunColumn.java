@@ -1,5 +1,7 @@
 package org.reachline.check.export.parquet;
 
+import java.util.Arrays;
+
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
@@ -23,14 +25,20 @@ import org.jspecify.annotations.Nullable;
  * column costs nothing while its value stays, where the library's writers take each row by itself. One thread uses it.
  */
 final class RunColumn {
+    private static final int RECENT_VALUES = 64;
+
     private final ColumnDescriptor column;
     private final @Nullable LongFunction<String> texts;
     private final Long2IntOpenHashMap indexes = new Long2IntOpenHashMap();
     private final LongArrayList dictionary = new LongArrayList();
 
     /** The length and the index of each run that has ended. */
-    private final IntArrayList runs = new IntArrayList();
+    private int[] runs = new int[2];
 
+    /** The index of the last value that had the same low bits. It spares most look-ups. */
+    private final int[] recentIndexes = new int[RECENT_VALUES];
+
+    private int runsEnd;
     private long value;
     private int firstRow;
 
@@ -73,29 +81,41 @@ final class RunColumn {
             pages.writeDictionaryPage(new DictionaryPage(plain.getBytes(), dictionary.size(), Encoding.PLAIN));
         }
         pages.writePage(
-                encodeRuns(),
+                encodeRuns(rows),
                 rows,
                 rows,
                 statistics,
                 Encoding.BIT_PACKED,
                 Encoding.BIT_PACKED,
                 Encoding.RLE_DICTIONARY);
-        runs.clear();
+        runsEnd = 0;
         dictionary.clear();
         indexes.clear();
     }
 
     private void endRun(int row) {
         if (row > firstRow) {
-            int index = indexes.putIfAbsent(value, dictionary.size());
-            if (index < 0) {
-                index = dictionary.size();
-                dictionary.add(value);
+            int index = recentIndexes[(int) value & (RECENT_VALUES - 1)];
+            if (index >= dictionary.size() || dictionary.elements()[index] != value) {
+                index = lookUpValue();
             }
-            runs.add(row - firstRow);
-            runs.add(index);
+            if (runsEnd == runs.length) {
+                runs = Arrays.copyOf(runs, 2 * runsEnd);
+            }
+            runs[runsEnd++] = row - firstRow;
+            runs[runsEnd++] = index;
             firstRow = row;
         }
+    }
+
+    private int lookUpValue() {
+        int index = indexes.putIfAbsent(value, dictionary.size());
+        if (index < 0) {
+            index = dictionary.size();
+            dictionary.add(value);
+        }
+        recentIndexes[(int) value & (RECENT_VALUES - 1)] = index;
+        return index;
     }
 
     private void writeEntry(long entry, PlainValuesWriter plain, Statistics<?> statistics) {
@@ -113,19 +133,20 @@ final class RunColumn {
     }
 
     /** The width of the indexes comes first. Each run is twice its length in seven bits a byte, and its index in whole bytes. */
-    private BytesInput encodeRuns() {
+    private BytesInput encodeRuns(int rows) {
         int bits = Math.max(1, BytesUtils.getWidthFromMaxInt(dictionary.size() - 1));
-        byte[] bytes = new byte[1 + runs.size() * Integer.BYTES];
+        // A length takes a further byte at most for each 64 rows.
+        byte[] bytes = new byte[1 + runsEnd / 2 * (1 + Math.ceilDiv(bits, Byte.SIZE)) + rows / 64];
         int length = 0;
         bytes[length++] = (byte) bits;
-        for (int run = 0; run < runs.size(); run += 2) {
-            int header = runs.getInt(run) << 1;
+        for (int run = 0; run < runsEnd; run += 2) {
+            int header = runs[run] << 1;
             for (; header > Byte.MAX_VALUE; header >>>= 7) {
                 bytes[length++] = (byte) (header | 0x80);
             }
             bytes[length++] = (byte) header;
             for (int shift = 0; shift < bits; shift += Byte.SIZE) {
-                bytes[length++] = (byte) (runs.getInt(run + 1) >>> shift);
+                bytes[length++] = (byte) (runs[run + 1] >>> shift);
             }
         }
         return BytesInput.from(bytes, 0, length);

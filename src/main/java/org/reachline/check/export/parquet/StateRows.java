@@ -17,7 +17,7 @@ final class StateRows {
 
     private final StateColumns layout;
     private final ParquetFile file;
-    private final ColumnDescriptor ids;
+    private final IdColumn ids;
 
     /** By their indexes. That of the ids is not used. */
     private final RunColumn[] columns;
@@ -31,7 +31,7 @@ final class StateRows {
         this.layout = layout;
         file = new ParquetFile(layout.schema, graph, output);
         List<ColumnDescriptor> all = layout.schema.getColumns();
-        ids = all.get(StateColumns.ID);
+        ids = new IdColumn(all.get(StateColumns.ID));
         columns = all.stream().map(column -> new RunColumn(column, null)).toArray(RunColumn[]::new);
         columns[StateColumns.CONFIGURATION] = new RunColumn(
                 all.get(StateColumns.CONFIGURATION),
@@ -83,11 +83,10 @@ final class StateRows {
 
     private void writeRowGroup() {
         file.writeRowGroup(rows, store -> {
-            IdColumn values = new IdColumn(ids);
             for (int row = 0; row < rows; row++) {
-                values.add(firstId + row);
+                ids.add(firstId + row);
             }
-            values.write(rows, store);
+            ids.write(rows, store);
             for (int column = StateColumns.CONFIGURATION; column < columns.length; column++) {
                 columns[column].write(rows, store);
             }

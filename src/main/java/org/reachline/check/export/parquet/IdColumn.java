@@ -1,19 +1,17 @@
 package org.reachline.check.export.parquet;
 
-import java.lang.invoke.VarHandle;
+import it.unimi.dsi.fastutil.bytes.ByteArrays;
+import java.io.IOException;
 import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
 import java.util.Arrays;
-import it.unimi.dsi.fastutil.bytes.ByteArrays;
 import org.apache.parquet.bytes.BytesInput;
-import org.reachline.platform.store.NumberWriter;
-
-import java.io.IOException;
 import org.apache.parquet.column.ColumnDescriptor;
 import org.apache.parquet.column.Encoding;
 import org.apache.parquet.column.page.PageWriteStore;
 import org.apache.parquet.column.statistics.Statistics;
-import org.apache.parquet.column.values.delta.DeltaBinaryPackingValuesWriterForLong;
+import org.reachline.platform.store.NumberWriter;
 
 /**
  * A row group's values of a column of ids. They are written as their differences, which are small. It spells Parquet's {@code DELTA_BINARY_PACKED}
@@ -60,7 +58,12 @@ final class IdColumn {
         Statistics<?> statistics = Statistics.createStats(column.getPrimitiveType());
         statistics.updateStats(least);
         statistics.updateStats(greatest);
-        byte[] header = new NumberWriter().write(BLOCK_VALUES).write(MINIBLOCKS).write(rows).write(first << 1).toBytes();
+        byte[] header = new NumberWriter()
+                .write(BLOCK_VALUES)
+                .write(MINIBLOCKS)
+                .write(rows)
+                .write(first << 1)
+                .toBytes();
         store.getPageWriter(column)
                 .writePage(
                         BytesInput.concat(BytesInput.from(header), BytesInput.from(bytes, 0, length)),

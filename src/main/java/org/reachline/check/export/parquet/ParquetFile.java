@@ -1,14 +1,13 @@
 package org.reachline.check.export.parquet;
 
-import java.util.Arrays;
-import it.unimi.dsi.fastutil.bytes.ByteArrays;
-import it.unimi.dsi.fastutil.io.FastByteArrayOutputStream;
-
 import com.github.luben.zstd.Zstd;
 import com.google.common.io.CountingOutputStream;
+import it.unimi.dsi.fastutil.bytes.ByteArrays;
+import it.unimi.dsi.fastutil.io.FastByteArrayOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
+import java.util.Arrays;
 import java.util.Map;
 import org.apache.parquet.bytes.ByteBufferAllocator;
 import org.apache.parquet.bytes.BytesInput;
@@ -96,7 +95,8 @@ final class ParquetFile {
             plain.reset();
             page.writeAllTo(plain);
             packed = ByteArrays.grow(packed, Math.toIntExact(Zstd.compressBound(plain.length)), 0);
-            long length = Zstd.compressByteArray(packed, 0, packed.length, plain.array, 0, plain.length, COMPRESSION_LEVEL);
+            long length =
+                    Zstd.compressByteArray(packed, 0, packed.length, plain.array, 0, plain.length, COMPRESSION_LEVEL);
             return BytesInput.from(Arrays.copyOf(packed, Math.toIntExact(length)));
         }
 

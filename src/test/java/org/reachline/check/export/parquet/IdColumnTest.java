@@ -41,10 +41,14 @@ class IdColumnTest {
             Files.write(folder.resolve(name), bytes.toByteArray());
         }
 
-        assertThat(DuckDb.query(folder, "select id from states")).map(Long::valueOf).isEqualTo(ids);
+        assertThat(DuckDb.query(folder, "select id from states"))
+                .map(Long::valueOf)
+                .isEqualTo(ids);
         // A reader skips row groups by their least and greatest ids.
         assertThat(DuckDb.query(folder, "select id from states where id between 1000 and 1000000"))
                 .map(Long::valueOf)
-                .isEqualTo(ids.stream().filter(id -> id >= 1_000 && id <= 1_000_000).toList());
+                .isEqualTo(ids.stream()
+                        .filter(id -> id >= 1_000 && id <= 1_000_000)
+                        .toList());
     }
 }

@@ -17,10 +17,16 @@ record AuditVerdict(List<Breach> breaches, Multiset<String> counts) {
     static AuditVerdict of(Workload workload, List<Exchange> record, Path traces)
             throws IOException, InterruptedException, ExecutionException {
         var breaches = new LinkedHashSet<>(checkRules(workload, record));
-        breaches.addAll(Replays.check(workload, record, traces));
         Multiset<String> counts = TreeMultiset.create();
         counts.add("requests", record.size());
-        counts.add("distinct traces", Replays.claims(record).size());
+        for (Replays.Outcome replay : Replays.run(workload, record, traces)) {
+            counts.add("distinct traces");
+            if (replay.confirmsOnlyTheSteps()) {
+                counts.add("distinct traces of which replay confirms only the steps");
+            } else if (replay.output().exitCode() != 0) {
+                breaches.add(new Breach(Breach.Promise.COUNTEREXAMPLE_REPLAYS, replay.toString()));
+            }
+        }
         var ended = new HashSet<String>();
         for (Exchange exchange : record) {
             if (exchange.showsEnd() && ended.add(exchange.job())) {

@@ -7,7 +7,7 @@ record Breach(Promise promise, String evidence) {
         RIGHT_ANSWER,
         /** Only {@code complete} carries counts, and the unbounded model never does. */
         NO_PARTIAL_VERDICT,
-        /** {@code replay} confirms each trace. */
+        /** {@code replay} confirms each trace, or its steps if it cannot list all that the claim speaks of. */
         COUNTEREXAMPLE_REPLAYS,
         /** An export that succeeds or looks complete has the states, ids and edges of a local one. */
         EXPORT_IS_WHOLE,

@@ -9,7 +9,6 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutionException;
@@ -24,9 +23,17 @@ final class Replays {
 
     record Claim(String model, JsonNode counterexample) {}
 
+    /** How {@code replay} ended, with the last line that it printed. */
+    record Outcome(String command, Command.Output output) {
+        /** The manual allows this where a claim speaks of all paths, and those are too many to list. */
+        boolean confirmsOnlyTheSteps() {
+            return output.exitCode() == 3 && output.out().startsWith("Every entry is an edge");
+        }
+    }
+
     private Replays() {}
 
-    static Set<Claim> claims(List<Exchange> record) {
+    private static Set<Claim> claims(List<Exchange> record) {
         var claims = new LinkedHashSet<Claim>();
         record.stream()
                 .filter(exchange -> exchange.showsEnd() || exchange.kind() == Exchange.Kind.QUERY)
@@ -38,18 +45,18 @@ final class Replays {
     }
 
     /** Leaves the trace files in the given folder. */
-    static List<Breach> check(Workload workload, List<Exchange> record, Path traces)
+    static List<Outcome> run(Workload workload, List<Exchange> record, Path traces)
             throws IOException, InterruptedException, ExecutionException {
-        Files.createDirectories(traces);
-        AuditJson.writeLines(traces.resolve(CLAIMS), List.copyOf(claims(record)));
-        var replays = new ArrayList<Callable<Optional<Breach>>>();
-        for (Claim claim : claims(record)) {
+        List<Claim> claims = List.copyOf(claims(record));
+        AuditJson.writeLines(Files.createDirectories(traces).resolve(CLAIMS), claims);
+        var replays = new ArrayList<Callable<Outcome>>();
+        for (Claim claim : claims) {
             Path trace =
                     Files.writeString(traces.resolve(replays.size() + ".json"), AuditJson.line(claim.counterexample()));
             Path model = workload.folder().resolve(claim.model());
-            replays.add(() -> judge(Command.of("replay", model, trace), replayHere(model, trace)));
+            replays.add(() -> new Outcome("replay " + model + " " + trace, replayHere(model, trace)));
         }
-        return SideBySide.call(replays).stream().flatMap(Optional::stream).toList();
+        return SideBySide.call(replays);
     }
 
     private static Command.Output replayHere(Path model, Path trace) {
@@ -57,15 +64,6 @@ final class Replays {
         var error = new StringWriter();
         int exitCode =
                 Main.run(new PrintWriter(out), new PrintWriter(error), "replay", model.toString(), trace.toString());
-        return new Command.Output(exitCode, out.toString(), error.toString());
-    }
-
-    private static Optional<Breach> judge(Command command, Command.Output output) {
-        return output.exitCode() == 0
-                ? Optional.empty()
-                : Optional.of(new Breach(
-                        Breach.Promise.COUNTEREXAMPLE_REPLAYS,
-                        String.join(" ", command.prefix()) + ": "
-                                + output.error().strip()));
+        return new Command.Output(exitCode, out.toString().lines().reduce("", (_, later) -> later), error.toString());
     }
 }

@@ -39,8 +39,10 @@ final class ModuleProofs {
     /** This takes about a millisecond. */
     private static final long LEAST_WORK = 200_000;
 
-    /** A local property needs a real wait in each configuration. Together they may take this many times the work of its slices. */
-    private static final int WITNESSES_IN_WORK = 16;
+    /** The search for a real wait may take this many times the work of the slices. A local property needs one in each configuration. */
+    private static final int WITNESS_IN_WORK = 4;
+
+    private static final int LOCAL_WITNESSES_IN_WORK = 16;
 
     private static final int SAMPLES_OF_EACH = 8;
     private static final int MOST_SAMPLES = 512;
@@ -77,12 +79,12 @@ final class ModuleProofs {
                     sampled,
                     trigger,
                     response,
-                    WaitMoves.of(task.model(), claim).moves());
+                    WaitMoves.of(task.model(), claim).moves(), claim.scope().isLocal() ? LOCAL_WITNESSES_IN_WORK : WITNESS_IN_WORK);
         }
         return (_, _, _, usual) -> usual.get();
     }
 
-    /** The claims of one property share a slice. It costs at most a unit of work for each state, far less than a search. */
+    /** The claims of one property share a slice. It may cost only a small part of what a search does. */
     private final class Proof implements Prover {
         private final SampledSets sampled;
         private final StateFormula.Marking trigger;
@@ -94,7 +96,7 @@ final class ModuleProofs {
         private @Nullable List<State> few;
         private boolean failed = Boolean.FALSE.equals(timeGoesOn);
 
-        Proof(SampledSets sampled, StateFormula.Marking trigger, StateFormula.Marking response, MoveFilter continuing) {
+        Proof(SampledSets sampled, StateFormula.Marking trigger, StateFormula.Marking response, MoveFilter continuing, int witnessesInWork) {
             this.sampled = sampled;
             this.trigger = trigger;
             this.response = response;
@@ -103,7 +105,7 @@ final class ModuleProofs {
                 work = sampled.smallWork().min(BigInteger.valueOf(MOST_WORK)).longValue();
             }
             budget = new SearchBudget(Math.max(LEAST_WORK, work));
-            witnessBudget = new SearchBudget(Math.min(MOST_WORK, WITNESSES_IN_WORK * budget.workLeft()));
+            witnessBudget = new SearchBudget(Math.min(MOST_WORK, witnessesInWork * budget.workLeft()));
         }
 
         @Override

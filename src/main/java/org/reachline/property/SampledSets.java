@@ -19,8 +19,8 @@ public interface SampledSets extends ReachableSets {
     /** Does the same, with an equal share for each of some configurations, and with the highest clock of each place that is hoped for there. */
     List<State> sample(int set, Map<Integer, long[]> wanted, int most);
 
-    /** Returns an amount of the interpreter's work that takes far less time than a search of these sets. */
+    /** Returns an amount of the interpreter's work that takes far less time than a search of these sets, which takes 30 units or more for a state. */
     default BigInteger smallWork() {
-        return count(ALL);
+        return count(ALL).multiply(BigInteger.valueOf(4));
     }
 }

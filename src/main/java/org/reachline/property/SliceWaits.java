@@ -3,11 +3,18 @@ package org.reachline.property;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Suppliers;
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Maps;
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.ListMultimap;
+import com.google.common.collect.ImmutableList;
+import com.google.common.graph.Traverser;
+import java.util.OptionalLong;
+import org.reachline.model.ordering.StrongParts;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
-import java.util.HashSet;
+import org.reachline.platform.concurrent.Interruption;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -30,9 +37,17 @@ import org.reachline.semantics.interpreter.SearchBudget;
 /**
  * The longest waits for a response in a {@link ModelSlice}, whose states it lists at every moment. No wait of the whole model is
  * longer. Its work throws once a budget is spent.
+ *
+ * <p>It stops listing once it has met a wait without a bound. Such a slice proves nothing, and can be far larger than a wider one, since
+ * its loose timers run independently.
  */
 final class SliceWaits {
     private static final int MOST_MARKINGS = 8;
+
+    /** It looks for a wait without a bound after so many moments, and again each time they have grown by a factor. */
+    private static final int FIRST_LOOK = 1_000;
+
+    private static final int LOOK_GROWTH = 3;
 
     private final ModelSlice slice;
     private final SearchBudget budget;
@@ -44,11 +59,14 @@ final class SliceWaits {
     private final List<Moment> listed = new ArrayList<>();
 
     /** The moments at which a wait begins. */
-    private final List<Moment> starts;
+    private List<Moment> starts = List.of();
     /** Those, and the moments that their waits pass or end at. */
-    private final List<Moment> cone;
+    private List<Moment> cone = List.of();
     /** For each configuration, the starts of its longest wait. */
     private final Supplier<Map<Integer, List<State>>> worst = Suppliers.memoize(this::findWorst);
+
+    /** Is absent if some wait has no bound. Only then can moments be missing. */
+    private OptionalLong longestOfAll = OptionalLong.of(0);
 
     private static final class Moment {
         final State state;
@@ -63,6 +81,10 @@ final class SliceWaits {
         Moment(State state, boolean waits) {
             this.state = state;
             this.waits = waits;
+        }
+
+        Iterable<Moment> next() {
+            return Iterables.concat(atOnce, later);
         }
     }
 
@@ -81,18 +103,17 @@ final class SliceWaits {
         interpreter = new Interpreter(slice.model).within(budget);
         switchesFrom = slice.model.switchesBySource();
         entries.forEach(entry -> momentOf(State.declared(slice.model, entry)));
-        for (int next = 0; next < listed.size(); next++) {
-            expand(listed.get(next));
-        }
         StateFormula.Marking begins = slice.project(trigger);
-        starts = listed.stream()
-                .filter(moment -> moment.waits && holds(begins, moment.state))
-                .toList();
-        cone = new ArrayList<>(starts);
-        Set<Moment> known = new HashSet<>(starts);
-        for (int next = 0; next < cone.size(); next++) {
-            cone.get(next).atOnce.stream().filter(known::add).forEach(cone::add);
-            cone.get(next).later.stream().filter(known::add).forEach(cone::add);
+        int expanded = 0;
+        for (long enough = FIRST_LOOK; expanded < listed.size() && longestOfAll.isPresent(); enough *= LOOK_GROWTH) {
+            while (expanded < Math.min(enough, listed.size())) {
+                expand(listed.get(expanded++));
+            }
+            starts = listed.stream()
+                    .filter(moment -> moment.waits && holds(begins, moment.state))
+                    .toList();
+            cone = ImmutableList.copyOf(Traverser.forGraph(Moment::next).breadthFirst(starts));
+            longestOfAll = findLongest();
         }
     }
 
@@ -114,28 +135,39 @@ final class SliceWaits {
                 .or(() -> slice.tightening((_, _) -> true, budget));
     }
 
-    /** Works out the longest waits, and returns whether each ends within a limit. Cycles that take no time are left aside. */
+    /** Whether each wait ends within a limit. Cycles that take no time are left aside. */
     boolean endWithin(long limit) {
+        return longestOfAll.isPresent() && longestOfAll.orElseThrow() <= limit;
+    }
+
+    /** Returns nothing if some wait has no bound. Moments that lead to each other do so in no time, or else time passes on a cycle. */
+    private OptionalLong findLongest() {
         if (cone.stream().anyMatch(moment -> moment.waits && interpreter.longestWait(moment.state) == Long.MAX_VALUE)) {
-            return false;
+            return OptionalLong.empty();
         }
-        for (boolean grew = true; grew; ) {
-            grew = false;
-            for (Moment moment : cone.reversed()) {
-                budget.spend(4L + moment.atOnce.size());
-                long longest = moment.later.isEmpty() ? 0 : 1 + moment.later.getFirst().longest;
+        ListMultimap<Moment, Moment> sources = ArrayListMultimap.create();
+        cone.forEach(moment -> moment.next().forEach(next -> sources.put(next, moment)));
+        long ofAll = 0;
+        for (Set<Moment> part : StrongParts.of(cone, Moment::next, sources::get).reversed()) {
+            Interruption.poll();
+            long longest = 0;
+            for (Moment moment : part) {
+                for (Moment next : moment.later) {
+                    if (part.contains(next)) {
+                        return OptionalLong.empty();
+                    }
+                    longest = Math.max(longest, 1 + next.longest);
+                }
                 for (Moment next : moment.atOnce) {
                     longest = Math.max(longest, next.longest);
                 }
-                // A wait with more units than there are moments has gone round.
-                if (longest > Math.min(limit, cone.size())) {
-                    return false;
-                }
-                grew |= longest > moment.longest;
+            }
+            for (Moment moment : part) {
                 moment.longest = longest;
             }
+            ofAll = Math.max(ofAll, longest);
         }
-        return true;
+        return OptionalLong.of(ofAll);
     }
 
     /** Returns the longest wait that begins in some configurations. This and the following come after {@link #endWithin} has held. */

@@ -2,7 +2,9 @@ package org.reachline.model.ordering;
 
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.ImmutableSet;
-import com.google.common.collect.Sets;
+import com.google.common.collect.Iterables;
+import com.google.common.graph.PredecessorsFunction;
+import com.google.common.graph.SuccessorsFunction;
 import com.google.common.graph.Graph;
 import com.google.common.graph.Traverser;
 import java.util.ArrayList;
@@ -16,10 +18,15 @@ public final class StrongParts {
 
     /** Returns the parts, each before those that it leads to. */
     public static <N> List<Set<N>> of(Graph<N> graph) {
+        return of(graph.nodes(), graph, graph);
+    }
+
+    /** Does the same for a graph that is given by its nodes and their neighbours. */
+    public static <N> List<Set<N>> of(Iterable<N> nodes, SuccessorsFunction<N> after, PredecessorsFunction<N> before) {
         List<Set<N>> parts = new ArrayList<>();
         Set<N> placed = new HashSet<>();
-        Traverser<N> backwards = Traverser.forGraph(node -> Sets.difference(graph.predecessors(node), placed));
-        for (N node : ImmutableList.copyOf(Traverser.forGraph(graph).depthFirstPostOrder(graph.nodes()))
+        Traverser<N> backwards = Traverser.forGraph(node -> Iterables.filter(before.predecessors(node), source -> !placed.contains(source)));
+        for (N node : ImmutableList.copyOf(Traverser.forGraph(after).depthFirstPostOrder(nodes))
                 .reverse()) {
             if (!placed.contains(node)) {
                 parts.add(ImmutableSet.copyOf(backwards.breadthFirst(node)));

@@ -86,6 +86,16 @@ final class ConfigurationTurns {
 
     /** Gives each configuration a first turn, and further ones until nothing is new. */
     void run(Turn turn) {
+        run(turn, order, ranks);
+    }
+
+    /** Does the same, but always works on the configuration that is nearest to some goals. */
+    void runTowards(IntPredicate goals, Turn turn) {
+        ConfigurationTurns back = backwardsFrom(goals);
+        run(turn, back.order, back.ranks);
+    }
+
+    private void run(Turn turn, List<Integer> order, int[] ranks) {
         Map<Integer, Set<SymbolicSwitch>> news = new HashMap<>();
         BitSet due = new BitSet();
         due.set(0, ranks.length);

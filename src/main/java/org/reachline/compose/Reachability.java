@@ -2,6 +2,10 @@ package org.reachline.compose;
 
 import java.math.BigInteger;
 import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.ToIntFunction;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Stream;
 import org.reachline.compose.diagram.Forest;
 import org.reachline.compose.diagram.TimeSaturation;
@@ -75,20 +79,36 @@ final class Reachability {
     }
 
     void run() {
-        task.turns.run((mode, news) -> extend(
-                mode,
-                news.stream()
-                        .mapToInt(passage -> task.cross(passage, moments(task.modes.get(passage.source()))))
-                        .reduce(entered(mode), forest::union)));
+        task.turns.run(this::extend);
         task.modes.forEach(this::passOn);
     }
 
     /** Searches from the start for the sake of a history, and stops after about this much work. */
     static void recount(SymbolicTask task, CountHistory history, long work) {
+        recount(task, history, again -> task.forest.tryWithin(work, again::run));
+    }
+
+    /** Does the same, but makes for the configurations of some moments, and stops after the turn that finds one. */
+    static void recountTowards(SymbolicTask task, CountHistory history, ToIntFunction<SymbolicConfiguration> goal) {
+        recount(task, history, again -> again.runTowards(goal));
+    }
+
+    private void runTowards(ToIntFunction<SymbolicConfiguration> goal) {
+        AtomicBoolean met = new AtomicBoolean();
+        task.turns.runTowards(index -> goal.applyAsInt(task.modes.get(index)) != Forest.EMPTY, (mode, news) -> {
+            if (met.get() || !extend(mode, news)) {
+                return false;
+            }
+            met.set(forest.intersection(goal.applyAsInt(mode), moments(mode)) != Forest.EMPTY);
+            return true;
+        });
+    }
+
+    private static void recount(SymbolicTask task, CountHistory history, Consumer<Reachability> search) {
         // A result that is remembered would skip the milestones on the way to it.
         task.forest.forgetResults();
         Reachability again = new Reachability(task, history);
-        task.forest.tryWithin(work, again::run);
+        search.accept(again);
         Stream.of(again.entered, again.moments, again.states)
                 .flatMap(List::stream)
                 .forEach(Forest.Root::close);
@@ -103,7 +123,10 @@ final class Reachability {
     }
 
     /** Returns whether its moments grew. */
-    private boolean extend(SymbolicConfiguration mode, int arriving) {
+    private boolean extend(SymbolicConfiguration mode, Set<SymbolicSwitch> news) {
+        int arriving = news.stream()
+                .mapToInt(passage -> task.cross(passage, moments(task.modes.get(passage.source()))))
+                .reduce(entered(mode), forest::union);
         int known = moments(mode);
         if (forest.difference(arriving, known) == Forest.EMPTY) {
             return false;

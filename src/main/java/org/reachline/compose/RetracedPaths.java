@@ -17,6 +17,7 @@ final class RetracedPaths {
     private final SymbolicTask task;
     private CountHistory coarse;
     private boolean coarseHasGaps;
+    private boolean hasAimed;
     private CountHistory fine;
     private long recountWork = FIRST_RECOUNT_WORK;
     /** Divides the work for the coarse history. Each failure doubles it. */
@@ -51,6 +52,22 @@ final class RetracedPaths {
 
     /** Does the same, and first counts as far as the goal if a few times this work does that. */
     Optional<Visit> findByCounting(ToIntFunction<SymbolicConfiguration> goal, boolean exact, long work) {
+        return findByAiming(goal, exact, work).or(() -> findByRecounting(goal, exact, work));
+    }
+
+    /** Stored states mostly need one path, for a changed property. So the first count makes for its goal, and serves no other. */
+    private Optional<Visit> findByAiming(ToIntFunction<SymbolicConfiguration> goal, boolean exact, long work) {
+        if (!coarseHasGaps || hasAimed) {
+            return Optional.empty();
+        }
+        hasAimed = true;
+        try (CountHistory aimed = new CountHistory(task.forest, false)) {
+            task.trace(() -> Reachability.recountTowards(task, aimed, goal));
+            return aimed.meets(task, goal) ? CountRetracer.find(task, aimed, goal, exact, work / FIRST_THRIFT) : Optional.empty();
+        }
+    }
+
+    private Optional<Visit> findByRecounting(ToIntFunction<SymbolicConfiguration> goal, boolean exact, long work) {
         boolean hasMilestones =
                 task.modes.size() > 1 || task.modes.getFirst().dynamics().timed();
         while (hasMilestones

@@ -63,7 +63,9 @@ final class RetracedPaths {
         hasAimed = true;
         try (CountHistory aimed = new CountHistory(task.forest, false)) {
             task.trace(() -> Reachability.recountTowards(task, aimed, goal));
-            return aimed.meets(task, goal) ? CountRetracer.find(task, aimed, goal, exact, work / FIRST_THRIFT) : Optional.empty();
+            return aimed.meets(task, goal)
+                    ? CountRetracer.find(task, aimed, goal, exact, work / FIRST_THRIFT)
+                    : Optional.empty();
         }
     }
 

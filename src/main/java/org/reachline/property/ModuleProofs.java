@@ -79,7 +79,8 @@ final class ModuleProofs {
                     sampled,
                     trigger,
                     response,
-                    WaitMoves.of(task.model(), claim).moves(), claim.scope().isLocal() ? LOCAL_WITNESSES_IN_WORK : WITNESS_IN_WORK);
+                    WaitMoves.of(task.model(), claim).moves(),
+                    claim.scope().isLocal() ? LOCAL_WITNESSES_IN_WORK : WITNESS_IN_WORK);
         }
         return (_, _, _, usual) -> usual.get();
     }
@@ -96,7 +97,12 @@ final class ModuleProofs {
         private @Nullable List<State> few;
         private boolean failed = Boolean.FALSE.equals(timeGoesOn);
 
-        Proof(SampledSets sampled, StateFormula.Marking trigger, StateFormula.Marking response, MoveFilter continuing, int witnessesInWork) {
+        Proof(
+                SampledSets sampled,
+                StateFormula.Marking trigger,
+                StateFormula.Marking response,
+                MoveFilter continuing,
+                int witnessesInWork) {
             this.sampled = sampled;
             this.trigger = trigger;
             this.response = response;

@@ -5,12 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import java.util.function.Function;
 import org.junit.jupiter.api.Test;
-import org.reachline.model.language.ParsedModel;
-import org.reachline.model.language.ModelReader;
-import org.reachline.testing.Models;
 import org.reachline.model.Claim;
 import org.reachline.model.StateFormula;
+import org.reachline.model.language.ModelReader;
+import org.reachline.model.language.ParsedModel;
 import org.reachline.semantics.interpreter.SearchBudget;
+import org.reachline.testing.Models;
 
 class SliceWaitsTest {
     /** Without the valve, the cylinder's timer runs independently of that of the sequence. */
@@ -34,7 +34,8 @@ class SliceWaitsTest {
         StateFormula.Marking trigger = (StateFormula.Marking) claim.trigger();
         StateFormula.Marking response = (StateFormula.Marking) claim.response();
         SearchBudget budget = new SearchBudget(20_000_000);
-        Function<ModelSlice, SliceWaits> listing = slice -> new SliceWaits(slice, List.of(0), trigger, response, MoveFilter.ALL, budget);
+        Function<ModelSlice, SliceWaits> listing =
+                slice -> new SliceWaits(slice, List.of(0), trigger, response, MoveFilter.ALL, budget);
 
         SliceWaits waits = listing.apply(ModelSlice.of(parsed.model(), List.of(trigger, response), budget));
         while (!waits.endWithin(claim.limit())) {

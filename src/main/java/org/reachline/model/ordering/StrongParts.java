@@ -3,9 +3,9 @@ package org.reachline.model.ordering;
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.ImmutableSet;
 import com.google.common.collect.Iterables;
+import com.google.common.graph.Graph;
 import com.google.common.graph.PredecessorsFunction;
 import com.google.common.graph.SuccessorsFunction;
-import com.google.common.graph.Graph;
 import com.google.common.graph.Traverser;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -25,7 +25,8 @@ public final class StrongParts {
     public static <N> List<Set<N>> of(Iterable<N> nodes, SuccessorsFunction<N> after, PredecessorsFunction<N> before) {
         List<Set<N>> parts = new ArrayList<>();
         Set<N> placed = new HashSet<>();
-        Traverser<N> backwards = Traverser.forGraph(node -> Iterables.filter(before.predecessors(node), source -> !placed.contains(source)));
+        Traverser<N> backwards = Traverser.forGraph(
+                node -> Iterables.filter(before.predecessors(node), source -> !placed.contains(source)));
         for (N node : ImmutableList.copyOf(Traverser.forGraph(after).depthFirstPostOrder(nodes))
                 .reverse()) {
             if (!placed.contains(node)) {

@@ -1,24 +1,19 @@
 package org.reachline.check.job;
 
-import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
-import com.google.common.collect.Sets;
 import com.google.common.util.concurrent.MoreExecutors;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -68,12 +63,10 @@ final class JobDriver implements Job {
     private final AtomicInteger queuedSteps = new AtomicInteger();
     private final BuiltInProperties properties;
 
-    private final Set<TaskRun> confirmed = Sets.newIdentityHashSet();
-
     private final CompletableFuture<Result> result = new CompletableFuture<>();
 
-    /** By their entries. Only steps change these two. */
-    private final Map<Set<Integer>, UnderWay> underWay = new ConcurrentHashMap<>();
+    /** Only steps change these two. */
+    private final PartRuns underWay = new PartRuns();
 
     private TaskPlan agenda;
 
@@ -100,8 +93,6 @@ final class JobDriver implements Job {
 
     /** It has taken a task's answer so far as it gave up, and may therefore know all counts. */
     private boolean tookInterim;
-
-    private record UnderWay(ModelPart part, TaskRun run) {}
 
     private JobDriver(
             JobLabel label,
@@ -229,7 +220,7 @@ final class JobDriver implements Job {
             conclude(cover.orElseThrow());
             proceed();
         } else {
-            pursue(items);
+            underWay.pursue(items, entries -> launch(agenda.cutter().cut(entries)));
         }
     }
 
@@ -249,10 +240,10 @@ final class JobDriver implements Job {
         agenda.explainUndecidedClaims(error);
         Duration allowance = Duration.ofMillis(Math.max(LEAST_TRACING_MILLIS, tracingMillis));
         List<CompletableFuture<?>> traced = new ArrayList<>();
-        for (UnderWay task : List.copyOf(underWay.values())) {
+        for (PartRuns.PartRun task : underWay.all()) {
             Optional<Answer> interim = task.run().interim().filter(agenda::canTake);
             List<Sighting> sightings = withoutPaths(task.run().sightings(), interim);
-            drop(task.part().entries());
+            underWay.drop(task.part().entries());
             if (!sightings.isEmpty()) {
                 traced.add(runner.trace(task.part().canonical().bytes(), sightings, allowance)
                         .whenComplete((found, failure) ->
@@ -336,7 +327,7 @@ final class JobDriver implements Job {
     }
 
     private void conclude(List<PartAnswer> answers) {
-        List.copyOf(underWay.keySet()).forEach(this::drop);
+        underWay.dropAll();
         conclusion = new Conclusion(parsed, properties, agenda, answers);
         followUps = new FollowUps(conclusion::nextQuestions, runner, options.forFollowUps(), this::step);
         if (options.keepGraph()) {
@@ -396,20 +387,6 @@ final class JobDriver implements Job {
                                 CanonicalTask.decode(part.canonical().bytes())));
     }
 
-    private void pursue(List<TaskPlan.Item> items) {
-        checkState(items.stream().anyMatch(TaskPlan.Item::needed), "the job can neither end nor go on");
-        Set<Set<Integer>> unwanted = new HashSet<>(underWay.keySet());
-        items.forEach(item -> unwanted.remove(item.entries()));
-        unwanted.forEach(this::drop);
-        for (TaskPlan.Item item : items) {
-            UnderWay task = underWay.get(item.entries());
-            TaskRun run = task == null ? launch(agenda.cutter().cut(item.entries())) : task.run();
-            if (item.needed() && confirmed.add(run)) {
-                run.confirm();
-            }
-        }
-    }
-
     private TaskRun launch(ModelPart part) {
         List<Integer> judged = agenda.cutter().propertiesOf(part);
         List<String> claimNames = judged.isEmpty()
@@ -421,14 +398,12 @@ final class JobDriver implements Job {
                 part.canonical().bytes(),
                 failFast ? options.passingOver(part.goals(properties::mayBeNoFinding)) : options,
                 claimNames);
-        UnderWay task = new UnderWay(part, run);
-        underWay.put(part.entries(), task);
+        underWay.add(part, run);
         var _ = run.answer()
                 .whenComplete((answer, failure) -> step(() -> {
-                    if (!underWay.remove(part.entries(), task)) {
+                    if (!underWay.end(part, run)) {
                         return;
                     }
-                    confirmed.remove(run);
                     if (failure == null) {
                         takeAnswer(part, answer);
                     } else {
@@ -456,13 +431,7 @@ final class JobDriver implements Job {
         if (followUps != null) {
             followUps.cancel();
         }
-        List.copyOf(underWay.keySet()).forEach(this::drop);
+        underWay.dropAll();
         result.complete(cancelled ? label.cancelled() : last);
-    }
-
-    private void drop(Set<Integer> entries) {
-        TaskRun run = requireNonNull(underWay.remove(entries)).run();
-        confirmed.remove(run);
-        run.cancel();
     }
 }

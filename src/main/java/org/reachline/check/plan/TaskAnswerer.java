@@ -1,0 +1,249 @@
+package org.reachline.check.plan;
+
+import com.google.common.collect.ContiguousSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.Supplier;
+import org.reachline.check.Answer;
+import org.reachline.check.Failures;
+import org.reachline.check.Source;
+import org.reachline.compose.Budget;
+import org.reachline.compose.Composer;
+import org.reachline.compose.Composition;
+import org.reachline.compose.KeptStates;
+import org.reachline.explore.InterruptedAttemptException;
+import org.reachline.model.Claim;
+import org.reachline.model.canonical.CanonicalTask;
+import org.reachline.model.task.CheckOptions;
+import org.reachline.model.task.FailureWithWitnesses;
+import org.reachline.model.task.Outcome;
+import org.reachline.model.task.Task;
+import org.reachline.model.task.Work;
+import org.reachline.platform.failure.NoVerdictException;
+import org.reachline.platform.failure.OptionalWork;
+import org.reachline.semantics.warning.TimeLockProof;
+import org.reachline.states.markings.MarkingDiagram;
+
+/** Answers a task from a stored result, else from a kept graph, else by the method of its run, and stores the answer. Thread-safe. */
+final class TaskAnswerer {
+    static final String KEPT_GRAPH = "a kept graph";
+
+    private final StoredResults results;
+    private final Composer composer;
+    private final GraphReuse graphs;
+    private final StageReuse stages;
+    private final WholeGraphs wholeGraphs;
+    private final long leastKeptMillis;
+    private final Executor planners;
+
+    TaskAnswerer(
+            StoredResults results,
+            Composer composer,
+            GraphReuse graphs,
+            WholeGraphs wholeGraphs,
+            long leastKeptMillis,
+            Executor planners) {
+        this.results = results;
+        this.composer = composer;
+        this.graphs = graphs;
+        stages = new StageReuse(results);
+        this.wholeGraphs = wholeGraphs;
+        this.leastKeptMillis = leastKeptMillis;
+        this.planners = planners;
+    }
+
+    Remainder remainder(byte[] task, CheckOptions options) {
+        return Planner.mayShareResults(options)
+                ? OptionalWork.attempt("a stored result", () -> Optional.of(results.remainder(task)))
+                        .filter(left -> !options.keepGraph()
+                                || left.stored().isEmpty()
+                                || isKeptWhole(CanonicalTask.decode(task)))
+                        .orElseGet(() -> Remainder.allOf(task))
+                : Remainder.allOf(task);
+    }
+
+    /**
+     * An identical task may have ended while this one waited. That is rare and the store may be far away, so the work
+     * does not wait for the look-up.
+     */
+    Answer answerUnlessStored(byte[] task, Task decoded, CheckOptions options, PlannedRun run) {
+        if (!options.reuse()) {
+            return withParts(decoded, judged(decoded, run.explore()), run);
+        }
+        // A query is seldom the last.
+        boolean keepGraph = options.keepGraph() || decoded.claims().stream().anyMatch(Claim.Count.class::isInstance);
+        if (keepGraph) {
+            run.wantGraph();
+        }
+        CompletableFuture<Optional<Answer>> stored =
+                CompletableFuture.supplyAsync(() -> remainder(task, options).stored(), planners);
+        var _ = stored.thenAccept(found -> found.ifPresent(_ -> run.cancel()));
+        try {
+            Answer answer = withParts(decoded, answer(decoded, options, run), run);
+            return stored.join().orElseGet(() -> {
+                var _ = OptionalWork.run("storing an answer", () -> keep(task, decoded, answer, keepGraph, run));
+                return answer;
+            });
+        } catch (RuntimeException failure) {
+            run.stopExploring();
+            // A search that fails after its count does so to be tried again with more room, and so does any run with
+            // claims left.
+            run.lackedRoomForPaths = true;
+            return stored.join()
+                    .or(() -> run.answerDespite(failure)
+                            .filter(known -> known.source() != Source.EXPLORED
+                                    && known.outcome().undecidedClaims() == 0))
+                    .orElseThrow(() -> failure);
+        }
+    }
+
+    private Answer answer(Task task, CheckOptions options, PlannedRun run) {
+        CompletableFuture<Map<String, Long>> lookUp = CompletableFuture.supplyAsync(
+                () -> OptionalWork.attempt(
+                                "the names of changed modules",
+                                () -> Optional.of(results.unseenModules(ModuleHashes.of(task))))
+                        .orElse(Map.of()),
+                planners);
+        Answer answer = switch (options.method()) {
+            case COMPOSE -> composeFrom(Map.of(), task, run);
+            case EXPLORE, WORDS -> run.explore();
+            case AUTO -> options.spread() > 0 ? run.explore() : answerUnlessKept(task, options, run);
+        };
+        Map<String, Long> newModules = lookUp.join();
+        judged(task, answer);
+        if (answer.outcome().complete()) {
+            results.putModules(newModules.values());
+        }
+        return new Answer(
+                answer.outcome(),
+                answer.source(),
+                answer.components(),
+                List.copyOf(newModules.keySet()),
+                answer.restored());
+    }
+
+    boolean isKeptWhole(Task task) {
+        return OptionalWork.attempt(
+                        KEPT_GRAPH, () -> Optional.of(wholeGraphs.of(task).isPresent() || graphs.isComposed(task)))
+                .orElse(false);
+    }
+
+    /** Publishes the parts that the owners of an exploration have stored. */
+    private Answer withParts(Task task, Answer answer, PlannedRun run) {
+        run.keptGraph().ifPresent(graph -> OptionalWork.run(KEPT_GRAPH, () -> wholeGraphs.keep(task, graph)));
+        return answer;
+    }
+
+    /** A method that has not judged the claims has not answered the task. */
+    private static Answer judged(Task task, Answer answer) {
+        Outcome outcome = answer.outcome();
+        if (outcome.complete() && outcome.verdicts().size() != task.claims().size()) {
+            throw new FailureWithWitnesses(
+                    NoVerdictException.Reason.OVER_BUDGET,
+                    "the method that counted the states cannot judge this model's properties; choose another with --method",
+                    outcome.witnesses());
+        }
+        return answer;
+    }
+
+    private void keep(byte[] task, Task decoded, Answer answer, boolean keepGraph, PlannedRun run) {
+        Outcome outcome = answer.outcome();
+        if (!outcome.knowsTimeLocks()
+                && !TimeLockProof.suspects(decoded, outcome.shares()).isEmpty()) {
+            // Memory was short, and a later check may have more.
+            return;
+        }
+        if (answer.source() == Source.EXPLORED && outcome.complete()) {
+            // A stored path that does not replay would fail every later job. The other sources have been replayed.
+            PathCheck.verify(decoded, outcome);
+        }
+        boolean computed = answer.source() != Source.STORED;
+        long cpuMillis =
+                outcome.work().savedMillis() + (computed ? run.progress().cpuMillis() : 0);
+        if (outcome.definitive()) {
+            results.putOutcome(task, outcome.withWork(Work.saving(cpuMillis)));
+        }
+        if (outcome.complete() && computed && (keepGraph || cpuMillis >= leastKeptMillis)) {
+            Executor thread = keepGraph ? Runnable::run : results::inBackground;
+            Executor writer = work -> thread.execute(() -> OptionalWork.run("keeping a graph", work));
+            Supplier<List<MarkingDiagram>> markings = run.markings();
+            writer.execute(() -> graphs.keep(task, answer, cpuMillis, markings.get()));
+            run.composedGraph().ifPresent(graph -> writer.execute(() -> stages.keep(decoded, graph)));
+        }
+    }
+
+    private Answer answerUnlessKept(Task task, CheckOptions options, PlannedRun run) {
+        Supplier<Map<Integer, KeptStates.Known>> knownStates =
+                run.role.composes() ? stages.lookUp(task, planners) : Map::of;
+        Supplier<Answer> method =
+                () -> run.role.composes() ? composeFrom(knownStates.get(), task, run) : search(task, run);
+        if (options.keepGraph() && !isKeptWhole(task)) {
+            return method.get();
+        }
+        Answer known = OptionalWork.attempt(KEPT_GRAPH, () -> verified(task, graphs.answer(task, run)))
+                .orElse(null);
+        if (known == null) {
+            run.forgetInterim();
+            return method.get();
+        }
+        if (known.outcome().definitive()) {
+            return known;
+        }
+        run.showInterim(known);
+        try {
+            return method.get();
+        } catch (RuntimeException | VirtualMachineError gaveUp) {
+            // The counts and the verdicts stand without the paths.
+            run.throwIfCancelled();
+            run.stopExploring();
+            if (Failures.cause(gaveUp) instanceof InterruptedAttemptException) {
+                throw gaveUp;
+            }
+            run.lackedRoomForPaths = true;
+            return known;
+        }
+    }
+
+    private static Answer search(Task task, PlannedRun run) {
+        Answer answer = run.explore();
+        if (answer.outcome().work().configurationsReused() == 0) {
+            return answer;
+        }
+        // Its owners have loaded a kept graph.
+        Set<Integer> all =
+                ContiguousSet.closedOpen(0, task.model().configurations().size());
+        return new Answer(answer.outcome(), Source.EXPLORED, List.of(), List.of(), Set.copyOf(all));
+    }
+
+    private static Optional<Answer> verified(Task task, Optional<Answer> reading) {
+        reading.ifPresent(read -> PathCheck.verify(task, read.outcome()));
+        return reading;
+    }
+
+    /** Stored states take room while they are unpacked, and bring their order with them, so a task may fit only without them. */
+    private Answer composeFrom(Map<Integer, KeptStates.Known> known, Task task, PlannedRun run) {
+        Budget budget = run.beginComposing();
+        try {
+            return compose(task, known, run, budget);
+        } catch (RuntimeException | VirtualMachineError failure) {
+            if (known.isEmpty() || (failure instanceof NoVerdictException && !Failures.isOutOfMemory(failure))) {
+                throw failure;
+            }
+            return compose(task, Map.of(), run, budget);
+        }
+    }
+
+    private Answer compose(Task task, Map<Integer, KeptStates.Known> known, PlannedRun run, Budget budget) {
+        Composition composition = composer.compose(task, budget, known);
+        Outcome outcome = run.shared.addedTo(composition.outcome());
+        PathCheck.verify(task, outcome);
+        run.composed(composition.graph());
+        Set<Integer> restored = composition.graph().restored();
+        Work work = outcome.work().plus(new Work(0, 0, 0, restored.size(), 0, 0));
+        return new Answer(outcome.withWork(work), Source.COMPOSED, composition.components(), List.of(), restored);
+    }
+}

@@ -17,7 +17,6 @@ import org.reachline.platform.concurrent.ThreadFailures;
 import org.reachline.platform.store.Release;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
-import picocli.CommandLine.IVersionProvider;
 import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.ScopeType;
 
@@ -27,7 +26,6 @@ import picocli.CommandLine.ScopeType;
         description =
                 "Checks reconfigurable timed net condition/event systems for deadlocks, violated invariants and failed properties.",
         mixinStandardHelpOptions = true,
-        versionProvider = Main.Version.class,
         scope = ScopeType.INHERIT,
         usageHelpAutoWidth = true)
 public final class Main {
@@ -108,18 +106,17 @@ public final class Main {
                 .toList();
         CommandLine parser = new CommandLine(new Main());
         (named.isEmpty() ? COMMANDS : named).forEach(parser::addSubcommand);
+        provideVersion(parser);
         return parser;
+    }
+
+    /** A command that inherited this would ask for the version at once, which takes a pass over the jar. */
+    private static void provideVersion(CommandLine command) {
+        command.getCommandSpec().versionProvider(() -> new String[] {"Reachline " + Release.version()});
+        command.getSubcommands().values().forEach(Main::provideVersion);
     }
 
     private static PrintWriter writer(FileDescriptor stream) {
         return new PrintWriter(new FileOutputStream(stream), true, StandardCharsets.UTF_8);
-    }
-
-    /** Gives picocli the version. */
-    static final class Version implements IVersionProvider {
-        @Override
-        public String[] getVersion() {
-            return new String[] {"Reachline " + Release.version()};
-        }
     }
 }

@@ -4,12 +4,21 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.PrintWriter;
 import java.io.StringWriter;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.reachline.cli.option.SizeConverter;
 
 class MainTest {
+    @Test
+    void commandsAtEveryDepthTellTheVersion() {
+        for (String line : List.of("--version", "check --version", "cluster up --version")) {
+            assertThat(CommandRun.of((Object[]) line.split(" ")).expect(0).out())
+                    .startsWith("Reachline ");
+        }
+    }
+
     @Test
     void aMisspeltCommandGetsASuggestion() {
         assertThat(CommandRun.of("chek").expect(2).err()).contains("reachline check");

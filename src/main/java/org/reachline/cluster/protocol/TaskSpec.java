@@ -38,7 +38,7 @@ public record TaskSpec(
                 .newHasher()
                 .putInt(task.length)
                 .putBytes(task)
-                .putString(options.decisive().toString(), UTF_8)
+                .putString(options.decisive(), UTF_8)
                 .putString(scope, UTF_8)
                 .hash()
                 .toString();

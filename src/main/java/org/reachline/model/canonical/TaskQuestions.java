@@ -24,7 +24,7 @@ public record TaskQuestions(long count, List<Long> claims) {
 
     public static TaskQuestions of(TaskBytes task, CheckOptions options) {
         return new TaskQuestions(
-                Hashes.of(hash(task.plain()), hash(options.decisive().toString().getBytes(StandardCharsets.UTF_8))),
+                Hashes.of(hash(task.plain()), hash(options.decisive().getBytes(StandardCharsets.UTF_8))),
                 task.claims().stream()
                         .map(ClaimFormat::withoutBounds)
                         .map(TaskQuestions::hash)

@@ -56,10 +56,9 @@ public record CheckOptions(
                 reuse, method, spread, maxStates, failFast, checkpointMillis, timeLimitMillis, keepGraph, goals);
     }
 
-    /** Returns only what can change a task's answer or make it end early. Runs that agree in this can stand for each other. */
-    public CheckOptions decisive() {
-        return new CheckOptions(
-                reuse, method, spread, maxStates, failFast, DEFAULT.checkpointMillis, 0, false, passedOver);
+    /** Lists what can change a task's answer or make it end early. Runs that agree in this can stand for each other. */
+    public String decisive() {
+        return List.of(reuse, method, spread, maxStates, failFast, passedOver).toString();
     }
 
     /** For the tasks that follow a job's count, whose graphs no query reads. */

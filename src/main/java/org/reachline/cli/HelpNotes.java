@@ -72,7 +72,8 @@ final class HelpNotes {
 
             Sizes are scaled from lines that were counted with seed 1, from about 1e3 to 1e8 states. That is \
             usually right within a factor of two. With other seeds, with modes, or far beyond 1e8, it can be off \
-            by a factor of ten. With --modes, one unit is slower in each further mode, and --states is their sum.""";
+            by a factor of ten or more. With --modes, one unit is slower in each further mode, and --states is \
+            their sum.""";
 
     static final String GENERATE_NIGHT = """
 

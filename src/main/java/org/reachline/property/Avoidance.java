@@ -33,6 +33,8 @@ final class Avoidance {
     private int onCountingPath = UNKNOWN;
     /** Is known only if it {@link #keepsToJams}. */
     private int jams = UNKNOWN;
+    /** Is known only if {@link #lastsWithoutIdleSwitches} has searched for such states. */
+    private int onForcedPath = UNKNOWN;
 
     Avoidance(
             FormulaSets formulas,
@@ -87,10 +89,28 @@ final class Avoidance {
      * It searches on clocks only if the markings have a cycle.
      */
     boolean lastsWithoutIdleSwitches(ExploredSets explored) {
-        MoveFilter forced = moves.barring(
+        if (!explored.mayStepForEver(waiting, forced())) {
+            return false;
+        }
+        onForcedPath = waitingOn(forced());
+        return !algebra.isEmpty(onForcedPath);
+    }
+
+    /**
+     * If a wait can begin in a state that {@link #lastsWithoutIdleSwitches} has found, it gives only those states from now on. All their
+     * paths count, given that there is no fairness, and that no wait takes steps or urgent switches for ever in no time.
+     */
+    void keepToForcedPaths(Trigger trigger) {
+        if (onForcedPath != UNKNOWN && trigger.beginsIn(onForcedPath)) {
+            onSomePath = onForcedPath;
+            onCountingPath = onForcedPath;
+        }
+    }
+
+    private MoveFilter forced() {
+        return moves.barring(
                 MoveFilter.stepsAnd(model, index -> model.switches().get(index).urgent())
                         .barredSwitches());
-        return explored.mayStepForEver(waiting, forced) && !algebra.isEmpty(waitingOn(forced));
     }
 
     private int waitingOn(MoveFilter taken) {
@@ -117,6 +137,8 @@ final class Avoidance {
         } else if (jams != UNKNOWN) {
             trace.goTo(avoiding, jams, moves);
             trace.loop(() -> trace.take(MoveFilter.stepsOf(model), jams));
+        } else if (avoiding == onForcedPath) {
+            trace.loop(() -> trace.take(forced(), avoiding));
         } else if (hasSwitches && trace.endsIn(algebra.somePath(avoiding, trapped(), moves))) {
             trace.goTo(avoiding, trapped(), moves);
             trace.loop(() -> trace.take(moves, avoiding));

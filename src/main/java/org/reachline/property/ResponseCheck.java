@@ -57,10 +57,13 @@ final class ResponseCheck implements AutoCloseable {
             avoidance = new Avoidance(formulas, sets, anywhere, shared.response(), wait, among);
             anyWaits = anywhere.beginsIn(avoidance.waiting);
             if (anyWaits && sets instanceof ExploredSets explored) {
-                boolean jams = shared.scope().equals(ClaimScope.WHOLE_GRAPH)
-                        && !(shared.response() instanceof StateFormula.Fires)
-                        && avoidance.keepsToJams(anywhere);
+                boolean oneFailureWillDo = shared.scope().equals(ClaimScope.WHOLE_GRAPH)
+                        && !(shared.response() instanceof StateFormula.Fires);
+                boolean jams = oneFailureWillDo && avoidance.keepsToJams(anywhere);
                 latest = jams ? null : BoundedWaits.find(explored, formulas, avoidance, wait, shared.limit());
+                if (oneFailureWillDo) {
+                    avoidance.keepToForcedPaths(anywhere);
+                }
             }
             boolean allEnd = allBounded || !anyWaits || latest != null;
             anyMayAvoid = !allEnd && anywhere.beginsIn(avoidance.onSomePath());

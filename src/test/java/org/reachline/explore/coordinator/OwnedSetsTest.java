@@ -329,6 +329,21 @@ class OwnedSetsTest {
     }
 
     @Test
+    void aResponseThatStepsPutOffForEverTakesOneSearchForSuchPaths() {
+        Task task = presses(true, "a.busy leads to a.done within 40");
+        try (Owners owners = new Owners(task, 1)) {
+            Verdict verdict = ClaimJudge.judge(task, owners.sets).getFirst();
+
+            assertThat(verdict.holds()).isFalse();
+            assertThat(verdict.lacksTrace()).isFalse();
+            assertThat(owners.given)
+                    .filteredOn(order -> order instanceof SetOrder.Compute compute
+                            && compute.operation() instanceof SetOperation.EveryPath)
+                    .hasSize(1);
+        }
+    }
+
+    @Test
     void responsesAreJudgedAsTheDefinitionsDoAfterEachBriefSearchHasGivenUp() {
         int spared = 0;
         int repeated = 0;

@@ -10,7 +10,7 @@ import org.reachline.model.Claim;
  * ever more time. The first is ruled out beforehand, and the search for the longest stays meets the others. To switch back and
  * forth adds no time, so it needs no care.
  *
- * <p>On a cycle that search goes round until the limit, and its sets grow all the while. So it is first tried briefly, and in full only if steps
+ * <p>On a cycle that search goes round until twice the limit, and its sets grow all the while. So it is first tried briefly, and in full only if steps
  * cannot put the response off for ever.
  */
 final class BoundedWaits {
@@ -34,9 +34,11 @@ final class BoundedWaits {
             ends = algebra.union(
                     ends, algebra.intersection(waiting, algebra.where(wait.endingSwitchOpen(formulas.model))));
         }
-        ReachableSets.LongestStays stays = sets.tryLongestStays(waiting, ends, wait.moves(), limit, true);
+        // A bound that fails has a longest time too, and is seldom missed by much.
+        long most = 2 * limit < ReachableSets.LONGEST_STAY ? 2 * limit : limit;
+        ReachableSets.LongestStays stays = sets.tryLongestStays(waiting, ends, wait.moves(), most, true);
         if (stays == null && !avoidance.lastsWithoutIdleSwitches(sets)) {
-            stays = sets.tryLongestStays(waiting, ends, wait.moves(), limit, false);
+            stays = sets.tryLongestStays(waiting, ends, wait.moves(), most, false);
         }
         return stays == null ? null : new WaitTimes(sets, stays, true, waiting, wait.moves());
     }

@@ -344,6 +344,18 @@ class OwnedSetsTest {
     }
 
     @Test
+    void aBoundThatIsMissedByLittleTakesNoSearchForEndlessWaits() {
+        Task task = presses(true, "a.finish leads to a.load within 3");
+        try (Owners owners = new Owners(task, 1)) {
+            Verdict verdict = ClaimJudge.judge(task, owners.sets).getFirst();
+
+            assertThat(verdict.holds()).isFalse();
+            assertThat(verdict.value()).isEqualTo(4);
+            assertThat(owners.given).noneMatch(order -> order instanceof SetOrder.Stays stays && stays.limit() == Claim.LeadsTo.NO_LIMIT);
+        }
+    }
+
+    @Test
     void responsesAreJudgedAsTheDefinitionsDoAfterEachBriefSearchHasGivenUp() {
         int spared = 0;
         int repeated = 0;

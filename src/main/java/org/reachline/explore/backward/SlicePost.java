@@ -61,7 +61,7 @@ final class SlicePost implements Post {
         this.stored = stored;
         this.workers = workers;
         this.memory = memory;
-        int looseBytes = (int) Math.min(batchBytes, stored.memoryBytes() / MEMORY_PER_LOOSE_BYTE);
+        int looseBytes = Math.clamp(stored.memoryBytes() / MEMORY_PER_LOOSE_BYTE, 1, batchBytes);
         batches = new BatchPost(graph.sets(), stored.self(), looseBytes, memory);
         naming = new int[BackwardMail.namingInts(graph.codec().words())];
         tree = stored.tree();

@@ -351,7 +351,9 @@ class OwnedSetsTest {
 
             assertThat(verdict.holds()).isFalse();
             assertThat(verdict.value()).isEqualTo(4);
-            assertThat(owners.given).noneMatch(order -> order instanceof SetOrder.Stays stays && stays.limit() == Claim.LeadsTo.NO_LIMIT);
+            assertThat(owners.given)
+                    .noneMatch(
+                            order -> order instanceof SetOrder.Stays stays && stays.limit() == Claim.LeadsTo.NO_LIMIT);
         }
     }
 

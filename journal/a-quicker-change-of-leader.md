@@ -33,6 +33,28 @@ I had meant to warm its code up. A profile showed that its thread needs only abo
 
 A scheduling group for each node, with priorities within it, is the next thing to try. It would help every short job, and not only those of an election.
 
+## On a machine of their own
+
+Three runs each of `bench short-jobs`, on five cores. The first four rows ran side by side, and so did the next two, and the last two beside other benchmarks. In the first run of each group, the host was busiest.
+The commits also differ by other work, so the gain is not all the election's.
+
+| Fault | Commit | Median, s | 99th percentile | Longest of jobs 15 to 19, which meet the fault |
+|---|---|---|---|---|
+| The leader is killed | 0bf5e892 | 1.7, 0.9, 1.1 | 9.2, 3.9, 4.8 | 10.4, 4.5, 5.3 |
+| | c442375d | 1.6, 0.9, 1.1 | 4.1, 2.7, 2.6 | 3.9, 2.6, 2.2 |
+| The same, with models of 300 kB | 0bf5e892 | 2.4, 1.6, 1.7 | 9.6, 5.8, 5.6 | 10.9, 5.9, 6.2 |
+| | c442375d | 2.4, 1.7, 1.6 | 7.0, 3.9, 2.8 | 7.9, 4.9, 3.0 |
+| The leader is killed | 655cb7e3 | 1.4, 1.0, 0.9 | 4.0, 3.2, 3.9 | 3.7, 2.8, 2.5 |
+| None | 655cb7e3 | 1.5, 0.9, 0.9 | 3.2, 2.4, 3.4 | |
+| None | 6dbc672c | 1.0, 1.0, 0.8 | 4.1, 3.7, 3.5 | |
+| A node is killed | 6dbc672c | 0.8, 1.0, 0.8 | 2.5, 2.4, 2.1 | |
+
+The jobs that meet the election take about half as long. **But 3 s is not held**, with or without a fault, since the slowest jobs are now mostly those of the night's first seconds.
+I had taken the election for the whole miss. Earlier runs without a fault gave 1.9 to 2.1 s, and I did not find out whether the machine or the code has changed since. At 0bf5e892 the first jobs were as slow.
+
+In the busy traces, such a job's task took up to 0.3 s of a core, probably for code that is not yet compiled, and 1.3 s by the clock. A 300 kB model waited up to 2.8 s to be read.
+So about a fifth of a core is what stands between these jobs and their second. Nodes on machines of their own warm up first, which the benchmark's do not.
+
 ## A killed or stuttering node: nothing changed
 
 Traces of a pallet loop of 2.7e9 states on four nodes, busy:

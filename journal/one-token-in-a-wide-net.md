@@ -26,3 +26,11 @@ The search is now a tenth of the time. The rest is about fifteen passes over the
 | The diagram of markings, and storing the results | 0.7 |
 
 No pass takes over 0.3 s but the reading. To reach 3 s, a small state space would have to be found before any of them, by a search on sparse markings. That would be another engine, for nets that no plant resembles, and was not built.
+
+## A second try
+
+The skipping of banks is gone again. On three busy cores the kernel takes 0.52 to 0.58 s without it and 0.45 to 0.50 s with it, which is not worth 63 lines.
+The task's profile is now made once. The whole check took 6.0 to 7.6 s there after both changes, and 5.2 to 7.2 s before, in six runs each.
+
+Of 11 processor seconds, the compilers take 4.1 and the collector 2.0. But a young heap four times as large, a first heap of 600 MB and the quick compiler alone all left the time within the noise, at 5.9 to 6.7 s.
+The passes themselves take 4.5 s one after another, and the largest 0.9 s. So **3 s is still missed**.

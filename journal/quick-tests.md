@@ -42,6 +42,21 @@ The last three changes were not timed apart. In the run of 6:10, `LocalClusterTe
 Two cores get two JVMs and one case at a time, as before. The suite was run in eight parts at once, each held to two cores that other work used too, and one of them through `scripts/test`.
 All 2,498 cases passed or were skipped as known issues. It was not run in one piece there, or under a limit of 24 GiB.
 
+A later suite of 2,937 cases, at 0bf5e892, passed in one piece on two cores in 62 minutes, with 89 minutes of processor time.
+
+## When the suite had grown to 6:09
+
+Its classes took 6,740 s between them, so 24 JVMs were full for about 290 s. The rest was a tail: two classes of 92 and 112 s were missing from the list, and started late. The longest class, of 280 s, was as long as the work.
+
+| Change | Gain |
+|---|---|
+| The list has every class of 15 s or more | The same times, replayed in the new order, end after 289 s |
+| The launcher's limits on inlining, and three threads each for the collector and the compilers | Two JVMs on three cores, told that they have 32, ran 201 cases in 71 and 74 s for 98 and 129, with 170 and 174 processor seconds for 254 and 307. That crowds a JVM's threads more than 32 cores do. |
+| The cases of `LocalExplorerTest` side by side | 130 s on three cores, where it took 280 s in the suite |
+| The launcher's copy is built, and the linters start, while the tests are compiled | Not timed. `ExtremeJobsTest` spent 55 of its 264 s outside its cases, and several classes wait for that copy. |
+
+More JVMs were not tried, since 25 heaps of 4 GiB are all that the memory is sure to hold.
+
 ## Wrong guesses
 
 - **That the catalog's tests would be the longest.** The longest was one of the seven classes that the earlier timing had left out.

@@ -35,7 +35,7 @@ The law does not see work that owners repeat, so it flatters the smaller transfe
 ## The rest of the design
 
 - Work is counted in one core's time, and an edit may take three times its line's forecast before that is given up.
-- Each core goes where it most lowers the sum of the tasks' times to the fourth power. A move is charged for the work that new owners repeat.
+- Each core goes where it most lowers the sum of the tasks' times to the fourth power, in which the last [counts twice](strict-tests.md#90723659-restored). A move is charged for the work that new owners repeat.
 - A task that a fault has stopped has the first claim to as many cores as it had. Room for others to grow is never left idle.
 - Only the allocator sizes a group for memory. A search that holds over a third of a node uses every member that it is given.
 

@@ -94,3 +94,18 @@ launcher had replaced itself with the JVM, so nobody could tell them apart. No J
 | The JVM as a child that reports a finding as 101 | Exact. Signals must be passed on, and SIGKILL needs the kernel's parent-death signal. Chosen. |
 
 A node is the exception: systemd and `cluster ps` want the JVM's own process id, and its 1 was never a verdict. It gets the trial.
+
+## A small check beside 0.4.0
+
+A line of four stations took 1.49 processor seconds with 0.4.0 and 1.64 s with 0bf5e892, in means of twelve runs in turn on three busy cores. Half of either is the compilers'.
+Sixteen profiles of each showed two needless costs. Without them the check takes 1.57 s.
+
+| Cost | Milliseconds, without its compiling |
+|---|---|
+| A subcommand that inherits picocli's provider of the version calls it at once, which digests the jar. 0.4.0 did so too. | 26 |
+| The first `toString` of the options' record, for a run's name | 21 |
+
+The rest is spread thinly: the scheduler of the one-node cluster takes 23 ms more than the old one, and 940 more classes are loaded. All 59 models of the comparison take 1.00 times the processor time of 0.4.0 in the geometric mean.
+
+[Chains](words-in-groups.md#chains) took 1.0 to 1.2 times in that run, and 1.3 times under the profiler. Three timers without a common factor spend 0.54 s on diagrams and 0.18 s on the trial, and then 2.8 s on words, where 0.4.0's search
+of single states took 1.8 s. An earlier turn would save half a second at most, and risk turning plants whose sets are only young, so it was not tried.

@@ -50,3 +50,14 @@ Rule h matters only with more tasks than cores: a night on one node of 32 takes 
 | Reading the first sentence of each class of 30 lines or more | Which places may be marked together was worked out twice, and is now `PlaceConcurrency` alone. A job's progress was summed twice. |
 
 All that came to under 400 lines. The guess had been thousands. The source is large through the number of its ideas, so a much smaller one needs fewer promises.
+
+## A second look, at 148,500 lines
+
+| Search | Found |
+|---|---|
+| The same scan of the bytecode | No dead class. Five members that only tests called and one that nobody read went. Short forms with many callers in tests stay, such as `LocalChecker`'s. |
+| Work done twice | A task's profile, for the forecast and again for the record |
+| Literal copies | The same few short ones |
+| Journal entries with no gain beyond noise | Nearly all were of designs that were never kept. `FewValues` went. Stored module spaces stay for the interface. Lending of words stays, since it is meant for uneven machines, where it was never timed. |
+
+That is about 100 lines. `Planner` and `JobDriver` each gave one job to a class of its own, which took as many again.

@@ -29,6 +29,9 @@ final class StayPass extends BackwardPass {
      */
     private static final int BRIEF_WORK_PER_MARKING = 64;
 
+    /** Where many markings share small sets, memos answer most moves, which take their time all the same. */
+    private static final int LEAST_WORK_PER_MOVE = 24;
+
     /** The owners divide so much more, which pays for the sets that are then shared. */
     private static final int SPARE_WORK = 1 << 20;
 
@@ -109,8 +112,8 @@ final class StayPass extends BackwardPass {
         long before = diagrams.work();
         offer(source, preimages.sources(within.get(source), markings.shapeOf(source), effect, news, waits));
         long cost = diagrams.work() - before;
-        if (brief && cost > 0 && stays.get(source) != EMPTY) {
-            work += cost;
+        if (brief && stays.get(source) != EMPTY) {
+            work += Math.max(cost, LEAST_WORK_PER_MOVE);
             givenUp |= work > workAllowed;
         }
     }

@@ -23,7 +23,7 @@ record Breach(Promise promise, String evidence) {
         TOKEN_HAS_ITS_RIGHTS,
         /** No member takes a token once its revocation has been acknowledged. */
         REVOKED_FOR_GOOD,
-        /** A valid request gets success, 429, 503 or no reply. A command succeeds unless the cluster is unreachable. */
+        /** A valid request gets success, 429, 503 or no reply. A command succeeds unless the cluster is unreachable or its catalog full. */
         DOCUMENTED_REPLIES,
         /** Within 90 s all nodes have joined, members have caught up and slowed nodes are taken back. TERM ends a node. */
         CLUSTER_RECOVERS

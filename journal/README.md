@@ -29,6 +29,7 @@ packages as they were called at the time; [twelve-packages.md](twelve-packages.m
 ## Properties and traces
 
 - [Nights with properties: where they stand](nights-with-properties.md)
+- [What unseen nights met](unseen-nights.md)
 - [Searching backwards](searching-backwards.md)
 - [All properties for two counts, by exploration](cones-and-module-proofs.md)
 - [Judging a line without its clocks](judging-without-clocks.md)

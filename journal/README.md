@@ -74,6 +74,7 @@ packages as they were called at the time; [twelve-packages.md](twelve-packages.m
 ## Exploring without clocks
 
 - [The baseline](baseline.md)
+- [Beside the peers](peers.md)
 - [Bounds, bits and restarts](bounds-and-bits.md)
 - [Packed states in shards](packed-shards.md)
 - [Successors by table look-up](successors-by-table.md)

@@ -11,7 +11,7 @@ large PNML net, and no peer reads the model language. So `generate net`, the pac
 | The same families with decision diagrams | GreatSPN is 20 to 40 times as fast, and more at size 1,000. Only Kanban with 100 cards is level. |
 | Seven plants of about 1e5 states | A peer is 9 to 40 times as fast. Reachline needs 2 s on one core for the smallest. |
 | Three of 1e6 to 4e6 states | A peer is 1.5 to 5 times as fast. |
-| Eight larger ones | 2.7 to over 7 times as fast on six, of which three ran beside one peer only. 1.4 on pallets and vehicles. |
+| Eight larger ones, as generated | 2.7 to over 7 times as fast on six, of which three ran beside one peer only. 1.4 on pallets and vehicles. |
 | A pallet loop with all times multiplied by 10; by 100 | TChecker is 12; over 150 times as fast. Its zones do not grow with the constants. |
 
 ## Method

@@ -24,6 +24,7 @@ packages as they were called at the time; [twelve-packages.md](twelve-packages.m
 - [What a night spends beside composing](a-nights-overheads.md)
 - [Exporting graphs](exporting-graphs.md)
 - [The graph in parts](graph-in-parts.md)
+- [Exporting in blocks](exporting-in-blocks.md)
 - [Parts that stay packed](packed-parts.md)
 
 ## Properties and traces
@@ -107,6 +108,7 @@ packages as they were called at the time; [twelve-packages.md](twelve-packages.m
 - [One memory budget](one-memory-budget.md)
 - [States on disk](states-on-disk.md)
 - [Judging on disk](judging-on-disk.md)
+- [A quarter of the memory](a-quarter-of-the-memory.md)
 
 ## Scheduling and links
 

@@ -98,3 +98,28 @@ two markings, which moves them. The cursor now only prefetches, and `ClockSetSha
 | `MarkingHandoverTest`, `ComposerCostTest`, `FenceWatch`, the renames | The same assertions |
 | `StrandedStatesTest`, `CountRetracerTest`, `OwnedSetsTest` | Stricter |
 | Paused searches, lent memory, forgetting in timed paths | Obsolete with their code |
+
+## A fourth check, from 0bf5e892 to ea5aebd0
+
+Again a model that wrote none of the changes read the changed tests. It held the audit's relaxed rules against the manual as it was before the runs.
+
+| Relaxed after a breach | Judgement |
+|---|---|
+| `replay` may exit 3 with "Every entry is an edge" | The old rule was wrong: the manual already allowed that. The four such traces that I looked at are `EF` and `AG EF` queries on 1.2e6 states. **But the excuse also reached `AuditTest`**, whose models are small. That test again demands that every claim is confirmed. `scripts/audit` only counts the others, at any size. |
+| A trace of `leads to` may switch later than its edge | The old rule was wrong. The manual of 0.4.0 already lets `leads to` take a switch at each of its moments. Only the words on traces were added with the rule. The moment must still be one that the state can reach, and other traces get no such leave. |
+| A command may be refused since the catalog's disks are full | The old rule was wrong: promise 5 allows a refusal. Each of the eight in the run of seed 503 came within 0.8 s of the same refusal by the API. Neither rule asks whether a disk was really full. The two exports that gave up are still breaches, rightly. |
+
+| Other changes to the audit | Judgement |
+|---|---|
+| A third of the early faults now come before the long searches | **Weaker, and not on the authors' list:** 34 for 50 hit groups that are being resized. The default is now 75, which gives 50 again. No run has used it yet. |
+| Two nights of 30 revisions with up to 100,000 states, for one of 60 with 200,000 | Smaller, not on the list, and left so. They now have properties, and random models beside them. The long searches keep their sizes. |
+| Large revisions that take one machine over a minute are left out | Weaker, not on the list, and left so, since a job has only four minutes. Seed 502 was left with no large revision with a finding, and 503 with one. The audit does not say so. |
+| The jobs of `query` and `export` may share a name | Right, since they choose their names. Every job that was judged before still is. A doubled job of those commands would go unseen. |
+| `invalid` passes where the local check says so | Right, and a doctored record shows that it fails elsewhere. |
+| Edges, times, further failures and warnings' subjects are compared | Stricter |
+
+| Other tests | Judgement |
+|---|---|
+| `ImperfectClusterTest`, `FrugalPathsTest`, `NumberedGraphTest` | Stricter |
+| `AllocatorTest` | Exact, with its earlier figures again |
+| `BenchTest`, `DuckDb`, `WholeGraphsTest`, `LocalExplorerTest`, and those in which only calls changed | The same assertions |

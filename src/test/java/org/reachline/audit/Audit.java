@@ -52,7 +52,7 @@ public final class Audit implements Callable<Integer> {
             names = "--early-faults",
             description =
                     "For run: further ones before the rush, while nodes help with exports and groups are resized.")
-    private int earlyFaults = 50;
+    private int earlyFaults = 75;
 
     @Option(names = "--only", split = ",", paramLabel = "FAULT", description = "For run: ${COMPLETION-CANDIDATES}.")
     private List<Fault> only = List.of();

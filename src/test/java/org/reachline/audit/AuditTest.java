@@ -58,13 +58,15 @@ class AuditTest {
         record = trial.readRecord();
     }
 
+    /** These models are small enough for {@code replay} to confirm every claim. */
     @Test
     void everyPromiseIsKept() throws Exception {
         AuditVerdict verdict = trial.judge(record);
         assertThat(stalls).isEmpty();
         assertThat(verdict.breaches()).isEmpty();
         assertThat(verdict.counts().elementSet())
-                .contains("distinct traces", "verdicts with value", "queries that succeeded");
+                .contains("distinct traces", "verdicts with value", "queries that succeeded")
+                .doesNotContain(AuditVerdict.UNCONFIRMED_TRACES);
     }
 
     @Test

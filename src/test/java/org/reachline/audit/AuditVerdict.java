@@ -14,6 +14,8 @@ import java.util.stream.Stream;
 
 /** What a record shows: the breaches, and how much was put to the test. A run says nothing of what it does not count. */
 record AuditVerdict(List<Breach> breaches, Multiset<String> counts) {
+    static final String UNCONFIRMED_TRACES = "distinct traces of which replay confirms only the steps";
+
     static AuditVerdict of(Workload workload, List<Exchange> record, Path traces)
             throws IOException, InterruptedException, ExecutionException {
         var breaches = new LinkedHashSet<>(checkRules(workload, record));
@@ -22,7 +24,7 @@ record AuditVerdict(List<Breach> breaches, Multiset<String> counts) {
         for (Replays.Outcome replay : Replays.run(workload, record, traces)) {
             counts.add("distinct traces");
             if (replay.confirmsOnlyTheSteps()) {
-                counts.add("distinct traces of which replay confirms only the steps");
+                counts.add(UNCONFIRMED_TRACES);
             } else if (replay.output().exitCode() != 0) {
                 breaches.add(new Breach(Breach.Promise.COUNTEREXAMPLE_REPLAYS, replay.toString()));
             }

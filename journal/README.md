@@ -146,5 +146,6 @@ packages as they were called at the time; [twelve-packages.md](twelve-packages.m
 - [Warming up a new node](warming-up.md)
 - [What the code assumes of its libraries](library-assumptions.md)
 - [The long runs](long-runs.md)
+- [The checks of 0.5.0, and the wrong answer that they found](checks-of-0.5.0.md)
 - [Timing 0.5.0, and two faults that only real machines showed](timing-0.5.0.md)
 - [What the fixes for correctness cost in time](what-the-fixes-cost.md)

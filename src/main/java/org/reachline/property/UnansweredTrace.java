@@ -114,11 +114,15 @@ final class UnansweredTrace {
                 || trace.atRest().nextSetBit(trace.loop()) >= 0) {
             return false;
         }
-        if (claim.scope().isLocal() || claim.scope().hasFairness()) {
-            return hasWayOut(requireNonNull(trace.after(last)));
+        State end = requireNonNull(trace.after(last));
+        // The task that has built the loop knew only of the fairness in its own configurations.
+        if (claim.scope().isLocal()
+                || claim.scope().select(List.of(end.configuration())).hasFairness()) {
+            return hasWayOut(end);
         }
-        return !possible.apply(StateFormula.existsFinally(claim.response()), false)
+        boolean outOfReach = possible.apply(StateFormula.existsFinally(claim.response()), false)
                 .get(last);
+        return !outOfReach && (!claim.scope().hasFairness() || hasWayOut(end));
     }
 
     /** Whether switches lead to a state that can do more than go on waiting by another switch. */

@@ -68,7 +68,7 @@ final class RandomPropertiesTest {
     @ParameterizedTest
     @EnumSource(names = {"COMPOSE", "EXPLORE"})
     void aWaitDoesNotGoOnAfterASwitchThatEndsIt(CheckOptions.Method method, @TempDir Path data) {
-        ParsedModel parsed = ModelReader.parse(Models.sources("""
+        assertChecksRight(method, data, """
                 module Press {
                   place down = 1, up
                   transition rise : down[5, inf] -> up
@@ -81,13 +81,35 @@ final class RandomPropertiesTest {
                 initial Start
                 urgent switch restart : Start -> Run
                 switch resume : Start -> Run when key.turned keep all
-                """));
+                """);
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"COMPOSE", "EXPLORE"})
+    void aLoopOfSwitchesReplaysIfOnlyAnotherTaskHasFairness(CheckOptions.Method method, @TempDir Path data) {
+        assertChecksRight(method, data, """
+                module Lamp { place lit = 1  transition blink : lit[1, inf] -> lit  fair blink }
+                module Press {
+                  place up = 1, down, moving = 1, still
+                  transition fall : up[1, inf] -> down
+                  anytime transition jog : moving -> still when down
+                }
+                configuration Start { instance lamp : Lamp }
+                configuration Run { instance press : Press }
+                initial Start
+                switch begin : Start -> Run
+                urgent switch retry : Run -> Run when press.down keep all
+                property returns : press.fall leads to press.up
+                """);
+    }
+
+    private static void assertChecksRight(CheckOptions.Method method, Path data, String text) {
+        ParsedModel parsed = ModelReader.parse(Models.sources(text));
         CheckOptions options = new CheckOptions(true, method, 0, 1_000_000, false, 5_000);
         try (LocalChecker checker = new LocalChecker(data, 2, 1 << 28)) {
-            assertRight(
-                    parsed,
-                    checker.check("press", () -> parsed, options).result().join(),
-                    method);
+            Result result =
+                    checker.check("press", () -> parsed, options).result().join();
+            assertRight(parsed, result, method);
         }
     }
 

@@ -73,3 +73,27 @@ Seed 1440 also shows a weakness that costs only time. A search of 2 s was suspen
 
 100148, 100161 and 100317 reported an attempt that ended for no cause, or memory that was not freed. In each, the test's simulated hour had run out while properties were judged, with up to 200 ms for each piece of work and 4 s for a message.
 In a scratch copy without that limit, all four runs gave the right answer after 64 to 93 simulated minutes, and freed everything. The test is unchanged, so these seeds still fail it.
+
+## Second pass
+
+On ea5aebd0, all side by side on 22 cores, for 19 minutes.
+
+| Check | Outcome |
+|---|---|
+| The comparison of `MethodAgreementTest`, called from 20 processes | No disagreement on **127,500 of the 200,000 seeds** in each of its three languages. Then the time was up. All would take about four hours of processor time. |
+| `compare-with-oracle` with `compose`, `auto` and `--no-reuse`, 1,000 each from 8,010,000 | **1 failed**: see below. Composition declined 25. |
+| Power cuts, seed 2 | 0 wrong in 9 cuts and 1,055 jobs |
+| The four upgrades; the README's commands from a clone and the archive | Pass |
+| `run-all` | 109 of 116 pass. Five of the six above are as before, and `history-restore-spins-forever` was stopped after 41 kills, with no hang. |
+
+`one-token-wide-net-is-slow` is the seventh. Its count was right, but took 22 s at a load above 100, where it allows 10. Run once more by itself, it took 8 s.
+
+### One lost verdict
+
+Seed 8030367 ended with "the trace of a property does not replay", by both methods. Its `leads to` rightly failed, in a loop of urgent switches from which the response is out of reach. A task drops the fairness that it cannot meet,
+and so builds the trace that suffices without fairness. The replay saw a `fair` in another task, and asked for more. It now goes by the fairness of the loop's own configuration.
+To keep all fairness in every task would have changed their keys, and so cost reuse.
+
+This fix came after the second pass. With it I ran `RandomPropertiesTest`, which has a small such model, the tests of replay, and 150 of the oracle's seeds from that one by both methods.
+
+The oracle found both faults, in 3 of 16,000 models, and no other check found any. More of its seeds are the best use of further time.

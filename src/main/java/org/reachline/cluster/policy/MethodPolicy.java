@@ -19,6 +19,9 @@ record MethodPolicy(boolean timed, boolean hasClaims, Optional<Forecast> forecas
     /** Within this, composition answers most small tasks. */
     private static final long QUICK_MILLIS = 400;
 
+    /** A plain net often shows few states until just before it has all. So its composition may go on for so long beside the search. */
+    private static final double UNTIMED_TRIAL_MILLIS = 2_000;
+
     /** A forecast holds until its method has taken this many times as long, and a little more. */
     private static final int FORECAST_TOLERANCE = 3;
 
@@ -229,6 +232,7 @@ record MethodPolicy(boolean timed, boolean hasClaims, Optional<Forecast> forecas
                 searchMillis(standing) / LAST_CHANCE_LEAD);
         return Doubles.max(
                 (double) headStartMillis(),
+                timed ? 0 : UNTIMED_TRIAL_MILLIS,
                 leadMillis(standing),
                 stakeMillis(),
                 (standing.searchedStates() == 0 ? 1 : compositionShare()) * searched,

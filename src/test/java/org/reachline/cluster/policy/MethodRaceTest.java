@@ -180,6 +180,16 @@ final class MethodRaceTest {
         assertThat(race.decide(spread, 0)).startsWith(Entitlement.NONE, Entitlement.DUE);
     }
 
+    @ParameterizedTest
+    @CsvSource({"false, 1500, DUE", "false, 2500, NONE", "true, 1500, NONE"})
+    void onlyAPlainNetIsComposedForAWhileThoughItShowsFewStates(boolean timed, long millis, Entitlement expected) {
+        MethodRace race = new MethodRace(new RaceTerms(timed, 0, null));
+
+        race.observe(search(1_000, 10_000_000), 1, composition(millis, 25_000, false), 0, 0);
+
+        assertThat(race.decide(Set.of(), 0)).startsWith(Entitlement.DUE, expected);
+    }
+
     @Test
     void aSearchThatHasLoadedAPartOfItsCheckpointIsNotTakenForSlow() {
         MethodRace race = race(null);

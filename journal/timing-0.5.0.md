@@ -45,3 +45,39 @@ All 61 answers are equal. The two changes were not timed apart, but each of the 
 
 `generate model --family plc --states 5e8 --seed 34` has 1.6e9 states. One thread takes 28 s with diagrams. 16 threads turn to words, and take 19 s and 181 processor seconds.
 The trial compares the work so far, so I suppose that this line's sets get much cheaper later. It is in the known issues.
+
+## 400 machines
+
+One run each at ea5aebd0, on seeds that nothing was tuned on. A machine lost its power about once a minute, but none in the plain night. The last night had a new store, and the others shared one.
+
+| Night | Base, s | 300 revisions, s |
+|---|---|---|
+| `modes.py`, seed 35 | 16 | 57 |
+| `generate night`, seed 34 | 50 | 179 |
+| `night.py --properties`, seed 34 | 16 | 21 |
+| `generate night`, seed 35 | 21 | Stopped at 200, with three controllers left. I did not fetch the leader's log. |
+| Plain `night.py`, seed 35 | 31 | 64 |
+| `generate night --plant modes`, seed 34 | 12 | 62 |
+
+## Against 0.4.0
+
+Wall seconds on 16 threads, three times in turn. The host was busy in the first round, and only the third was quiet for both. All 360 answers are equal.
+
+| | ca673bfc | Now |
+|---|---|---|
+| Transfer line | 34, 25, 17 | 12, 7.5, 7.6 |
+| Pallets | 107, 42, 29 | 30, 14, 13 |
+| Safety cells | 52, 30, 23 | 10, 8.0, 6.7 |
+| Vehicles | 27, 16, 16 | 16, 11, 9.4 |
+| Controller | cut short, 82, 85 | 10, 8.1, 7.9 |
+| Medium plain night, base and 300 revisions | 23, 18, 12 | 24, 13, 13 |
+| Small night with properties, base and 40 | 98, 47, 31 | 16, 8.7, 7.0 |
+| Small night of modes, base and 12 | 126, 138, 152 | 17, 11, 8.7 |
+
+The plain night gains nothing, and took 13% more processor time in the quiet round.
+
+## A longer trial for plain nets
+
+Two contest nets took three times as long as in 0.4.0. Their compositions were given up after 0.4 s, about a second short of all states, and tried again only after 11 and 15 s of search.
+With 2 s beside the search, AirplaneLD-PT-0200 takes 5.3 to 6.6 s for 17 to 19, and EisenbergMcGuire-PT-05 7 for 17. None of the 118 nets got slower by 1.3 times and a second.
+DLCflexbar-PT-4a takes twice as long as in 0.4.0 for another reason, which I did not find.

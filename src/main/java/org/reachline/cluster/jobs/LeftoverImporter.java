@@ -58,7 +58,8 @@ public final class LeftoverImporter implements LeftoverMerger {
         Optional<Duration> retention = leftover.readIfWhole(RetentionLedger.KEY).map(RetentionLedger::keptIn);
         onLedgersThread(() -> retention.ifPresent(ledgers.retention()::lengthenTo));
 
-        Optional<String> lostTokens = takeTokens(leftover);
+        Optional<String> lostTokens =
+                new TokenImporter(lead, ledgers.tokens(), this::onLedgersThread).takeFrom(leftover);
 
         LeftoverJobReader reader = new LeftoverJobReader(leftover);
         SortedMap<String, String> refusals = new TreeMap<>();
@@ -81,19 +82,6 @@ public final class LeftoverImporter implements LeftoverMerger {
                 .map(first -> "%s of its jobs cannot be merged, such as %s: %s"
                         .formatted(refusals.size(), first.getKey(), first.getValue()))
                 .or(() -> lostTokens);
-    }
-
-    /** Takes all or none, since a token must not come without its revocation. Returns why it took none. */
-    private Optional<String> takeTokens(PagedTable leftover) throws IOException {
-        try {
-            Map<String, byte[]> records = leftover.read(leftover.differing(TokenLedger.PREFIX, lead::get));
-            onLedgersThread(() -> {
-                var _ = ledgers.tokens().store(records);
-            });
-            return Optional.empty();
-        } catch (DamageException e) {
-            return Optional.of("its tokens and revocations cannot be merged: " + e.getMessage());
-        }
     }
 
     /** A result is written with its end record, which has its size and the time to the millisecond, and so stands for it. */

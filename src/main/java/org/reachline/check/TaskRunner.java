@@ -29,6 +29,11 @@ public interface TaskRunner {
                 .toList());
     }
 
+    /** Reads a clock that runs only while the cluster has no leader. That time counts towards no time limit. */
+    default long leaderlessMillis() {
+        return 0;
+    }
+
     /** Publishes a model's whole graph, if those of the answered tasks that cover it are kept. It never fails. */
     default CompletableFuture<Void> keepGraph(Model model, List<CoveringTask> cover) {
         return CompletableFuture.completedFuture(null);

@@ -15,7 +15,6 @@ import java.util.Set;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
@@ -147,19 +146,15 @@ final class JobDriver implements Job {
     }
 
     private void limitTime(long millis, String error) {
-        var _ = result.thenApply(_ -> false)
-                .completeOnTimeout(true, label.millisLeftOf(millis), TimeUnit.MILLISECONDS)
-                .thenAccept(late -> {
-                    if (late) {
-                        overdue = Interruption.after(GRACE);
-                        endBy(() -> {
-                            Interruption.untilInterrupted(this::concludeIfCounted);
-                            if (!result.isDone()) {
-                                giveUp(error, millis / TIME_LIMIT_PER_TRACING);
-                            }
-                        });
-                    }
-                });
+        JobTimer.start(runner, label.millisLeftOf(millis), result, () -> {
+            overdue = Interruption.after(GRACE);
+            endBy(() -> {
+                Interruption.untilInterrupted(this::concludeIfCounted);
+                if (!result.isDone()) {
+                    giveUp(error, millis / TIME_LIMIT_PER_TRACING);
+                }
+            });
+        });
     }
 
     /** The last answer may have been taken in without a plan, if it waited behind a long step. */

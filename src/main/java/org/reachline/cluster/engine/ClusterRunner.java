@@ -98,6 +98,11 @@ public final class ClusterRunner implements TaskRunner {
         return planner.keepGraph(model, cover);
     }
 
+    @Override
+    public long leaderlessMillis() {
+        return requests.leaderlessMillis();
+    }
+
     /** Tells whether a task has failed because this node's heap was full, and not that of a node that worked on it. */
     boolean ranOutOfHeap() {
         return unanswered.stream()

@@ -26,11 +26,11 @@ final class WorkerSession {
     /** The pace that the worker was last told, and so expects. */
     private Heartbeats told = Heartbeats.BRISK;
 
-    WorkerSession(Peer peer, long number, Sender sender, long nowMillis) {
+    WorkerSession(Peer peer, long number, Sender sender, ClusterEnvironment environment) {
         this.peer = peer;
-        this.channel = new Channel<>(number);
+        this.channel = new Channel<>(number, environment.windowMessages());
         this.sender = sender;
-        this.heardMillis = nowMillis;
+        this.heardMillis = environment.nowMillis();
     }
 
     Peer peer() {

@@ -198,7 +198,7 @@ final class WorkerSessions {
             return;
         }
         Optional.ofNullable(byNumber.get(latest)).ifPresent(session -> close(session, "it has started anew"));
-        WorkerSession session = new WorkerSession(hello.peer(), number, sender, environment.nowMillis());
+        WorkerSession session = new WorkerSession(hello.peer(), number, sender, environment);
         lost.joined(hello.peer());
         retention.hear(hello.peer(), hello.retentionMillis());
         latestByNode.put(node, number);

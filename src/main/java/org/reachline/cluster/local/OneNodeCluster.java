@@ -25,6 +25,7 @@ import org.reachline.cluster.jobs.LedgerEntry;
 import org.reachline.cluster.jobs.LedgerLimits;
 import org.reachline.cluster.jobs.NodeLedger;
 import org.reachline.cluster.protocol.ClusterEnvironment;
+import org.reachline.cluster.protocol.DriverId;
 import org.reachline.cluster.protocol.LeaderOrder;
 import org.reachline.cluster.protocol.NodeSpeed;
 import org.reachline.cluster.protocol.Packet;
@@ -65,7 +66,7 @@ final class OneNodeCluster implements ClusterEnvironment, AutoCloseable {
     OneNodeCluster(TaskEngine engine, int threads, long memoryBytes, LongSupplier clockMillis) {
         this.engine = engine;
         this.clockMillis = clockMillis;
-        work = new HeldWork(engine, this, reports::add);
+        work = new HeldWork(engine, this, reports::add, () -> 0);
         scheduler = new Scheduler(lead(), new NodeLedger.Nodes(List.of(), List.of()));
         scheduler.join(new Report.Hello(LocalExplorer.SELF, threads, memoryBytes, "", 0), orders::add);
         thread.setRejectedExecutionHandler(new ThreadPoolExecutor.DiscardPolicy());
@@ -90,8 +91,8 @@ final class OneNodeCluster implements ClusterEnvironment, AutoCloseable {
     void drive(String id, CheckOptions options, Consumer<Engine.TaskRequests> job, Consumer<Progress> watcher) {
         LedgerEntry entry = new LedgerEntry(new JobRecord(id, id, "", "", options, "", admitted++, 0, 0, false));
         jobs.put(id, new Driven(entry, watcher));
-        scheduler.admitDriven(entry, NODE);
-        work.drive(id, requests -> {
+        DriverId driver = scheduler.admitDriven(entry, NODE);
+        work.drive(driver, requests -> {
             job.accept(requests);
             // Its result goes straight to its caller.
             return new Engine.Driver(new CompletableFuture<>(), () -> {});

@@ -16,10 +16,11 @@ public final class Channel<M extends SessionMessage> {
 
     private static final long LONGEST_RESEND_MILLIS = 6_000;
     private static final long ACKNOWLEDGE_MILLIS = 300;
-    private static final int WINDOW_MESSAGES = 2_048;
+
     private static final int FRAME_CARGO_BYTES = 1 << 20;
 
     private final long session;
+    private final int windowMessages;
     private final List<M> unacknowledged = new ArrayList<>();
     private long acknowledged;
     private int inFlight;
@@ -29,8 +30,10 @@ public final class Channel<M extends SessionMessage> {
     private long spokeMillis = Long.MIN_VALUE;
     private long acknowledgeAtMillis = Long.MAX_VALUE;
 
-    public Channel(long session) {
+    /** At most {@code windowMessages} are on their way at once. */
+    public Channel(long session, int windowMessages) {
         this.session = session;
+        this.windowMessages = windowMessages;
     }
 
     public long session() {
@@ -76,7 +79,7 @@ public final class Channel<M extends SessionMessage> {
         if (inFlight == 0) {
             resendAtMillis = nowMillis + resendMillis;
         }
-        int sendable = Math.min(unacknowledged.size(), WINDOW_MESSAGES);
+        int sendable = Math.min(unacknowledged.size(), windowMessages);
         while (inFlight < sendable || nowMillis >= Math.min(acknowledgeAtMillis, spokeMillis + heartbeatMillis)) {
             int first = inFlight;
             for (int cargo = 0; inFlight < sendable && cargo < FRAME_CARGO_BYTES; inFlight++) {

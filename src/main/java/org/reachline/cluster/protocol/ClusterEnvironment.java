@@ -29,6 +29,11 @@ public interface ClusterEnvironment extends Executor {
         return false;
     }
 
+    /** Returns how many messages a session sends before it waits for an acknowledgement. */
+    default int windowMessages() {
+        return 2_048;
+    }
+
     /** Tells whether this process is about to run out of Java heap. */
     default boolean heapFull() {
         return false;

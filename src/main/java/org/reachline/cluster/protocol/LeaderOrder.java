@@ -23,7 +23,7 @@ public sealed interface LeaderOrder extends SessionMessage {
     }
 
     /** Split this job into tasks, ask for their answers, and report its result. Its age counts from its submission, and earlier drivers have spent a part of its time limit. */
-    record Drive(JobSpec job, long ageMillis, long spentMillis) implements LeaderOrder {
+    record Drive(DriverId driver, JobSpec job, long ageMillis, long spentMillis) implements LeaderOrder {
         @Override
         public int cargoBytes() {
             return job.size();
@@ -46,8 +46,11 @@ public sealed interface LeaderOrder extends SessionMessage {
         }
     }
 
-    /** Stop driving a job, and forget it. */
-    record DropJob(String job) implements OnWork {}
+    /** Stop this driver, and forget it. */
+    record DropJob(DriverId driver) implements OnWork {}
+
+    /** Report this driver as failed unless it is still there. */
+    record RollCall(DriverId driver) implements OnWork {}
 
     /** Coordinate an attempt, from the newest of these checkpoints that is whole. */
     record Start(AttemptSpec attempt, List<byte[]> checkpoints) implements OnWork {

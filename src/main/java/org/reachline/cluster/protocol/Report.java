@@ -10,9 +10,9 @@ import org.reachline.platform.transport.Peer;
  */
 @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME)
 public sealed interface Report extends SessionMessage {
-    /** What counts only from the job's driver. */
+    /** What counts only from the job's present driver. */
     sealed interface OfJob extends Report {
-        String job();
+        DriverId driver();
     }
 
     /** What an attempt's coordinator says. */
@@ -22,10 +22,10 @@ public sealed interface Report extends SessionMessage {
     record Hello(Peer peer, int threads, long memoryBytes, String release, long retentionMillis) implements Report {}
 
     /** It was given this job in an earlier session. */
-    record Driving(String job) implements Report {}
+    record Driving(DriverId driver) implements Report {}
 
     /** A job may need this task's answer. */
-    record Ask(String job, TaskSpec task) implements OfJob {
+    record Ask(DriverId driver, TaskSpec task) implements OfJob {
         @Override
         public int cargoBytes() {
             return task.task().size();
@@ -33,13 +33,13 @@ public sealed interface Report extends SessionMessage {
     }
 
     /** A job cannot end without this answer. */
-    record Confirm(String job, String run) implements OfJob {}
+    record Confirm(DriverId driver, String run) implements OfJob {}
 
     /** A job no longer needs this answer. */
-    record Withdraw(String job, String run) implements OfJob {}
+    record Withdraw(DriverId driver, String run) implements OfJob {}
 
     /** A job has its result. */
-    record JobEnded(String job, JobEnding ending) implements OfJob {
+    record JobEnded(DriverId driver, JobEnding ending) implements OfJob {
         @Override
         public int cargoBytes() {
             return ending.size();
@@ -47,7 +47,7 @@ public sealed interface Report extends SessionMessage {
     }
 
     /** It could not drive a job, which may not be that job's doing. */
-    record DriverFailed(String job, String cause) implements OfJob {}
+    record DriverFailed(DriverId driver, String cause) implements OfJob {}
 
     /** It was given this attempt in an earlier session. */
     record Running(AttemptSpec attempt) implements OfAttempt {

@@ -20,8 +20,10 @@ import org.reachline.check.Status;
 import org.reachline.cluster.jobs.JobLedger;
 import org.reachline.cluster.jobs.JobNotes;
 import org.reachline.cluster.jobs.JobRecord;
+import org.reachline.cluster.jobs.LeadNumbering;
 import org.reachline.cluster.jobs.LedgerEntry;
 import org.reachline.cluster.protocol.ClusterEnvironment;
+import org.reachline.cluster.protocol.DriverId;
 import org.reachline.cluster.protocol.LeaderOrder;
 import org.reachline.model.task.CheckOptions;
 import org.slf4j.Logger;
@@ -57,6 +59,9 @@ final class Drivers {
 
     private static final int TIME_LIMIT_PER_GRACE = 12;
 
+    /** A job that awaits no task ends only by its driver, so after this long a silence that is asked whether it is still there. */
+    private static final long ROLL_CALL_MILLIS = 30_000;
+
     private static final Comparator<WorkerHost> LEAST_BUSY = Comparator.<WorkerHost>comparingDouble(
                     host -> (double) host.driven.size() / host.cores())
             .thenComparingInt(host -> -host.freeCores());
@@ -68,6 +73,7 @@ final class Drivers {
 
     private final JobLedger ledger;
     private final JobNotes notes;
+    private final LeadNumbering numbering;
     private final Fleet fleet;
     private final WaitingJobs parking;
     private final ClusterEnvironment environment;
@@ -76,6 +82,7 @@ final class Drivers {
     private final Map<ScheduledJob, DriverFailures> failures = new HashMap<>();
     private final Map<WorkerHost, Long> reservedUntilMillis = new HashMap<>();
     private int undriven;
+    private long lastNumber;
 
     Drivers(Lead lead, Fleet fleet, KeptReplies replies) {
         this.fleet = fleet;
@@ -83,6 +90,7 @@ final class Drivers {
         environment = lead.environment();
         ledger = lead.jobs();
         notes = lead.notes();
+        numbering = lead.numbering();
     }
 
     Optional<ScheduledJob> find(String id) {
@@ -139,9 +147,10 @@ final class Drivers {
     }
 
     /** Leaves a job with the worker that an earlier leader gave it to, unless it has ended or has another driver. */
-    void adopt(WorkerHost host, String id) {
-        find(id).filter(job -> job.driver == null)
-                .ifPresentOrElse(job -> assign(job, host), () -> host.send(new LeaderOrder.DropJob(id)));
+    void adopt(WorkerHost host, DriverId id) {
+        find(id.job())
+                .filter(job -> job.driver == null)
+                .ifPresentOrElse(job -> assign(job, host, id.number()), () -> host.send(new LeaderOrder.DropJob(id)));
     }
 
     /** Gives drivers to the jobs that need one and are {@code free} to have one. */
@@ -215,9 +224,11 @@ final class Drivers {
     }
 
     private void drive(ScheduledJob job, WorkerHost host) {
-        assign(job, host);
+        lastNumber = Math.max(lastNumber, numbering.first()) + 1;
+        assign(job, host, lastNumber);
         JobRecord record = job.entry.job();
-        host.send(new LeaderOrder.Drive(ledger.spec(record), ledger.ageMillis(record), spentMillis(job)));
+        host.send(
+                new LeaderOrder.Drive(job.driverId(), ledger.spec(record), ledger.ageMillis(record), spentMillis(job)));
     }
 
     /** Notes that a job's model has been read. Its time limit counts from the first time, whatever becomes of its drivers. */
@@ -239,6 +250,11 @@ final class Drivers {
                 job.suspicion.survived(nowMillis - job.drivenAtMillis);
                 if (!job.awaited.isEmpty() && nowMillis - job.activeAtMillis > BLAMELESS_MILLIS) {
                     job.suspicion.progressed();
+                }
+                if (job.awaited.isEmpty()
+                        && nowMillis - Math.max(job.activeAtMillis, job.calledAtMillis) > ROLL_CALL_MILLIS) {
+                    job.calledAtMillis = nowMillis;
+                    host.send(new LeaderOrder.RollCall(job.driverId()));
                 }
             }
         }
@@ -357,15 +373,15 @@ final class Drivers {
     /** Stops a job's driver, and returns its node. */
     private WorkerHost drop(ScheduledJob job) {
         WorkerHost host = requireNonNull(job.driver);
-        host.send(new LeaderOrder.DropJob(job.id()));
+        host.send(new LeaderOrder.DropJob(job.driverId()));
         unassign(job, host);
         return host;
     }
 
-    private void assign(ScheduledJob job, WorkerHost host) {
+    private void assign(ScheduledJob job, WorkerHost host, long number) {
         dequeue(job);
         job.owner.drivenJobs++;
-        job.driveOn(host, environment.nowMillis());
+        job.driveOn(host, number, environment.nowMillis());
         host.driven.add(job);
     }
 

@@ -9,6 +9,7 @@ import java.util.OptionalLong;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.reachline.cluster.jobs.LedgerEntry;
+import org.reachline.cluster.protocol.DriverId;
 import org.reachline.cluster.protocol.LeaderOrder;
 import org.reachline.model.task.Progress;
 
@@ -38,6 +39,9 @@ final class ScheduledJob {
 
     long drivenAtMillis;
 
+    /** When its node was last asked whether it still drives it. */
+    long calledAtMillis;
+
     /** Since when it has been past its time limit with no node that may drive it. */
     OptionalLong overdueSinceMillis = OptionalLong.empty();
 
@@ -54,6 +58,7 @@ final class ScheduledJob {
     private final Set<String> asked = new HashSet<>();
 
     private long askedAtMillis;
+    private long driverNumber;
 
     /** By the run, since jobs that share one may name its claims differently. */
     private final Map<String, List<String>> claimNames = new HashMap<>();
@@ -71,8 +76,15 @@ final class ScheduledJob {
         return entry.job().sequence();
     }
 
-    void driveOn(WorkerHost host, long nowMillis) {
+    /** Names its latest driver. */
+    DriverId driverId() {
+        return new DriverId(id(), driverNumber);
+    }
+
+    void driveOn(WorkerHost host, long number, long nowMillis) {
         driver = host;
+        driverNumber = number;
+        calledAtMillis = nowMillis;
         drives++;
         overdueSinceMillis = OptionalLong.empty();
         drivenAtMillis = nowMillis;

@@ -10,6 +10,7 @@ import org.reachline.cluster.ClusterStatus;
 import org.reachline.cluster.jobs.LedgerEntry;
 import org.reachline.cluster.jobs.NodeLedger;
 import org.reachline.cluster.protocol.AttemptSpec;
+import org.reachline.cluster.protocol.DriverId;
 import org.reachline.cluster.protocol.LeaderOrder;
 import org.reachline.cluster.protocol.Packet;
 import org.reachline.cluster.protocol.Report;
@@ -99,10 +100,12 @@ public final class Scheduler {
     }
 
     /** Starts on a job of a local check, which its node has read itself. The job is in no ledger, and ends when its entry does. */
-    public void admitDriven(LedgerEntry entry, String node) {
+    public DriverId admitDriven(LedgerEntry entry, String node) {
         // All jobs have one owner, so none has others to pass.
         add(entry).owner.closeExpressLane();
-        drivers.adopt(fleet.find(node).orElseThrow(), entry.job().id());
+        DriverId driver = new DriverId(entry.job().id(), entry.job().sequence());
+        drivers.adopt(fleet.find(node).orElseThrow(), driver);
+        return driver;
     }
 
     public void join(Report.Hello hello, Consumer<LeaderOrder> orders) {
@@ -295,11 +298,11 @@ public final class Scheduler {
     private void handle(WorkerHost host, Report report) {
         switch (report) {
             case Report.Hello _ -> {}
-            case Report.Driving(String id) when takingOver -> drivers.adopt(host, id);
-            case Report.Driving(String id) -> host.send(new LeaderOrder.DropJob(id));
+            case Report.Driving(DriverId id) when takingOver -> drivers.adopt(host, id);
+            case Report.Driving(DriverId id) -> host.send(new LeaderOrder.DropJob(id));
             case Report.OfJob ofJob ->
-                drivers.find(ofJob.job())
-                        .filter(job -> host.equals(job.driver))
+                drivers.find(ofJob.driver().job())
+                        .filter(job -> host.equals(job.driver) && job.driverId().equals(ofJob.driver()))
                         .ifPresent(job -> handleJob(job, ofJob));
             case Report.AttemptEnded ended
             when attempts.current(ended.run(), ended.attempt()).isPresent() -> handleAttempt(host, ended);

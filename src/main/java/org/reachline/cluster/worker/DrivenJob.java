@@ -9,10 +9,12 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.reachline.check.Answer;
 import org.reachline.check.Failures;
 import org.reachline.cluster.protocol.ClusterEnvironment;
+import org.reachline.cluster.protocol.DriverId;
 import org.reachline.cluster.protocol.LeaderOrder;
 import org.reachline.cluster.protocol.Report;
 import org.reachline.cluster.protocol.Sightings;
@@ -24,9 +26,10 @@ import org.reachline.explore.shard.Sighting;
 final class DrivenJob implements Engine.TaskRequests {
     private record Request(TaskSpec task, CompletableFuture<LeaderOrder.Reply> reply) {}
 
-    private final String id;
+    private final DriverId id;
     private final ClusterEnvironment environment;
     private final Consumer<Report> reports;
+    private final LongSupplier leaderlessMillis;
     private final Map<String, Request> open = new LinkedHashMap<>();
     private final Set<String> confirmed = new LinkedHashSet<>();
 
@@ -36,10 +39,15 @@ final class DrivenJob implements Engine.TaskRequests {
     private Optional<Engine.Driver> driver = Optional.empty();
     private Optional<Report> ended = Optional.empty();
 
-    DrivenJob(String id, ClusterEnvironment environment, Consumer<Report> reports) {
+    DrivenJob(DriverId id, ClusterEnvironment environment, Consumer<Report> reports, LongSupplier leaderlessMillis) {
+        this.leaderlessMillis = leaderlessMillis;
         this.id = id;
         this.environment = environment;
         this.reports = reports;
+    }
+
+    DriverId id() {
+        return id;
     }
 
     void start(Supplier<Engine.Driver> engine) {
@@ -117,6 +125,11 @@ final class DrivenJob implements Engine.TaskRequests {
     @Override
     public boolean isLocal() {
         return environment.isLocal();
+    }
+
+    @Override
+    public long leaderlessMillis() {
+        return leaderlessMillis.getAsLong();
     }
 
     @Override

@@ -90,6 +90,11 @@ public interface Engine extends TaskEngine {
             return false;
         }
 
+        /** See {@link org.reachline.check.TaskRunner#leaderlessMillis}. */
+        default long leaderlessMillis() {
+            return 0;
+        }
+
         void confirm(String run);
 
         void withdraw(String run);

@@ -7,7 +7,9 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.LongSupplier;
 import org.reachline.cluster.protocol.ClusterEnvironment;
+import org.reachline.cluster.protocol.DriverId;
 import org.reachline.cluster.protocol.Heartbeats;
 import org.reachline.cluster.protocol.LeaderOrder;
 import org.reachline.cluster.protocol.Packed;
@@ -22,18 +24,24 @@ public final class HeldWork {
     private final TaskEngine engine;
     private final ClusterEnvironment environment;
     private final Consumer<Report> reports;
+    private final LongSupplier leaderlessMillis;
     private final Map<String, DrivenJob> jobs = new LinkedHashMap<>();
     private final Map<Long, CoordinatedAttempt> attempts = new LinkedHashMap<>();
 
-    public HeldWork(TaskEngine engine, ClusterEnvironment environment, Consumer<Report> reports) {
+    public HeldWork(
+            TaskEngine engine,
+            ClusterEnvironment environment,
+            Consumer<Report> reports,
+            LongSupplier leaderlessMillis) {
+        this.leaderlessMillis = leaderlessMillis;
         this.engine = engine;
         this.environment = environment;
         this.reports = reports;
     }
 
-    public void drive(String id, Function<Engine.TaskRequests, Engine.Driver> driver) {
-        DrivenJob job = new DrivenJob(id, environment, reports);
-        Optional.ofNullable(jobs.put(id, job)).ifPresent(DrivenJob::drop);
+    public void drive(DriverId id, Function<Engine.TaskRequests, Engine.Driver> driver) {
+        DrivenJob job = new DrivenJob(id, environment, reports, leaderlessMillis);
+        Optional.ofNullable(jobs.put(id.job(), job)).ifPresent(DrivenJob::drop);
         job.start(() -> driver.apply(job));
     }
 
@@ -43,8 +51,16 @@ public final class HeldWork {
                 Optional.ofNullable(jobs.get(reply.job())).ifPresent(job -> job.deliver(reply));
             case LeaderOrder.Sighted sighted ->
                 Optional.ofNullable(jobs.get(sighted.job())).ifPresent(job -> job.deliver(sighted));
-            case LeaderOrder.DropJob(String id) ->
-                Optional.ofNullable(jobs.remove(id)).ifPresent(DrivenJob::drop);
+            case LeaderOrder.DropJob(DriverId id) ->
+                driver(id).ifPresent(job -> {
+                    jobs.remove(id.job());
+                    job.drop();
+                });
+            case LeaderOrder.RollCall(DriverId id) -> {
+                if (driver(id).isEmpty()) {
+                    reports.accept(new Report.DriverFailed(id, "its node no longer drives the job"));
+                }
+            }
             case LeaderOrder.Start start -> {
                 CoordinatedAttempt attempt = new CoordinatedAttempt(start, environment, reports);
                 attempts.put(start.attempt().number(), attempt);
@@ -107,6 +123,10 @@ public final class HeldWork {
     void repeat() {
         jobs.values().forEach(DrivenJob::repeat);
         attempts.values().forEach(CoordinatedAttempt::repeat);
+    }
+
+    private Optional<DrivenJob> driver(DriverId id) {
+        return Optional.ofNullable(jobs.get(id.job())).filter(job -> job.id().equals(id));
     }
 
     private Optional<CoordinatedAttempt> attempt(long number) {

@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.BiConsumer;
 import org.reachline.cluster.protocol.ClusterEnvironment;
+import org.reachline.cluster.protocol.DriverId;
 import org.reachline.cluster.protocol.JobSpec;
 import org.reachline.cluster.protocol.LeaderOrder;
 import org.reachline.cluster.protocol.Packet;
@@ -38,7 +39,7 @@ public final class NodeWorker {
         this.engine = engine;
         this.environment = environment;
         this.uplink = new Uplink(hello, catalogMembers, seed | Long.MIN_VALUE, environment);
-        this.work = new HeldWork(engine, environment, uplink::send);
+        this.work = new HeldWork(engine, environment, uplink::send, uplink::leaderlessMillis);
         // The next pause may begin before a heartbeat is due.
         engine.afterPause(() -> environment.execute(() -> uplink.flush(1, this::vitals)));
     }
@@ -114,9 +115,9 @@ public final class NodeWorker {
                 uplink.learnMembers(directory.catalog());
                 engine.useStoreNodes(directory.unpackStore());
             }
-            case LeaderOrder.Drive(JobSpec spec, long ageMillis, long spentMillis) ->
+            case LeaderOrder.Drive(DriverId driver, JobSpec spec, long ageMillis, long spentMillis) ->
                 work.drive(
-                        spec.id(),
+                        driver,
                         requests -> engine.drive(
                                 spec, Duration.ofMillis(ageMillis), Duration.ofMillis(spentMillis), requests));
             case LeaderOrder.OnWork onWork -> work.obey(onWork);

@@ -32,7 +32,7 @@ final class Uplink {
     private Heartbeats pace = Heartbeats.BRISK;
     private volatile Optional<Packet.Offer> latestOffer = Optional.empty();
     private @Nullable String misfit;
-    private long heardMillis;
+    private volatile LeaderlessTime leaderless;
     private long complainAtMillis = Long.MIN_VALUE;
 
     /**
@@ -41,15 +41,19 @@ final class Uplink {
     Uplink(Report.Hello self, List<Peer> members, long nonce, ClusterEnvironment environment) {
         this.environment = environment;
         this.release = self.release();
+        this.leaderless = new LeaderlessTime(0, environment.nowMillis(), 0);
         this.members = new MemberLinks(self, members, Long.hashCode(nonce), environment);
-        this.channel = new Channel<>(nonce);
+        this.channel = new Channel<>(nonce, environment.windowMessages());
     }
 
     /** Returns the leader that it hears, if any. */
     Optional<Peer> leader() {
-        return latestOffer
-                .map(Packet.Offer::leader)
-                .filter(_ -> environment.nowMillis() - heardMillis < pace.leaderlessMillis());
+        return latestOffer.map(Packet.Offer::leader).filter(_ -> !leaderless.isPassing(environment.nowMillis()));
+    }
+
+    /** Returns for how long it has heard no leader, in all. Any thread may ask. */
+    long leaderlessMillis() {
+        return leaderless.totalMillis(environment.nowMillis());
     }
 
     /** Returns the offer of its latest session. Any thread may ask. */
@@ -92,10 +96,10 @@ final class Uplink {
             return false;
         }
         LOG.info("Following the leader {}", offer.leader().name());
-        channel = new Channel<>(offer.session());
+        channel = new Channel<>(offer.session(), environment.windowMessages());
         latestOffer = Optional.of(offer);
         misfit = null;
-        heardMillis = environment.nowMillis();
+        noteHeard();
         members.found();
         return true;
     }
@@ -105,8 +109,8 @@ final class Uplink {
             return List.of();
         }
         pace = orders.pace();
-        heardMillis = environment.nowMillis();
-        return channel.receive(orders.frame(), heardMillis);
+        noteHeard();
+        return channel.receive(orders.frame(), environment.nowMillis());
     }
 
     void send(Report report) {
@@ -121,6 +125,10 @@ final class Uplink {
                 Math.min(mostMillis, pace.workerMillis()),
                 frame -> environment.send(to, new Packet.Reports(frame, vitals.get()))));
         members.flush(channel.session(), heard.isPresent(), pace);
+    }
+
+    private void noteHeard() {
+        leaderless = leaderless.hearing(environment.nowMillis(), pace.leaderlessMillis());
     }
 
     private void complain(String refusal) {

@@ -32,7 +32,7 @@ final class Handshake extends ByteToMessageDecoder {
     }
 
     /** Ends with the version of the wire format. */
-    private static final byte[] PROTOCOL = "reachline/5\n".getBytes(UTF_8);
+    private static final byte[] PROTOCOL = "reachline/6\n".getBytes(UTF_8);
 
     private static final int NONCE_BYTES = 16;
     private static final int PROOF_BYTES = 32;

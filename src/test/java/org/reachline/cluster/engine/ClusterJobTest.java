@@ -2,11 +2,13 @@ package org.reachline.cluster.engine;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.base.Stopwatch;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeoutException;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -32,6 +34,7 @@ class ClusterJobTest {
     private final Set<String> asked = ConcurrentHashMap.newKeySet();
     private final CompletableFuture<Void> askedTwice = new CompletableFuture<>();
     private final DriverThreads threads = new DriverThreads(1);
+    private final Stopwatch leaderless = Stopwatch.createUnstarted();
     private Planner planner;
 
     @BeforeEach
@@ -52,6 +55,18 @@ class ClusterJobTest {
         assertThat(driver.ending()).succeedsWithin(Duration.ofMinutes(1));
         assertThat(((Result.Unanswered) driver.ending().join().result().unpack(Result.class)).error())
                 .isEqualTo("the time limit of 3600 s has passed");
+    }
+
+    @Test
+    void timeWithoutALeaderDoesNotCountAgainstTheTimeLimit() {
+        leaderless.start();
+        Engine.Driver driver = drive(ring(1).withAgainst(ring(2)), Duration.ofMillis(HOUR_MILLIS));
+
+        assertThat(driver.ending()).failsWithin(Duration.ofSeconds(5)).withThrowableOfType(TimeoutException.class);
+        synchronized (leaderless) {
+            leaderless.stop();
+        }
+        assertThat(driver.ending()).succeedsWithin(Duration.ofMinutes(1));
     }
 
     @Test
@@ -83,6 +98,13 @@ class ClusterJobTest {
                 askedTwice.complete(null);
             }
             return new CompletableFuture<>();
+        }
+
+        @Override
+        public long leaderlessMillis() {
+            synchronized (leaderless) {
+                return leaderless.elapsed().toMillis();
+            }
         }
 
         @Override

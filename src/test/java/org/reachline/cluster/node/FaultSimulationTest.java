@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.function.Consumer;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -25,19 +26,25 @@ class FaultSimulationTest {
 
     @Test
     void everyJobGetsItsRightResultOnceAndNothingIsLeftBehind() {
-        runSeeds(false);
+        runSeeds(_ -> {});
     }
 
     @Test
     void theSameHoldsIfEitherMethodMayAnswer() {
-        runSeeds(true);
+        runSeeds(simulation -> simulation.racing = true);
     }
 
-    private static void runSeeds(boolean racing) {
+    /** What a node says as it joins then arrives in several frames, as it does with hundreds of jobs. */
+    @Test
+    void theSameHoldsIfSessionsCarryFewMessagesAtOnce() {
+        runSeeds(simulation -> simulation.windowMessages = simulation.time.random.nextInt(1, 6));
+    }
+
+    private static void runSeeds(Consumer<Simulation> setUp) {
         LongStream.range(FIRST_SEED, FIRST_SEED + SEEDS).parallel().forEach(seed -> {
             try {
                 Simulation simulation = smallCluster(seed);
-                simulation.racing = racing;
+                setUp.accept(simulation);
                 run(simulation, 12);
             } catch (RuntimeException | AssertionError failure) {
                 throw new AssertionError("seed " + seed + " fails", failure);

@@ -13,6 +13,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.reachline.cluster.ClusterFile;
 import org.reachline.cluster.protocol.Channel;
+import org.reachline.cluster.protocol.DriverId;
 import org.reachline.cluster.protocol.LeaderOrder;
 import org.reachline.cluster.protocol.Packet;
 import org.reachline.cluster.protocol.Report;
@@ -56,9 +57,10 @@ class MalformedMessagesTest {
 
     @Test
     void aFrameThatAcknowledgesWhatWasNeverSentIsDropped() {
-        SessionFrame<LeaderOrder> frame = new SessionFrame<>(1, 7, 0, List.of(new LeaderOrder.DropJob("j")));
+        SessionFrame<LeaderOrder> frame =
+                new SessionFrame<>(1, 7, 0, List.of(new LeaderOrder.DropJob(new DriverId("j", 1))));
 
-        assertThat(new Channel<Report>(1).receive(frame, 0)).isEmpty();
+        assertThat(new Channel<Report>(1, 1).receive(frame, 0)).isEmpty();
     }
 
     private static List<byte[]> emptyMessages() throws ClassNotFoundException {

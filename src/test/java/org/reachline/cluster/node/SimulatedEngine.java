@@ -37,6 +37,7 @@ final class SimulatedEngine implements Engine {
     @Override
     public Driver drive(JobSpec job, Duration age, Duration spent, TaskRequests requests) {
         life.node().drives++;
+        life.node().lastDriver = requests;
         if (life.node().failingDrives-- > 0) {
             throw new OutOfMemoryError("unable to create native thread");
         }

@@ -12,6 +12,7 @@ import java.util.concurrent.CompletableFuture;
 import org.reachline.cluster.protocol.ClusterEnvironment;
 import org.reachline.cluster.protocol.Packet;
 import org.reachline.cluster.protocol.Report;
+import org.reachline.cluster.worker.Engine;
 import org.reachline.cluster.worker.NodeWorker;
 import org.reachline.platform.transport.Peer;
 
@@ -43,6 +44,7 @@ final class SimulatedNode {
 
     long retentionMillis;
     int drives;
+    Engine.TaskRequests lastDriver;
 
     /** How many more orders to drive a job, and to start an attempt, throw. */
     int failingDrives;
@@ -211,6 +213,13 @@ final class SimulatedNode {
         @Override
         public long wallMillis() {
             return nowMillis();
+        }
+
+        @Override
+        public int windowMessages() {
+            return simulation.windowMessages > 0
+                    ? simulation.windowMessages
+                    : ClusterEnvironment.super.windowMessages();
         }
 
         @Override

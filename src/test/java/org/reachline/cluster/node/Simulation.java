@@ -8,10 +8,13 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.reachline.cluster.jobs.LedgerLimits;
+import org.reachline.cluster.protocol.LeaderOrder;
 import org.reachline.cluster.protocol.Packet;
 import org.reachline.cluster.protocol.Sender;
+import org.reachline.cluster.protocol.SessionFrame;
 import org.reachline.cluster.protocol.TaskEnding;
 import org.reachline.model.task.CheckOptions;
 import org.reachline.platform.store.Cbor;
@@ -70,6 +73,12 @@ final class Simulation {
     /** How every composition of a race ends at once, unless it is null. */
     TaskEnding compositionsEnd;
 
+    /** How many messages a later session has on their way at once, or 0 for as many as a real one. */
+    int windowMessages;
+
+    /** Changes each order on its way. */
+    UnaryOperator<LeaderOrder> tampering;
+
     boolean fenced = true;
     long packets;
 
@@ -118,6 +127,7 @@ final class Simulation {
     void send(SimulatedNode from, SimulatedNode to, Packet packet) {
         if (packet instanceof Packet.Orders orders) {
             fence.sending(orders.frame());
+            packet = tampering == null ? orders : tamperedWith(orders);
         } else if (packet instanceof Packet.NameTaken(Peer holder)) {
             refusedInFavourOf.add(holder);
         }
@@ -133,6 +143,17 @@ final class Simulation {
                     time.chance(2 * unreliability) ? time.random.nextInt(2_000) : LATENCY_MILLIS,
                     () -> deliver(sender, to.life(), Cbor.read(bytes, Packet.class)));
         }
+    }
+
+    private Packet tamperedWith(Packet.Orders orders) {
+        var frame = orders.frame();
+        return new Packet.Orders(
+                new SessionFrame<>(
+                        frame.session(),
+                        frame.received(),
+                        frame.first(),
+                        frame.messages().stream().map(tampering).toList()),
+                orders.pace());
     }
 
     /** Runs until every job has ended, and checks each promise. */

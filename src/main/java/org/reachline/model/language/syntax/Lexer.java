@@ -11,7 +11,7 @@ import org.reachline.model.Location;
 import org.reachline.model.language.diagnostic.Limit;
 import org.reachline.model.language.diagnostic.ModelException;
 
-/** Splits a UTF-8 file into tokens. Lines end in LF, CRLF or CR, and columns count characters. Not thread-safe. */
+/** Splits a UTF-8 file into tokens. Lines end in any of Unicode's line breaks, and columns count characters. Not thread-safe. */
 final class Lexer {
     private static final Set<String> KEYWORDS = Set.of(
             ("import module configuration extends initial switch when keep all input output event condition or and not "
@@ -19,6 +19,7 @@ final class Lexer {
                     .split(" "));
     private static final Set<String> PAIRS = Set.of("->", "<=", ">=", "==", "!=");
     private static final String SIGNS = ",:.=+-*()[]{}<>";
+    private static final String LINE_BREAKS = "\n\r\f\u000B\u0085\u2028\u2029";
     private static final int ASCII_END = 0x80;
     private static final int BYTE_ORDER_MARK = 0xFEFF;
     private static final int ZERO_WIDTH_NON_JOINER = 0x200C;
@@ -127,7 +128,8 @@ final class Lexer {
     private void advance() {
         int character = peek();
         offset += Character.charCount(character);
-        if (character == '\n' || (character == '\r' && peek() != '\n')) {
+        // Editors do not number a page break as a line.
+        if (isLineBreak(character) && character != '\f' && !(character == '\r' && peek() == '\n')) {
             line++;
             column = 1;
         } else if (character != BYTE_ORDER_MARK) {
@@ -147,11 +149,14 @@ final class Lexer {
         if (character >= ' ' && character < ASCII_END) {
             return character == ' ';
         }
-        return Character.isWhitespace(character) || Character.isSpaceChar(character) || character == BYTE_ORDER_MARK;
+        return isLineBreak(character)
+                || Character.isWhitespace(character)
+                || Character.isSpaceChar(character)
+                || character == BYTE_ORDER_MARK;
     }
 
     private static boolean isLineBreak(int character) {
-        return character == '\n' || character == '\r';
+        return LINE_BREAKS.indexOf(character) >= 0;
     }
 
     static boolean isDigit(int character) {

@@ -47,6 +47,10 @@ final class NumberChecker {
                 condition.value().tests().forEach(test -> checkRange(test.threshold(), use));
             }
         }
+        for (Member.LocalProperty property : block.properties.values()) {
+            checkRange(property.declared().least(), use);
+            checkRange(property.declared().limit(), use);
+        }
         for (Member.Instance instance : block.instances.values()) {
             check(
                     new Use(modules.get(instance.module()), block.values(instance.arguments(), use.arguments())),

@@ -4,9 +4,7 @@ import java.util.List;
 
 /** A question about the graph that is reachable from a model's initial state. */
 public sealed interface Claim {
-    default ClaimScope scope() {
-        return ClaimScope.WHOLE_GRAPH;
-    }
+    ClaimScope scope();
 
     /** Returns the same claim for a model that has only these configurations, in this order. */
     default Claim select(List<Integer> configurations) {
@@ -23,7 +21,7 @@ public sealed interface Claim {
                         leads.least(),
                         leads.limit(),
                         scope().select(configurations));
-            case Count count -> new Count(count.formula().select(configurations));
+            case Count count -> new Count(count.formula().select(configurations), scope().select(configurations));
             case Free free ->
                 new Free(
                         free.fault(),
@@ -69,14 +67,23 @@ public sealed interface Claim {
     }
 
     /** Asks how many states satisfy the formula, and for a path to one. It always holds. */
-    record Count(StateFormula formula) implements Claim {}
+    record Count(StateFormula formula, ClaimScope scope) implements Claim {
+        public Count(StateFormula formula) {
+            this(formula, ClaimScope.WHOLE_GRAPH);
+        }
+    }
 
     /**
      * No state of some whole configurations has a built-in fault. The trace leads to one that has.
      *
      * @param ends the configurations whose deadlocks are planned
      */
-    record Free(Fault fault, StateFormula among, StateFormula ends) implements Claim {}
+    record Free(Fault fault, StateFormula among, StateFormula ends) implements Claim {
+        @Override
+        public ClaimScope scope() {
+            return ClaimScope.WHOLE_GRAPH;
+        }
+    }
 
     /** What only the paths from a state can tell of it. */
     enum Fault {
@@ -88,5 +95,10 @@ public sealed interface Claim {
     }
 
     /** Asks for the largest value of a sum, which is given for each configuration. It always holds. */
-    record Bound(List<Formula.Sum> sums) implements Claim {}
+    record Bound(List<Formula.Sum> sums) implements Claim {
+        @Override
+        public ClaimScope scope() {
+            return ClaimScope.WHOLE_GRAPH;
+        }
+    }
 }

@@ -15,8 +15,9 @@ import org.reachline.model.StateFormula.Fires;
  * @param fair a path does not count if one of these can fire in infinitely many of its states but fires only finitely often,
  *     or if it ends where one can fire
  * @param rare a path does not count if one of these fires on it infinitely often
+ * @param progressing a path does not count if in the end it only switches in no time. A {@code leads to} needs no such rule.
  */
-public record ClaimScope(List<Presence> presence, List<Fires> fair, List<Fires> rare) {
+public record ClaimScope(List<Presence> presence, List<Fires> fair, List<Fires> rare, boolean progressing) {
     /** All paths of the whole graph. */
     public static final ClaimScope WHOLE_GRAPH = new ClaimScope(List.of(), List.of(), List.of());
 
@@ -35,12 +36,17 @@ public record ClaimScope(List<Presence> presence, List<Fires> fair, List<Fires> 
         rare = relevant(rare, presence);
     }
 
+    public ClaimScope(List<Presence> presence, List<Fires> fair, List<Fires> rare) {
+        this(presence, fair, rare, false);
+    }
+
     public boolean isLocal() {
         return !presence.isEmpty();
     }
 
+    /** Whether it may leave out any path. */
     public boolean hasFairness() {
-        return !fair.isEmpty() || !rare.isEmpty();
+        return !fair.isEmpty() || !rare.isEmpty() || progressing;
     }
 
     /** Whether the claim's paths can pass through a configuration. */
@@ -57,11 +63,18 @@ public record ClaimScope(List<Presence> presence, List<Fires> fair, List<Fires> 
         return new ClaimScope(presence, List.of(), List.of());
     }
 
+    /** Leaves fairness out unless it bears on a formula, so that it does not change the key of a claim about that. */
+    public ClaimScope bearingOn(StateFormula formula) {
+        return hasFairness() && formula.parts().noneMatch(StateFormula.AllUntil.class::isInstance)
+                ? withoutFairness()
+                : this;
+    }
+
     /** Returns the same local scope for the claim about one more configuration. */
     public ClaimScope judging(int configuration) {
         List<Presence> changed = new ArrayList<>(presence);
         changed.set(configuration, Presence.JUDGED);
-        return new ClaimScope(changed, fair, rare);
+        return new ClaimScope(changed, fair, rare, progressing);
     }
 
     /** Returns a scope that is equal for the claims of one property in all configurations that have it. */
@@ -71,7 +84,8 @@ public record ClaimScope(List<Presence> presence, List<Fires> fair, List<Fires> 
                         .map(own -> own == Presence.SHARED ? Presence.JUDGED : own)
                         .toList(),
                 fair,
-                rare);
+                rare,
+                progressing);
     }
 
     /** Returns the same scope for a model that has only these configurations, in this order. */
@@ -79,7 +93,8 @@ public record ClaimScope(List<Presence> presence, List<Fires> fair, List<Fires> 
         return new ClaimScope(
                 isLocal() ? configurations.stream().map(presence::get).toList() : presence,
                 fair.stream().map(steps -> steps.select(configurations)).toList(),
-                rare.stream().map(steps -> steps.select(configurations)).toList());
+                rare.stream().map(steps -> steps.select(configurations)).toList(),
+                progressing);
     }
 
     private static List<Fires> relevant(List<Fires> assumptions, List<Presence> presence) {

@@ -135,7 +135,7 @@ public final class CtlCheck {
         if (trace.endsIn(algebra.somePath(failing, ends, formulas.moves))) {
             trace.goTo(failing, ends, formulas.moves);
         } else if (formulas.scope.hasFairness()) {
-            formulas.fairCycles(formulas.moves, MoveFilter.Delay.ANY).show(failing, trace);
+            formulas.fairCycles().show(failing, trace);
         } else {
             trace.loop(() -> trace.take(formulas.moves, failing));
         }

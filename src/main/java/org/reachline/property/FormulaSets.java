@@ -138,7 +138,7 @@ final class FormulaSets {
         if (!scope.hasFairness()) {
             return sure;
         }
-        return complement(fairCycles(moves, MoveFilter.Delay.ANY).lasting(complement(sure), endsOf(until)));
+        return complement(fairCycles().lasting(complement(sure), endsOf(until)));
     }
 
     /** Returns the states in which a path that has not met the goal has failed. */
@@ -163,9 +163,11 @@ final class FormulaSets {
         return left;
     }
 
-    /** Returns the cycles of some moves that fairness leaves, and that have a move with some delay. */
-    Cycles fairCycles(MoveFilter taken, MoveFilter.Delay delay) {
-        return new Cycles(algebra, states, taken, delay, scope);
+    /** Returns the cycles that fairness leaves. */
+    Cycles fairCycles() {
+        boolean mayIdle = scope.progressing() && !model.switches().isEmpty();
+        return new Cycles(
+                algebra, states, moves, mayIdle ? MoveFilter.Delay.BEFORE_SWITCHES : MoveFilter.Delay.ANY, scope);
     }
 
     int complement(int set) {

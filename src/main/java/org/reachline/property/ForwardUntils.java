@@ -30,6 +30,7 @@ final class ForwardUntils {
     private OptionalInt follow(int asked, StateFormula.AllUntil until) {
         SetAlgebra algebra = formulas.algebra;
         if (!(algebra.sets instanceof ForwardSets sets
+                && !formulas.scope.progressing()
                 && StateFormula.not(until.goal()) instanceof StateFormula.Marking unmet)) {
             return OptionalInt.empty();
         }

@@ -170,9 +170,18 @@ public final class PlainVerdicts {
         Set<State> failed = new HashSet<>(waiting);
         failed.removeIf(state -> through.contains(state)
                 && !((graph.atRest(state) || seen(state).findAny().isEmpty()) && graph.isFairToEndIn(state, scope)));
-        graph.fairCycles(arcs, scope)
+        graph.fairCycles(arcs, scope).stream()
+                .filter(cycle -> !scope.progressing() || cycle.stream().anyMatch(this::mayProgress))
                 .forEach(cycle -> failed.add(cycle.getFirst().source()));
         return ListedGraph.leadingTo(failed, arcs);
+    }
+
+    private boolean mayProgress(Arc arc) {
+        return arc.isStep()
+                || graph.ways(arc.source()).stream()
+                        .anyMatch(way -> !way.isStep()
+                                && way.move().delay() > 0
+                                && way.target().equals(arc.target()));
     }
 
     /** Returns the edges of a state that a formula sees. */

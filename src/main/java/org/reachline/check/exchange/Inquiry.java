@@ -129,11 +129,10 @@ final class Inquiry {
     private static TaskQuestion question(
             TaskRegion region, List<Integer> entries, StateFormula formula, ClaimScope scope, boolean claimed) {
         QuestionSetting setting = QuestionSetting.of(region);
-        boolean bears = scope.hasFairness() && formula.parts().anyMatch(StateFormula.AllUntil.class::isInstance);
         return new TaskQuestion(
                 setting,
                 new Claim.Holds(
                         Folding.having(claimed, setting.atAny(entries, formula)),
-                        bears ? setting.extend(scope.select(region.configurations())) : ClaimScope.WHOLE_GRAPH));
+                        setting.extend(scope.bearingOn(formula).select(region.configurations()))));
     }
 }

@@ -123,7 +123,8 @@ public record QuestionSetting(TaskRegion region, List<Integer> starts, List<Long
         return new ClaimScope(
                 List.of(),
                 scope.fair().stream().map(steps -> extend(steps, List.of())).toList(),
-                scope.rare().stream().map(steps -> extend(steps, List.of())).toList());
+                scope.rare().stream().map(steps -> extend(steps, List.of())).toList(),
+                scope.progressing());
     }
 
     private StateFormula response(StateFormula response) {

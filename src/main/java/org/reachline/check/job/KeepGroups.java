@@ -83,6 +83,13 @@ public final class KeepGroups {
                 switches.stream().filter(this::leavesGroup).toList());
     }
 
+    /** Returns the region of each group that may be entered. */
+    List<TaskRegion> possibleRegions() {
+        return possibleEntries(new BitSet()).values().stream()
+                .map(this::regionOf)
+                .toList();
+    }
+
     /** Returns, for each group that may be entered, where it may be, if these switches are never taken. */
     Map<Integer, Set<Integer>> possibleEntries(BitSet neverTaken) {
         List<Integer> entries = new ArrayList<>(List.of(model.initial()));

@@ -1,5 +1,6 @@
 package org.reachline.check.job;
 
+import com.google.common.collect.Maps;
 import com.google.common.collect.Table;
 import com.google.common.collect.Tables;
 import java.math.BigInteger;
@@ -19,6 +20,7 @@ import org.reachline.check.exchange.ClaimExchange;
 import org.reachline.check.exchange.TaskQuestion;
 import org.reachline.check.exchange.TaskRegion;
 import org.reachline.model.Claim;
+import org.reachline.model.ClaimScope;
 import org.reachline.model.Model;
 import org.reachline.model.Move;
 import org.reachline.model.StateFormula;
@@ -54,10 +56,7 @@ final class PartClaims {
         PartClaims all = new PartClaims(model, claims);
         if (all.needWholeGraph()
                 && claims.stream().allMatch(claim -> claim.scope().isLocal() || ClaimExchange.canJudge(claim))) {
-            KeepGroups groups = new KeepGroups(model, false);
-            List<TaskRegion> possible = groups.possibleEntries(new BitSet()).values().stream()
-                    .map(groups::regionOf)
-                    .toList();
+            List<TaskRegion> possible = new KeepGroups(model, false).possibleRegions();
             if (possible.size() > 1) {
                 all.exchangeAmong(possible);
             }
@@ -71,7 +70,7 @@ final class PartClaims {
         this.claims = claims;
         // Kept graphs give paths only from one entry.
         addsUp = claims.size() == 1
-                && claims.getFirst() instanceof Claim.Count(StateFormula.Marking _)
+                && claims.getFirst() instanceof Claim.Count(StateFormula.Marking _, ClaimScope _)
                 && new KeepGroups(model, false)
                         .possibleEntries(new BitSet()).values().stream().allMatch(entries -> entries.size() == 1);
     }
@@ -170,14 +169,10 @@ final class PartClaims {
      */
     List<Verdict> join(
             List<PartAnswer> answers, Map<Integer, Verdict> exchanged, Function<List<Integer>, Routes> routesTo) {
-        List<Integer> entries = Stream.concat(
-                        answers.stream().flatMap(answer -> answer.verdicts().stream()), exchanged.values().stream())
-                .flatMap(verdict -> Stream.ofNullable(verdict.trace()))
-                .map(Verdict.Trace::entry)
-                .filter(entry -> entry != Witness.UNKNOWN_ENTRY && entry != model.initial())
-                .toList();
-        Map<Integer, Witness> lastExits =
-                entries.isEmpty() ? Map.of() : routesTo.apply(entries).lastExits();
+        Map<Integer, Witness> lastExits = lastExits(
+                Stream.concat(
+                        answers.stream().flatMap(answer -> answer.verdicts().stream()), exchanged.values().stream()),
+                routesTo);
         if (addsUp) {
             return List.of(sum(answers.stream()
                     .flatMap(answer -> answer.verdicts().stream())
@@ -197,6 +192,20 @@ final class PartClaims {
                 .forEach(index -> verdicts.set(
                         index, fromInitialState(exchanged.getOrDefault(index, Verdict.UNDECIDED), lastExits)));
         return verdicts;
+    }
+
+    /** Returns the same verdicts, with traces that begin in the initial state. */
+    Map<Integer, Verdict> routed(Map<Integer, Verdict> verdicts, Function<List<Integer>, Routes> routesTo) {
+        Map<Integer, Witness> lastExits = lastExits(verdicts.values().stream(), routesTo);
+        return Maps.transformValues(verdicts, verdict -> fromInitialState(verdict, lastExits));
+    }
+
+    private Map<Integer, Witness> lastExits(Stream<Verdict> verdicts, Function<List<Integer>, Routes> routesTo) {
+        List<Integer> entries = verdicts.flatMap(verdict -> Stream.ofNullable(verdict.trace()))
+                .map(Verdict.Trace::entry)
+                .filter(entry -> entry != Witness.UNKNOWN_ENTRY && entry != model.initial())
+                .toList();
+        return entries.isEmpty() ? Map.of() : routesTo.apply(entries).lastExits();
     }
 
     private static Verdict sum(List<Verdict> counts) {
@@ -235,7 +244,7 @@ final class PartClaims {
     }
 
     private static boolean countsNothing(Claim claim) {
-        return claim instanceof Claim.Count(StateFormula.Marking marking)
+        return claim instanceof Claim.Count(StateFormula.Marking marking, ClaimScope _)
                 && marking.formulas().stream()
                         .map(formula -> PartialFormulas.fill(formula, Map.of(), _ -> false)
                                 .formula())

@@ -49,7 +49,10 @@ final class ClaimFormat {
                 out.write(leads.least() + 1).write(leads.limit());
                 write(leads.scope(), order, out);
             }
-            case Claim.Count count -> write(Kind.COUNT, List.of(count.formula()), order, out);
+            case Claim.Count count -> {
+                write(Kind.COUNT, List.of(count.formula()), order, out);
+                write(count.scope(), order, out);
+            }
             case Claim.Free free -> {
                 write(Kind.FREE, List.of(free.among(), free.ends()), order, out);
                 out.write(FAULTS.indexOf(free.fault()));
@@ -75,7 +78,7 @@ final class ClaimFormat {
             case LEADS_TO ->
                 new Claim.LeadsTo(
                         operands.getFirst(), operands.getLast(), in.readLong() - 1, in.readLong(), readScope(in));
-            case COUNT -> new Claim.Count(operands.getFirst());
+            case COUNT -> new Claim.Count(operands.getFirst(), readScope(in));
             case FREE -> new Claim.Free(FAULTS.get(in.readInt()), operands.getFirst(), operands.getLast());
             default -> throw new IllegalArgumentException("a claim of the kind " + kind);
         };
@@ -99,14 +102,16 @@ final class ClaimFormat {
                 scope.isLocal() ? order.configurations().reorder(scope.presence()) : List.of();
         out.writeList(presence.stream().mapToInt(PRESENCES::indexOf).toArray())
                 .writeUnordered(scope.fair(), (steps, part) -> write(steps, order, part))
-                .writeUnordered(scope.rare(), (steps, part) -> write(steps, order, part));
+                .writeUnordered(scope.rare(), (steps, part) -> write(steps, order, part))
+                .write(scope.progressing() ? 1 : 0);
     }
 
     private static ClaimScope readScope(NumberReader in) {
         return new ClaimScope(
                 in.readList(() -> PRESENCES.get(in.readInt())),
                 in.readList(() -> (StateFormula.Fires) readFormula(in)),
-                in.readList(() -> (StateFormula.Fires) readFormula(in)));
+                in.readList(() -> (StateFormula.Fires) readFormula(in)),
+                in.readInt() == 1);
     }
 
     private static void write(StateFormula formula, TaskOrder order, NumberWriter out) {

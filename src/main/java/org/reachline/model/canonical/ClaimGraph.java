@@ -55,6 +55,9 @@ final class ClaimGraph {
         }
         scope.fair().forEach(steps -> graph.addEdge(claim, vertexOf.applyAsInt(steps), Role.PART.hash(1)));
         scope.rare().forEach(steps -> graph.addEdge(claim, vertexOf.applyAsInt(steps), Role.PART.hash(2)));
+        if (scope.progressing()) {
+            graph.addEdge(claim, graph.addVertex(Role.OPERAND.hash()), Role.PART.hash(3));
+        }
     }
 
     private int add(StateFormula formula) {

@@ -22,7 +22,7 @@ final class TaskWriter {
      * Changes whenever the bytes of a task or their meaning do, and whenever a wrong answer is corrected: results and
      * checkpoints are kept under these bytes.
      */
-    static final int FORMAT_VERSION = 5;
+    static final int FORMAT_VERSION = 6;
 
     static final int NOT = 0;
     static final int AND = 1;

@@ -7,13 +7,15 @@ import org.jspecify.annotations.Nullable;
  *
  * @param spelling what the model's text says, without its layout; empty if the claim comes from elsewhere
  * @param configuration the one in which it is judged, or null if it is about the whole graph
+ * @param family tells local properties of one name apart. It is equal where they have the same text, bounds aside.
  */
 public record Property(
         String name,
         Claim claim,
         Location location,
         String spelling,
-        @Nullable String configuration) {
+        @Nullable String configuration,
+        String family) {
     /** The name of the one property of a model that is queried. */
     public static final String QUERY = "query";
 
@@ -22,6 +24,10 @@ public record Property(
 
     public Property(String name, Claim claim, Location location) {
         this(name, claim, location, "", null);
+    }
+
+    public Property(String name, Claim claim, Location location, String spelling, @Nullable String configuration) {
+        this(name, claim, location, spelling, configuration, "");
     }
 
     public boolean isQuery() {

@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.IntPredicate;
@@ -96,9 +97,7 @@ public final class Rewording {
                         parsed.model(), subjects.stream().map(unkept.get()::get).toList())
                         .stream();
             case VACUOUS_PROPERTY ->
-                subjects.stream()
-                        .map(subject -> Warnings.vacuousWarning(
-                                properties.get(subject.name()).getFirst()));
+                subjects.stream().map(subject -> Warnings.vacuousWarning(property(subject), List.of(subject)));
             case ABSENT_PLACE -> subjects.stream().flatMap(this::absentPlace);
             case ZERO_TIME_CYCLE, TIME_LOCK_UNDECIDED ->
                 subjects.isEmpty() ? Stream.empty() : Stream.of(inConfigurations(warning, subjects));
@@ -115,6 +114,14 @@ public final class Rewording {
                         ? warning.kind().allowance().word() + where(subjects)
                         : warning.message().replace(where(warning.subjects()), where(subjects)),
                 subjects);
+    }
+
+    private Property property(Subject subject) {
+        List<Property> namesakes = properties.get(subject.name());
+        return namesakes.stream()
+                .filter(property -> Objects.equals(property.configuration(), subject.configuration()))
+                .findFirst()
+                .orElseGet(namesakes::getFirst);
     }
 
     private Stream<Warning> absentPlace(Subject subject) {

@@ -1,6 +1,8 @@
 package org.reachline.semantics.warning;
 
+import com.google.common.collect.HashMultimap;
 import com.google.common.collect.Lists;
+import com.google.common.collect.SetMultimap;
 import com.google.common.hash.Hashing;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -9,6 +11,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -212,29 +215,39 @@ public final class Warnings {
 
     /** It is normal for a station to rest in some configurations, so only a property that is vacuous in all is reported. */
     private List<Warning> vacuous(List<Property> properties, List<Boolean> vacuous) {
-        Map<String, Property> suspects = new LinkedHashMap<>();
-        Set<String> meaningful = new HashSet<>();
+        Map<List<String>, List<Property>> suspects = new LinkedHashMap<>();
+        Set<List<String>> meaningful = new HashSet<>();
+        SetMultimap<String, String> namesakes = HashMultimap.create();
         for (int index = 0; index < vacuous.size(); index++) {
             Property property = properties.get(index);
+            List<String> family = List.of(property.name(), property.family());
+            namesakes.put(property.name(), property.family());
             List<Integer> where =
                     entered.stream().filter(property.claim().scope()::judges).toList();
             if (!where.isEmpty() && !vacuous.get(index)) {
-                meaningful.add(property.name());
+                meaningful.add(family);
             } else if (where.stream().anyMatch(net -> judges(Kind.VACUOUS_PROPERTY, net))) {
-                suspects.putIfAbsent(property.name(), property);
+                suspects.computeIfAbsent(family, _ -> new ArrayList<>()).add(property);
             }
         }
         suspects.keySet().removeAll(meaningful);
-        return suspects.values().stream().map(Warnings::vacuousWarning).toList();
+        // Only their configurations tell different properties of one name apart.
+        Function<Property, Subject> subject = property -> new Subject(
+                property.name(), namesakes.get(property.name()).size() > 1 ? property.configuration() : null);
+        return suspects.values().stream()
+                .map(family -> vacuousWarning(
+                        family.getFirst(),
+                        family.stream().map(subject).distinct().toList()))
+                .toList();
     }
 
-    static Warning vacuousWarning(Property property) {
+    static Warning vacuousWarning(Property property, List<Subject> subjects) {
         return new Warning(
                 Kind.VACUOUS_PROPERTY,
                 property.location(),
                 "property %s holds only because what stands before its '%s' never occurs"
                         .formatted(property.name(), property.claim() instanceof Claim.LeadsTo ? "leads to" : "implies"),
-                List.of(new Subject(property.name(), null)));
+                subjects);
     }
 
     private List<Warning> switchOnly() {

@@ -4,12 +4,12 @@ import java.util.List;
 import java.util.Optional;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.reachline.model.language.diagnostic.ModelException;
 
 /** A formula of a property or a query, as written. */
 public sealed interface PropertyExpression {
     /** The operators, each with the words around and between its operands. */
     enum Operator {
-        DEADLOCK("deadlock", "", ""),
         NOT("not ", "", ""),
         AND("(", " and ", ")"),
         OR("(", " or ", ")"),
@@ -48,7 +48,8 @@ public sealed interface PropertyExpression {
     default Stream<Operand> operands() {
         return switch (this) {
             case Atom(Expression test) -> test.operands();
-            case In _ -> Stream.of();
+            case Bracketed(Atom name) -> name.operands();
+            case In _, Deadlock _ -> Stream.of();
             case Live(Reference path) -> Stream.of(path);
             case Applied applied -> applied.parts().stream().flatMap(PropertyExpression::operands);
         };
@@ -56,6 +57,20 @@ public sealed interface PropertyExpression {
 
     /** A path alone, or a comparison. */
     record Atom(Expression test) implements PropertyExpression {}
+
+    /** A whole side of a {@code leads to} that is a path in parentheses, and so is never a step. */
+    record Bracketed(Atom name) implements PropertyExpression {}
+
+    /** The operator {@code deadlock}. */
+    record Deadlock(Name word) implements PropertyExpression {
+        public static final String WORD = "deadlock";
+
+        /** Returns the error for a word that may also be meant as a name where it stands. */
+        public ModelException ambiguous() {
+            return word.error(
+                    "'deadlock' is an operator of properties, and also a name here; write \"deadlock\" in double quotes for the name, or rename it");
+        }
+    }
 
     /** {@code in configuration} */
     record In(Name configuration) implements PropertyExpression {}

@@ -9,12 +9,18 @@ import org.reachline.model.language.diagnostic.ModelException;
 import org.reachline.model.language.syntax.PropertyExpression.Applied;
 import org.reachline.model.language.syntax.PropertyExpression.Operator;
 
-/** Parses properties and queries. None of their words is reserved, so the token after a word tells whether it is a name. */
+/** Parses properties and queries. None of their words is reserved, so the tokens after a word tell whether it is a name. */
 public final class PropertyParser {
     private static final List<Operator> PREFIXES =
             List.of(Operator.EX, Operator.AX, Operator.EF, Operator.AF, Operator.EG, Operator.AG);
 
+    /** The words that can follow an operand, and that an operand, a number or a path must follow in turn. */
+    private static final List<String> LINKS = List.of("implies", "U", "after", "within", "fair", "rare");
+
     private final Tokens tokens;
+
+    /** The words that start a declaration where the property stands. */
+    private List<String> keywords = List.of();
 
     PropertyParser(Tokens tokens) {
         this.tokens = tokens;
@@ -33,6 +39,7 @@ public final class PropertyParser {
 
     /** Reads what follows the word {@code property}, up to the end of the file or one of the words that start a declaration. */
     Declaration.Property property(List<String> keywords) {
+        this.keywords = keywords;
         Name name = tokens.name();
         tokens.expect(":");
         Declaration.Property property = property(name);
@@ -51,19 +58,36 @@ public final class PropertyParser {
 
     private Declaration.Property property(Name name) {
         if (acceptPrefix("live")) {
-            return new Declaration.Property(name, new PropertyExpression.Live(path()), null, null, null);
+            return new Declaration.Property(
+                    name,
+                    new PropertyExpression.Live(tokens.at(SourceToken.Kind.STRING) ? quoted() : path()),
+                    null,
+                    null,
+                    null);
         }
+        boolean bracketed = tokens.at("(");
         PropertyExpression formula = implication(0);
         if (!tokens.accept("leads")) {
             return new Declaration.Property(name, formula, null, null, null);
         }
         tokens.expect("to");
-        Declaration.Property property =
-                new Declaration.Property(name, formula, implication(0), bound("after"), bound("within"));
+        Declaration.Property property = new Declaration.Property(
+                name, side(bracketed, formula), side(tokens.at("("), implication(0)), bound("after"), bound("within"));
         if (property.least() == null && tokens.at("after")) {
             throw new ModelException(tokens.location(), "'after' must come before 'within'");
         }
         return property;
+    }
+
+    private static PropertyExpression side(boolean bracketed, PropertyExpression formula) {
+        return bracketed && formula.lonePath().isPresent()
+                ? new PropertyExpression.Bracketed((PropertyExpression.Atom) formula)
+                : formula;
+    }
+
+    /** The places and transitions of a PNML net may have any name. */
+    private Reference quoted() {
+        return new Reference(List.of(tokens.string()));
     }
 
     private @Nullable Operand bound(String word) {
@@ -119,14 +143,12 @@ public final class PropertyParser {
         if (acceptPrefix("in")) {
             return new PropertyExpression.In(tokens.name());
         }
-        if (tokens.at("deadlock") && !ExpressionParser.continuesTerm(tokens.following())) {
-            tokens.take();
-            return new Applied(Operator.DEADLOCK, List.of());
+        if (tokens.at(PropertyExpression.Deadlock.WORD) && !ExpressionParser.continuesTerm(tokens.following())) {
+            return new PropertyExpression.Deadlock(tokens.name());
         }
         ExpressionParser atoms = new ExpressionParser(tokens);
-        // The places of a PNML net may have any name.
-        return new PropertyExpression.Atom(atoms.atom(
-                () -> tokens.at(SourceToken.Kind.STRING) ? new Reference(List.of(tokens.string())) : atoms.term()));
+        return new PropertyExpression.Atom(
+                atoms.atom(() -> tokens.at(SourceToken.Kind.STRING) ? quoted() : atoms.term()));
     }
 
     private PropertyExpression until(int depth) {
@@ -141,13 +163,40 @@ public final class PropertyParser {
 
     /** Takes a word if an operand follows it. */
     private boolean acceptPrefix(String word) {
-        if (!tokens.at(word)) {
-            return false;
+        return tokens.at(word) && operandFollows() && tokens.accept(word);
+    }
+
+    /** A word such as {@code leads} or {@code within} is taken for the operand only if the text can go on after that. */
+    private boolean operandFollows() {
+        if (tokens.at("in")
+                && keywords.contains("anytime")
+                && tokens.following().is("anytime")) {
+            return false; // No configuration can be named in a module.
         }
-        SourceToken next = tokens.following();
-        return switch (next.kind()) {
-            case NAME, NUMBER, STRING -> tokens.accept(word);
-            case KEYWORD, SIGN, END -> (next.is("not") || next.is("(")) && tokens.accept(word);
+        for (int operand = 1; ; operand += 2) {
+            SourceToken word = tokens.peek(operand);
+            if (!isLink(word) && !word.is("leads") && !word.is("property")) {
+                return startsOperand(word);
+            }
+            SourceToken next = tokens.peek(operand + 1);
+            if (next.is("leads")) {
+                return tokens.peek(operand + 2).is("to");
+            } else if (!isLink(next)) {
+                return !startsOperand(next)
+                        || (keywords.stream().anyMatch(next::is)
+                                && !tokens.peek(operand + 2).is(":"));
+            }
+        }
+    }
+
+    private static boolean isLink(SourceToken token) {
+        return LINKS.stream().anyMatch(token::is);
+    }
+
+    private static boolean startsOperand(SourceToken token) {
+        return switch (token.kind()) {
+            case NAME, NUMBER, STRING -> true;
+            case KEYWORD, SIGN, END -> token.is("not") || token.is("(");
         };
     }
 }

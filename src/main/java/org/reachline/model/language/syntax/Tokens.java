@@ -6,7 +6,6 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
-import org.jspecify.annotations.Nullable;
 import org.reachline.model.Location;
 import org.reachline.model.language.diagnostic.ModelException;
 import org.reachline.model.language.diagnostic.Spelling;
@@ -15,7 +14,11 @@ import org.reachline.model.language.diagnostic.Spelling;
 final class Tokens {
     private final Lexer lexer;
     private SourceToken current;
-    private @Nullable SourceToken following;
+
+    /** Those that have been read ahead, of which the first {@link #passed} have been taken. */
+    private final List<SourceToken> ahead = new ArrayList<>();
+
+    private int passed;
 
     Tokens(String file, byte[] bytes) {
         lexer = new Lexer(file, bytes);
@@ -37,16 +40,24 @@ final class Tokens {
     SourceToken take() {
         SourceToken taken = current;
         current = following();
-        following = null;
+        if (++passed == ahead.size()) {
+            ahead.clear();
+            passed = 0;
+        }
         return taken;
     }
 
     /** Returns the token after the current one. */
     SourceToken following() {
-        if (following == null) {
-            following = lexer.next();
+        return peek(1);
+    }
+
+    /** Returns the token so many after the current one. */
+    SourceToken peek(int distance) {
+        while (ahead.size() < passed + distance) {
+            ahead.add(lexer.next());
         }
-        return following;
+        return ahead.get(passed + distance - 1);
     }
 
     boolean accept(String word) {

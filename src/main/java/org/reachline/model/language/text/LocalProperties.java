@@ -24,15 +24,20 @@ import org.reachline.model.language.diagnostic.LimitedTotal;
 import org.reachline.model.language.syntax.Declaration;
 import org.reachline.model.language.syntax.Expression;
 import org.reachline.model.language.syntax.Name;
+import org.reachline.model.language.syntax.PropertyExpression;
+import org.reachline.model.language.syntax.PropertyExpression.Bracketed;
 import org.reachline.model.language.syntax.Reference;
 
 /**
- * Resolves the checked properties of modules and configurations. Those with the same full name and the same formulas are one
+ * Resolves the checked properties of modules and configurations. Those with the same full name and the same text are one
  * <i>family</i>: a wait can carry over from one to the other, and their claims share their formulas. Use once.
+ *
+ * <p>The text is taken as written, with no name replaced by its value. So it is the text of every member, and each of its names
+ * is resolved where that member stands.
  */
 final class LocalProperties {
     /** A claim notes for each configuration whether that has the property. So many notes count as one element. */
-    private static final int PRESENCES_PER_ELEMENT = 16;
+    static final int PRESENCES_PER_ELEMENT = 16;
 
     private final Model model;
     private final List<Signals> wirings;
@@ -41,10 +46,35 @@ final class LocalProperties {
     /** By their full name and the text of their formulas. */
     private final Map<List<String>, Family> families = new LinkedHashMap<>();
 
+    private final MemberText asWritten = new MemberText(List.of(), new Constants(), Map.of());
     private final IdentityHashMap<Declaration.Property, String> formulaTexts = new IdentityHashMap<>();
 
     /** A property where it stands in one configuration. */
     private record Site(InstanceScope scope, Declaration.Property declared) {
+        /** Drops parentheses that mean nothing here, so that they do not part a family. */
+        static Site of(InstanceScope scope, Declaration.Property declared) {
+            PropertyExpression response = declared.response();
+            if (response == null || !(response instanceof Bracketed || declared.formula() instanceof Bracketed)) {
+                return new Site(scope, declared);
+            }
+            return new Site(
+                    scope,
+                    new Declaration.Property(
+                            declared.name(),
+                            plain(scope, declared.formula()),
+                            plain(scope, response),
+                            declared.least(),
+                            declared.limit()));
+        }
+
+        private static PropertyExpression plain(InstanceScope scope, PropertyExpression side) {
+            if (!(side instanceof Bracketed(PropertyExpression.Atom name))) {
+                return side;
+            }
+            Reference path = name.lonePath().orElseThrow();
+            return scope.owner(path).orElseThrow().block.hasStep(path.last()) ? side : name;
+        }
+
         String name() {
             return scope.prefix + declared.name().text();
         }
@@ -70,15 +100,13 @@ final class LocalProperties {
             wirings.get(index)
                     .root()
                     .forEach(scope -> scope.block.properties.values().stream()
-                            .map(member -> new Site(scope, member.declared()))
+                            .map(member -> Site.of(scope, member.declared()))
                             .forEach(site -> sites.put(site.name(), site)));
             Set<String> waived = waivedIn(model.configurations().get(index).name(), waivers, sites.keySet());
             for (Site site : sites.values()) {
                 if (!waived.contains(site.name())) {
-                    String formulas = formulaTexts.computeIfAbsent(
-                            site.declared(),
-                            declared -> site.scope().block.text(Map.of()).formulas(declared));
-                    families.computeIfAbsent(List.of(site.name(), formulas), _ -> new Family())
+                    String formulas = formulaTexts.computeIfAbsent(site.declared(), asWritten::formulas);
+                    families.computeIfAbsent(List.of(site.name(), formulas), _ -> new Family(formulas))
                             .sites
                             .put(index, site);
                 }
@@ -110,6 +138,12 @@ final class LocalProperties {
         /** By their configurations. */
         private final TreeMap<Integer, Site> sites = new TreeMap<>();
 
+        private final String text;
+
+        Family(String text) {
+            this.text = text;
+        }
+
         void addTo(List<Property> properties, ClaimScope fairness) {
             Declaration.Property first = sites.firstEntry().getValue().declared();
             Sides sides = sides(first);
@@ -124,7 +158,8 @@ final class LocalProperties {
                         sides.claim(site.declared(), site.scope()::value, shared.judging(index)),
                         name.location(),
                         site.spelling(),
-                        model.configurations().get(index).name()));
+                        model.configurations().get(index).name(),
+                        text));
             });
         }
 

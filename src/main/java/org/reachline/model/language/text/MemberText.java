@@ -109,7 +109,12 @@ final class MemberText {
 
     private String formula(PropertyExpression formula) {
         return switch (formula) {
-            case PropertyExpression.Atom(Expression test) -> formula(test);
+            case PropertyExpression.Atom(Expression test) -> {
+                String text = formula(test);
+                yield text.equals(PropertyExpression.Deadlock.WORD) ? '"' + text + '"' : text;
+            }
+            case PropertyExpression.Bracketed(PropertyExpression.Atom name) -> "(" + formula(name) + ")";
+            case PropertyExpression.Deadlock(Name word) -> word.text();
             case PropertyExpression.In(Name configuration) -> "in " + configuration.text();
             case PropertyExpression.Live(Reference path) -> "live " + path(path);
             case PropertyExpression.Applied applied ->

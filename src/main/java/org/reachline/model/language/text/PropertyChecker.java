@@ -39,6 +39,10 @@ record PropertyChecker(Resolver resolver) {
     /** Checks a side of a {@code leads to}. */
     private boolean isStep(PropertyExpression side) {
         Optional<Reference> path = side.lonePath();
+        if (side instanceof PropertyExpression.Deadlock deadlock
+                && resolver.block().hasStep(deadlock.word())) {
+            throw deadlock.ambiguous();
+        }
         if (path.isEmpty()) {
             formula(side);
             return false;
@@ -53,6 +57,13 @@ record PropertyChecker(Resolver resolver) {
     private void formula(PropertyExpression formula) {
         switch (formula) {
             case PropertyExpression.Atom(Expression test) -> resolver.formula(test);
+            case PropertyExpression.Bracketed(PropertyExpression.Atom name) -> formula(name);
+            case PropertyExpression.Deadlock deadlock -> {
+                if (resolver.block().places.has(deadlock.word())
+                        || resolver.block().hasConditionOutput(deadlock.word())) {
+                    throw deadlock.ambiguous();
+                }
+            }
             case PropertyExpression.In(Name configuration) ->
                 throw configuration.error(
                         "a property in a module or configuration is judged within one configuration, so it cannot have 'in'; move it to the top level");

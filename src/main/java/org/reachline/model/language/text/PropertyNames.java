@@ -24,6 +24,10 @@ interface PropertyNames {
 
     StateFormula live(Reference path);
 
+    default StateFormula deadlock(PropertyExpression.Deadlock written) {
+        return new StateFormula.Deadlock();
+    }
+
     /** Returns the transitions behind a path that is a whole side of a {@code leads to}, unless it speaks of states. */
     Optional<StateFormula.Fires> steps(Reference path);
 
@@ -37,11 +41,9 @@ interface PropertyNames {
             StateFormula first,
             StateFormula premise,
             @Nullable StateFormula response) {
-        /** Fairness is left out of a claim that it has no bearing on, so that it does not change the claim's key. */
         Claim claim(Declaration.Property declared, ToIntFunction<Operand> numbers, ClaimScope scope) {
             if (response == null) {
-                boolean bears = first.parts().anyMatch(StateFormula.AllUntil.class::isInstance);
-                return new Claim.Holds(first, premise, bears ? scope : scope.withoutFairness());
+                return new Claim.Holds(first, premise, scope.bearingOn(first));
             }
             requireStepBeforeLeast(declared, first instanceof StateFormula.Fires);
             Operand least = declared.least();
@@ -80,13 +82,15 @@ interface PropertyNames {
                 : StateFormula.truth();
     }
 
-    private StateFormula side(PropertyExpression side) {
+    default StateFormula side(PropertyExpression side) {
         return side.lonePath().<StateFormula>flatMap(this::steps).orElseGet(() -> resolve(side));
     }
 
     default StateFormula resolve(PropertyExpression expression) {
         return switch (expression) {
             case PropertyExpression.Atom(Expression test) -> atom(test);
+            case PropertyExpression.Bracketed(PropertyExpression.Atom name) -> resolve(name);
+            case PropertyExpression.Deadlock word -> deadlock(word);
             case PropertyExpression.In(Name name) -> in(name);
             case PropertyExpression.Live(Reference path) -> live(path);
             case PropertyExpression.Applied(Operator operator, List<PropertyExpression> operands) ->
@@ -96,7 +100,6 @@ interface PropertyNames {
 
     private static StateFormula apply(Operator operator, List<StateFormula> operands) {
         return switch (operator) {
-            case DEADLOCK -> new StateFormula.Deadlock();
             case NOT -> StateFormula.not(operands.getFirst());
             case AND -> StateFormula.and(operands);
             case OR -> StateFormula.or(operands);

@@ -1,16 +1,13 @@
 package org.reachline.model.language.text;
 
-import com.google.common.base.Suppliers;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Streams;
 import com.google.common.graph.Traverser;
-import java.text.Normalizer;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
+import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.reachline.model.Claim;
@@ -19,6 +16,7 @@ import org.reachline.model.Configuration;
 import org.reachline.model.Formula;
 import org.reachline.model.Instance;
 import org.reachline.model.Model;
+import org.reachline.model.Place;
 import org.reachline.model.Property;
 import org.reachline.model.StateFormula;
 import org.reachline.model.Transition;
@@ -33,22 +31,21 @@ import org.reachline.model.language.syntax.Operand;
 import org.reachline.model.language.syntax.PropertyExpression;
 import org.reachline.model.language.syntax.PropertyParser;
 import org.reachline.model.language.syntax.Reference;
+import org.reachline.model.language.text.ConfigurationNames.Kind;
 import org.reachline.platform.concurrent.Interruption;
 
-/** Resolves the names in queries and in the properties of the top level, in every configuration of a flat model. Not thread-safe. */
+/**
+ * Resolves the names in queries and in the properties of the top level, in every configuration of a flat model. A name must fit
+ * its use in each configuration that has it: only one that lacks it counts as empty. Not thread-safe.
+ */
 public final class PropertyResolver implements PropertyNames {
-    private static final int AMBIGUOUS = -1;
-
     private final List<Configuration> configurations;
     private final Constants constants;
 
-    /** For each configuration, or empty if the model has none. */
-    private final List<Signals> signals;
+    /** For each configuration. */
+    private final List<ConfigurationNames> meanings;
 
     private final LimitedTotal budget = new LimitedTotal(Limit.ELEMENTS);
-
-    /** For each configuration, the indexes of its places by their paths. */
-    private final Supplier<List<Map<String, Integer>>> places = Suppliers.memoize(this::indexPlaces);
 
     /** For a model without constants or signals. */
     public PropertyResolver(Model model) {
@@ -56,18 +53,24 @@ public final class PropertyResolver implements PropertyNames {
     }
 
     PropertyResolver(Model model, Constants constants, List<Signals> signals) {
-        this.signals = signals;
         configurations = model.configurations();
         this.constants = constants;
+        meanings = IntStream.range(0, configurations.size())
+                .mapToObj(index -> new ConfigurationNames(
+                        configurations.get(index), signals.isEmpty() ? null : signals.get(index)))
+                .toList();
     }
 
     /** Returns the property that counts the states of a formula, or that judges a {@code live} or a {@code leads to}. */
     public Property query(String text, ClaimScope fairness) {
         Limit.TEXT_BYTES.check(text.length(), Property.QUERY);
         Declaration.Property asked = PropertyParser.query(new Name(Property.QUERY, Property.QUERY_LOCATION), text);
-        return asked.response() != null || asked.formula() instanceof PropertyExpression.Live
-                ? resolve(asked, fairness)
-                : new Property(Property.QUERY, new Claim.Count(resolve(asked.formula())), Property.QUERY_LOCATION);
+        if (asked.response() != null || asked.formula() instanceof PropertyExpression.Live) {
+            return resolve(asked, fairness);
+        }
+        StateFormula formula = resolve(asked.formula());
+        return new Property(
+                Property.QUERY, new Claim.Count(formula, fairness.bearingOn(formula)), Property.QUERY_LOCATION);
     }
 
     Property resolve(Declaration.Property declared, ClaimScope fairness) {
@@ -100,33 +103,56 @@ public final class PropertyResolver implements PropertyNames {
         return StateFormula.allGlobally(StateFormula.existsFinally(fires(path)));
     }
 
-    /** A place of any configuration comes first. */
+    @Override
+    public StateFormula deadlock(PropertyExpression.Deadlock written) {
+        if (kinds(new Reference(List.of(written.word())), false).containsKey(Kind.PLACE)) {
+            throw written.ambiguous();
+        }
+        return new StateFormula.Deadlock();
+    }
+
+    @Override
+    public StateFormula side(PropertyExpression side) {
+        if (side instanceof PropertyExpression.Deadlock written
+                && kinds(new Reference(List.of(written.word())), true).containsKey(Kind.STEP)) {
+            throw written.ambiguous();
+        }
+        return PropertyNames.super.side(side);
+    }
+
     @Override
     public Optional<StateFormula.Fires> steps(Reference path) {
-        if (places.get().stream().anyMatch(own -> own.containsKey(path.text()))) {
-            return Optional.empty();
-        }
-        budget.spend(configurations.size(), path.location());
-        List<Optional<List<Integer>>> found = signals.stream()
-                .map(wiring -> wiring.steps(wiring.root(), path))
-                .toList();
-        if (found.stream().anyMatch(Optional::isPresent)) {
-            return Optional.of(new StateFormula.Fires(
-                    found.stream().map(own -> own.orElse(List.of())).toList()));
-        }
-        if (signals.stream().allMatch(wiring -> wiring.output(path).isEmpty())) {
+        Map<Kind, String> kinds = kinds(path, true);
+        if (kinds.isEmpty()) {
             throw unknown(path, "place, transition or output", Stream.concat(placeNames(), transitionNames()));
         }
-        return Optional.empty();
+        return kinds.containsKey(Kind.STEP)
+                ? Optional.of(new StateFormula.Fires(
+                        meanings.stream().map(own -> own.steps(path)).toList()))
+                : Optional.empty();
+    }
+
+    /** Returns what a path is in those configurations that have it, each kind with the first of them. It is never both a step and a state. */
+    private Map<Kind, String> kinds(Reference path, boolean asSide) {
+        budget.spend(configurations.size(), path.location());
+        Map<Kind, String> kinds = new EnumMap<>(Kind.class);
+        meanings.forEach(own -> kinds.putIfAbsent(own.kindOf(path, asSide), own.net.name()));
+        kinds.remove(Kind.ABSENT);
+        if (kinds.size() > 1 && kinds.containsKey(Kind.STEP)) {
+            Kind state = kinds.containsKey(Kind.PLACE) ? Kind.PLACE : Kind.CONDITION;
+            throw path.first()
+                    .error(
+                            "'%s' is a step in %s and %s in %s; rename one of them, or move the property into a module or configuration"
+                                    .formatted(path.text(), kinds.get(Kind.STEP), state.phrase, kinds.get(state)));
+        }
+        return kinds;
     }
 
     /** Returns the transition that has this path, in each configuration. */
     StateFormula.Fires transition(Reference path) {
         budget.spend(configurations.size(), path.location());
-        StateFormula.Fires found = new StateFormula.Fires(signals.stream()
-                .map(wiring -> wiring.root().owner(path).filter(owner -> owner.block.transitions.has(path.last())))
-                .map(owner -> owner.map(scope -> scope.transition(path.last())).stream()
-                        .toList())
+        StateFormula.Fires found = new StateFormula.Fires(meanings.stream()
+                .map(own -> own.transition(path).stream().toList())
                 .toList());
         if (found.isEmpty()) {
             throw unknown(path, "transition", transitionNames());
@@ -135,7 +161,7 @@ public final class PropertyResolver implements PropertyNames {
     }
 
     private Stream<String> placeNames() {
-        return places.get().stream().flatMap(own -> own.keySet().stream());
+        return configurations.stream().flatMap(net -> net.places().stream()).map(Place::name);
     }
 
     private Stream<String> transitionNames() {
@@ -159,56 +185,42 @@ public final class PropertyResolver implements PropertyNames {
     @Override
     public StateFormula atom(Expression test) {
         test.operands().forEach(operand -> {
-            budget.spend(configurations.size(), operand.location());
-            if (operand instanceof Reference path
-                    && (test instanceof Expression.Marked || !isConstant(path))
-                    && places.get().stream().noneMatch(own -> own.containsKey(path.text()))) {
-                boolean isOutput =
-                        signals.stream().anyMatch(wiring -> wiring.output(path).isPresent());
-                if (isOutput && test instanceof Expression.Marked) {
-                    return;
-                }
-                if (isOutput) {
-                    throw path.first()
-                            .error("only places can be added and compared, and '" + path.text()
-                                    + "' is a condition output");
-                }
-                if (signals.stream()
-                        .anyMatch(wiring -> wiring.steps(wiring.root(), path).isPresent())) {
-                    throw path.first()
-                            .error("'%s' is a step, which only fits alone on a side of 'leads to'"
-                                    .formatted(path.text()));
-                }
-                throw unknown(path, "place", placeNames());
+            if (operand instanceof Reference path && (test instanceof Expression.Marked || !isConstant(path))) {
+                requireState(path, test instanceof Expression.Marked);
+            } else {
+                budget.spend(configurations.size(), operand.location());
             }
         });
-        return new StateFormula.Marking(IntStream.range(0, configurations.size())
-                .mapToObj(index -> Formulas.flatten(
-                        test, operands -> sum(operands, places.get().get(index)), path -> output(path, index)))
+        return new StateFormula.Marking(meanings.stream()
+                .map(own -> Formulas.flatten(test, operands -> sum(operands, own), own::condition))
                 .toList());
     }
 
-    /** A place of the same name comes first. */
-    private Optional<Formula> output(Reference path, int configuration) {
-        return signals.isEmpty() || places.get().get(configuration).containsKey(path.text())
-                ? Optional.empty()
-                : signals.get(configuration).output(path);
+    private void requireState(Reference path, boolean alone) {
+        Map<Kind, String> kinds = kinds(path, false);
+        if (kinds.isEmpty()) {
+            throw unknown(path, "place", placeNames());
+        }
+        if (kinds.containsKey(Kind.STEP)) {
+            throw path.first()
+                    .error("'%s' is a step, which only fits alone on a side of 'leads to'".formatted(path.text()));
+        }
+        if (!alone && kinds.containsKey(Kind.CONDITION)) {
+            throw path.first()
+                    .error("only places can be added and compared, and '%s' is a condition output in %s"
+                            .formatted(path.text(), kinds.get(Kind.CONDITION)));
+        }
     }
 
     /** A place that the configuration lacks holds no tokens. */
-    private Formula.Sum sum(List<Operand> operands, Map<String, Integer> own) {
+    private Formula.Sum sum(List<Operand> operands, ConfigurationNames own) {
         List<Integer> summed = new ArrayList<>();
         long constant = 0;
         for (Operand operand : operands) {
-            if (!(operand instanceof Reference path) || isConstant(path)) {
+            if (operand instanceof Reference path && !isConstant(path)) {
+                own.place(path).ifPresent(summed::add);
+            } else {
                 constant += Constants.evaluate(operand, constants::value);
-            } else if (own.containsKey(path.text())) {
-                if (own.get(path.text()) == AMBIGUOUS) {
-                    throw path.first()
-                            .error("several places are called '%s', and differ only in how its accents are encoded"
-                                    .formatted(path.text()));
-                }
-                summed.add(own.get(path.text()));
             }
         }
         return new Formula.Sum(List.copyOf(summed), constant);
@@ -219,19 +231,16 @@ public final class PropertyResolver implements PropertyNames {
     }
 
     private StateFormula fires(Reference path) {
-        String prefix = path.text() + ".";
-        List<List<Integer>> fired = new ArrayList<>();
-        for (Configuration net : configurations) {
-            fired.add(IntStream.range(0, net.transitions().size())
-                    .filter(index -> (composed(net.transitions().get(index).name()) + ".").startsWith(prefix))
-                    .boxed()
-                    .toList());
-            budget.spend(1 + fired.getLast().size() + net.transitions().size() / 64, path.location());
+        List<Optional<List<Integer>>> fired = new ArrayList<>();
+        for (ConfigurationNames own : meanings) {
+            fired.add(own.transitionsAt(path));
+            budget.spend(1 + fired.getLast().map(List::size).orElse(0), path.location());
         }
-        if (fired.stream().allMatch(List::isEmpty) && instances().noneMatch(path.text()::equals)) {
+        if (fired.stream().allMatch(Optional::isEmpty)) {
             throw unknown(path, "transition or instance", Stream.concat(instances(), transitionNames()));
         }
-        return new StateFormula.Fires(fired);
+        return new StateFormula.Fires(
+                fired.stream().map(own -> own.orElse(List.of())).toList());
     }
 
     private Stream<String> instances() {
@@ -249,22 +258,5 @@ public final class PropertyResolver implements PropertyNames {
                                 path.text(),
                                 Spelling.suggestion(
                                         path.text(), candidates.distinct().toList())));
-    }
-
-    private List<Map<String, Integer>> indexPlaces() {
-        List<Map<String, Integer>> all = new ArrayList<>();
-        for (Configuration net : configurations) {
-            Map<String, Integer> indexes = new LinkedHashMap<>();
-            for (int index = 0; index < net.places().size(); index++) {
-                indexes.merge(composed(net.places().get(index).name()), index, (_, _) -> AMBIGUOUS);
-            }
-            all.add(indexes);
-        }
-        return all;
-    }
-
-    /** The names in a formula are in NFC, while the ids of a PNML net are as its file has them. */
-    private static String composed(String name) {
-        return Normalizer.normalize(name, Normalizer.Form.NFC);
     }
 }

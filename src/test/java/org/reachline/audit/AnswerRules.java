@@ -136,11 +136,7 @@ final class AnswerRules {
     }
 
     private static String verdict(String name, JsonNode entry) {
-        // This one fails once for the whole model, and names the configuration in which its trace happens to end.
-        boolean followsTrace = name.equals("fair_path_exists")
-                && entry.path("configuration").equals(entry.at("/counterexample/configuration"));
         return Stream.of("configuration", "subject", "holds", "value", "least")
-                .filter(field -> !(followsTrace && field.equals("configuration")))
                 .filter(entry::hasNonNull)
                 .map(field -> field + "=" + entry.path(field))
                 .collect(

@@ -46,6 +46,8 @@ final class Conclusion {
     private final List<Witness> reported = new ArrayList<>();
     private final List<UndecidedProperty> doubts = new ArrayList<>();
     private final ExchangedClaims exchanged;
+    private final FairPathSites fairPaths;
+    private final Set<String> entered;
     private boolean hasAsked;
 
     /** The answers cover the model's graph. An interruption ends its searches, and leaves their questions in doubt. */
@@ -58,7 +60,14 @@ final class Conclusion {
         faults = new OpenFaults(parsed, agenda.traces());
         lostEvents = new LostEvents(parsed, agenda, answers);
         crowded = new CrowdedPaths(agenda, answers);
-        exchanged = new ExchangedClaims(parsed.properties(), agenda, answers);
+        entered = answers.stream()
+                .flatMap(answer -> answer.shares().entrySet().stream())
+                .filter(share -> share.getValue().states().signum() > 0)
+                .map(share ->
+                        parsed.model().configurations().get(share.getKey()).name())
+                .collect(Collectors.toSet());
+        fairPaths = new FairPathSites(parsed);
+        exchanged = new ExchangedClaims(fairPaths.properties(), agenda, answers);
         PlannedEnds.Standstills standstills = properties.reported(
                 answers.stream().flatMap(PartAnswer::findings).toList(),
                 agenda.cutter().withUnknownStandstills(answers));
@@ -99,9 +108,18 @@ final class Conclusion {
         hasAsked = true;
         if (parsed.properties().stream().anyMatch(Property::isQuery)) {
             first.forEach(question -> question.unanswered().accept("a query does not judge it"));
-            return exchanged.nextRound();
+            return nextOfClaims();
         }
-        return Stream.concat(exchanged.nextRound().stream(), first.stream()).toList();
+        return Stream.concat(nextOfClaims().stream(), first.stream()).toList();
+    }
+
+    private List<FollowUps.Question> nextOfClaims() {
+        List<FollowUps.Question> round = exchanged.nextRound();
+        if (!round.isEmpty()) {
+            return round;
+        }
+        fairPaths.askAfter(() -> agenda.verdicts(answers, exchanged.verdicts()), entered, exchanged);
+        return exchanged.nextRound();
     }
 
     private List<FollowUps.Question> firstQuestions() {
@@ -136,19 +154,15 @@ final class Conclusion {
         List<Witness> found = Streams.concat(
                         reported.stream(), faults.witnesses().stream(), crowded.findings().stream())
                 .toList();
-        List<Verdict> own = agenda.verdicts(answers, exchanged.verdicts());
-        Set<String> entered = answers.stream()
-                .flatMap(answer -> answer.shares().entrySet().stream())
-                .filter(share -> share.getValue().states().signum() > 0)
-                .map(share ->
-                        parsed.model().configurations().get(share.getKey()).name())
-                .collect(Collectors.toSet());
+        List<Property> judged = fairPaths.properties();
+        List<Verdict> own =
+                fairPaths.verdicts(agenda.verdicts(answers, exchanged.verdicts()), agenda.routed(exchanged.verdicts()));
         List<Undecided> undecided = new ArrayList<>();
         Map<UndecidedProperty, String> remaining = new LinkedHashMap<>(faults.remaining());
         remaining.putAll(lostEvents.remaining());
         remaining.forEach((doubt, cause) -> doubt.unlessRuled(parsed, cause).ifPresent(undecided::add));
-        for (int index = 0; index < parsed.properties().size(); index++) {
-            Property property = parsed.properties().get(index);
+        for (int index = 0; index < judged.size(); index++) {
+            Property property = judged.get(index);
             if (own.get(index).equals(Verdict.UNDECIDED) && OwnProperties.isJudged(property, entered)) {
                 String cause = agenda.whyClaimsAreUndecided()
                         .or(exchanged::whyUnanswered)
@@ -162,9 +176,16 @@ final class Conclusion {
         }
         CycleSample cycles = index -> faults.cycleIn(index).or(() -> Optional.ofNullable(sampledCycles.get(index)));
         TraceRoom room = new TraceRoom();
-        OwnProperties ownProperties = new OwnProperties(parsed, own, room);
+        OwnProperties ownProperties = new OwnProperties(parsed.model(), judged, own, room);
         Supplier<List<PropertyResult>> losses = lostEvents.failures(room);
         return new Verdicts(parsed, answers, agenda.counterexamples(found, room), ownProperties)
-                .result(label, work, properties, cycles, losses.get(), List.copyOf(remaining.keySet()), undecided);
+                .result(
+                        label,
+                        work,
+                        properties,
+                        cycles,
+                        losses.get(),
+                        List.copyOf(remaining.keySet()),
+                        undecided.stream().distinct().toList());
     }
 }

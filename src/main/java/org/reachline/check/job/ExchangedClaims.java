@@ -28,6 +28,8 @@ import org.reachline.model.task.Verdict;
 final class ExchangedClaims {
     private final Model model;
     private final List<Property> properties;
+    private final TaskPlan agenda;
+    private final List<PartAnswer> cover;
 
     /** By the index of their claims. */
     private final Map<Integer, ClaimExchange> open;
@@ -46,9 +48,25 @@ final class ExchangedClaims {
         PartClaims claims = agenda.claims();
         model = claims.model();
         open = new TreeMap<>(claims.exchanges());
-        if (open.isEmpty()) {
-            return;
+        this.agenda = agenda;
+        this.cover = cover;
+        if (!open.isEmpty()) {
+            takeCover();
         }
+    }
+
+    /** Also judges the property with this index, which no task has been asked about. */
+    void add(int index) {
+        if (parts.isEmpty()) {
+            takeCover();
+        }
+        open.put(
+                index,
+                new ClaimExchange(
+                        model, properties.get(index).claim(), agenda.groups().possibleRegions()));
+    }
+
+    private void takeCover() {
         List<Integer> entries = cover.stream()
                 .flatMap(answer -> answer.part().entries().stream())
                 .toList();
@@ -62,7 +80,7 @@ final class ExchangedClaims {
                         .orElseThrow()))
                 .forEach(answer -> {
                     parts.put(agenda.groups().regionOf(answer.part().entries()), answer.part());
-                    known.putAll(claims.firstAnswers(answer));
+                    known.putAll(agenda.claims().firstAnswers(answer));
                 });
     }
 

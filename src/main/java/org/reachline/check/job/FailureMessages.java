@@ -37,7 +37,8 @@ record FailureMessages(
 
     String message() {
         if (property.name().equals(Allowance.FAIR_PATH_EXISTS.word())) {
-            return "the line can reach a state from which 'fair' and 'rare' leave no path, so every 'leads to' and 'AF' passes there; see that no rare transition has to fire again and again";
+            return "the line can reach a state from which 'fair' and 'rare' leave no path%s 'leads to' and 'AF' passes there; see that no rare transition has to fire again and again"
+                    .formatted(property.claim().scope().isLocal() ? " without a switch, so every local" : ", so every");
         }
         return switch (property.claim()) {
             case Claim.LeadsTo leads -> of(leads);

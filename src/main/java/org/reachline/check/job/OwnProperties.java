@@ -8,17 +8,20 @@ import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.reachline.check.Counterexample;
 import org.reachline.check.PropertyResult;
+import org.reachline.model.Claim;
 import org.reachline.model.Model;
 import org.reachline.model.Move;
 import org.reachline.model.Property;
 import org.reachline.model.State;
-import org.reachline.model.language.ParsedModel;
+import org.reachline.model.language.text.Allowance;
 import org.reachline.model.task.Verdict;
 import org.reachline.model.task.Witness;
 import org.reachline.platform.concurrent.Interruption;
+import org.reachline.property.ReachableSets;
 import org.reachline.property.TraceCheck;
 import org.reachline.semantics.interpreter.Interpreter;
 import org.reachline.semantics.warning.Jams;
@@ -39,12 +42,12 @@ final class OwnProperties {
     private final IdentityHashMap<Property, Trace> traces = new IdentityHashMap<>();
 
     /** Takes a verdict for each property, in the model's terms, and asks for room for their traces. */
-    OwnProperties(ParsedModel parsed, List<Verdict> verdicts, TraceRoom room) {
-        checkState(verdicts.size() == parsed.properties().size(), "a property has not been judged");
+    OwnProperties(Model model, List<Property> properties, List<Verdict> verdicts, TraceRoom room) {
+        checkState(verdicts.size() == properties.size(), "a property has not been judged");
         this.verdicts = verdicts;
         this.room = room;
-        model = parsed.model();
-        properties = parsed.properties();
+        this.model = model;
+        this.properties = properties;
         interpreter = new Interpreter(model);
         jams = new Jams(interpreter);
         Streams.forEachPair(properties.stream(), verdicts.stream(), (property, verdict) -> {
@@ -64,14 +67,24 @@ final class OwnProperties {
 
     /** Leaves out the local properties of configurations that are not entered. Throws {@link IllegalStateException} if a trace is wrong. */
     List<PropertyResult> results(Set<String> entered) {
-        return Streams.zip(
+        List<PropertyResult> results = Streams.zip(
                         properties.stream(),
                         verdicts.stream(),
                         (property, verdict) -> verdict.equals(Verdict.UNDECIDED) || !isJudged(property, entered)
                                 ? Optional.<PropertyResult>empty()
-                                : Optional.of(result(property, verdict)))
+                                : Optional.of(result(
+                                        property,
+                                        property.claim() instanceof Claim.LeadsTo
+                                                ? verdict.withTimesBelow(ReachableSets.LONGEST_STAY)
+                                                : verdict)))
                 .flatMap(Optional::stream)
                 .toList();
+        boolean fairPathsDecided = IntStream.range(0, properties.size())
+                .filter(index -> verdicts.get(index).equals(Verdict.UNDECIDED))
+                .mapToObj(properties::get)
+                .noneMatch(property ->
+                        property.name().equals(Allowance.FAIR_PATH_EXISTS.word()) && isJudged(property, entered));
+        return FairPathSites.joined(results, model, fairPathsDecided);
     }
 
     static boolean isJudged(Property property, Set<String> entered) {
@@ -115,10 +128,12 @@ final class OwnProperties {
                 Counterexample.Kind.PROPERTY,
                 null,
                 property.name(),
-                property.configuration(),
-                model.configurations()
-                        .get(end == null ? model.initial() : end.configuration())
-                        .name(),
+                property.claim().scope().isLocal() ? property.configuration() : null,
+                end == null && property.configuration() != null
+                        ? property.configuration()
+                        : model.configurations()
+                                .get(end == null ? model.initial() : end.configuration())
+                                .name(),
                 given ? named.entries() : List.of(),
                 given && trace.loop() != Verdict.Trace.NO_LOOP ? trace.loop() : null,
                 given ? null : TraceRoom.LEFT_OUT);

@@ -164,6 +164,11 @@ final class TaskPlan {
                 : withClaims.claims.undecided();
     }
 
+    /** Returns the same verdicts, with traces that begin in the initial state. */
+    Map<Integer, Verdict> routed(Map<Integer, Verdict> verdicts) {
+        return claims.routed(verdicts, confirmations::routesTo);
+    }
+
     /** Notes that a part's answer is not stored, and so will take a while. */
     void awaits(ModelPart part) {
         confirmations.awaits(part.entries());

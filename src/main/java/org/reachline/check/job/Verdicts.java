@@ -89,7 +89,7 @@ final class Verdicts {
                 shares,
                 cycles,
                 properties.notKept(answers.stream().flatMap(PartAnswer::findings)),
-                own.vacuous()));
+                own.vacuous().subList(0, parsed.properties().size())));
         boolean edgesKnown = shares.stream().allMatch(share -> share.edges() != null);
         return new Result.Complete(
                 label.model(),

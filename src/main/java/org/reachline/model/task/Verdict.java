@@ -61,6 +61,17 @@ public record Verdict(
         return value == null || value.signum() < 0 ? null : value;
     }
 
+    /** Returns the verdict on a {@code leads to} as it is if only times below some length are measured, in the model's own unit. */
+    public Verdict withTimesBelow(long length) {
+        BigInteger tooLong = BigInteger.valueOf(length);
+        return new Verdict(
+                holds,
+                value != null && value.abs().compareTo(tooLong) >= 0 ? atLeast(length) : value,
+                least != null && least.compareTo(tooLong) >= 0 ? null : least,
+                vacuous,
+                trace);
+    }
+
     /** Whether it has a trace that a longer search may yet find. */
     public boolean lacksTrace() {
         return trace != null && trace.path() == Witness.Path.NOT_FOUND;

@@ -268,12 +268,17 @@ final class ConclusionTest {
 
     @Test
     void aResponseOfJustTheLongestTimeIsExact() {
-        String text = KILN.replace("1500000003", "1294967291") + "property whole : k.heat leads to k.busy";
+        String text = KILN.replace("1500000003", "1294967290") + "property whole : k.heat leads to k.busy";
 
         Result.Complete result = check(text, EXPLORING);
 
         assertThat(result.undecidedNames()).isEmpty();
-        assertThat(result.properties().getLast().value()).isEqualTo(4_294_967_294L);
+        assertThat(result.properties().getLast().value()).isEqualTo(4_294_967_293L);
+        assertThat(check(text.replace("1294967290", "1294967291"), EXPLORING)
+                        .properties()
+                        .getLast()
+                        .value())
+                .isNull();
     }
 
     @Test

@@ -22,8 +22,9 @@ final class OwnPropertiesInterruptionTest {
         ParsedModel parsed = ModelReader.parse(Models.sources(ExtremeModels.stoppedStations(3)));
         Verdict failing =
                 new Verdict(false, null, new Verdict.Trace(0, List.of(), Verdict.Trace.NO_LOOP, Witness.Path.WHOLE));
-        Supplier<List<PropertyResult>> worded =
-                () -> new OwnProperties(parsed, Collections.nCopies(3, failing), new TraceRoom()).results(Set.of());
+        Supplier<List<PropertyResult>> worded = () -> new OwnProperties(
+                        parsed.model(), parsed.properties(), Collections.nCopies(3, failing), new TraceRoom())
+                .results(Set.of());
 
         assertThat(worded.get())
                 .allSatisfy(result -> assertThat(result.message()).contains("Likely cause"));

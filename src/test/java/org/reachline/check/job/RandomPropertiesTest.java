@@ -175,11 +175,17 @@ final class RandomPropertiesTest {
                 false,
                 Lists.transform(parsed.properties(), Property::claim)));
         List<Tuple> expected = new ArrayList<>();
+        List<Boolean> fairPaths = new ArrayList<>();
         Streams.forEachPair(parsed.properties().stream(), verdicts.stream(), (property, verdict) -> {
-            if (property.configuration() == null || entered.contains(property.configuration())) {
+            if (property.name().equals(Allowance.FAIR_PATH_EXISTS.word())) {
+                fairPaths.add(verdict.holds());
+            } else if (property.configuration() == null || entered.contains(property.configuration())) {
                 expected.add(tuple(property.title(), verdict.holds(), verdict.value(), verdict.least()));
             }
         });
+        if (!fairPaths.isEmpty()) {
+            expected.addFirst(tuple(Allowance.FAIR_PATH_EXISTS.word(), !fairPaths.contains(false), null, null));
+        }
         return expected;
     }
 }

@@ -1,16 +1,20 @@
 package org.reachline.model.language.text;
 
+import com.google.common.collect.Lists;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
+import java.util.function.IntPredicate;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.reachline.model.Claim;
 import org.reachline.model.ClaimScope;
+import org.reachline.model.ClaimScope.Presence;
 import org.reachline.model.Location;
 import org.reachline.model.Model;
 import org.reachline.model.Property;
@@ -24,6 +28,8 @@ import org.reachline.model.language.syntax.Reference;
 
 /** Resolves the {@code fair} and {@code rare} lines of a model. Those with the same full path count as one. */
 final class FairnessResolver {
+    private static final StateFormula HAS_PATH = StateFormula.existsGlobally(StateFormula.truth());
+
     private final Model model;
     private final LimitedTotal budget = new LimitedTotal(Limit.ELEMENTS);
     private final Map<String, Line> lines = new LinkedHashMap<>();
@@ -78,25 +84,75 @@ final class FairnessResolver {
         return new ClaimScope(List.of(), steps(false), steps(true));
     }
 
-    /** Returns the built-in property that each state has a fair path, if the model has any such line. */
-    Optional<Property> fairPathExists(FindingRules rules) {
+    /**
+     * Returns the claims of the built-in property that each state has a fair path, if the model has any such line. The first is about
+     * the whole graph. They ask for the kinds of path that some other properties count, so that none of those holds for lack of any.
+     */
+    List<Property> fairPathExists(FindingRules rules, List<Property> others) {
         if (lines.isEmpty() || rules.allows(Allowance.FAIR_PATH_EXISTS)) {
-            return Optional.empty();
+            return List.of();
         }
-        StateFormula waived = StateFormula.in(
-                model.configurations().size(),
-                index -> rules.allows(
-                        Allowance.FAIR_PATH_EXISTS,
-                        model.configurations().get(index).name()));
-        StateFormula goesOn = StateFormula.or(List.of(waived, StateFormula.existsGlobally(StateFormula.truth())));
-        Claim claim = IntStream.range(0, model.configurations().size()).allMatch(this::surelyLeavesAPath)
-                ? Claim.Holds.ALWAYS
-                : new Claim.Holds(StateFormula.allGlobally(goesOn), scope());
-        Line blamed = lines.values().stream()
-                .filter(Line::rare)
-                .findFirst()
-                .orElse(lines.values().iterator().next());
-        return Optional.of(new Property(Allowance.FAIR_PATH_EXISTS.word(), claim, blamed.location()));
+        IntPredicate waived = index -> rules.allows(
+                Allowance.FAIR_PATH_EXISTS, model.configurations().get(index).name());
+        List<Claim> claims = Lists.transform(others, Property::claim);
+        List<Property> all = new ArrayList<>();
+        all.add(new Property(Allowance.FAIR_PATH_EXISTS.word(), inWholeGraph(waived, claims), blamed(_ -> true)));
+        all.addAll(byStepsAlone(waived, claims));
+        return all;
+    }
+
+    /** For a {@code leads to}, switching for ever in no time is a path only where no step can follow. */
+    private Claim inWholeGraph(IntPredicate waived, List<Claim> others) {
+        int configurations = model.configurations().size();
+        if (IntStream.range(0, configurations).allMatch(this::surelyLeavesAPath)) {
+            return Claim.Holds.ALWAYS;
+        }
+        boolean progressing = !model.switches().isEmpty() && others.stream().anyMatch(Claim.LeadsTo.class::isInstance);
+        List<StateFormula> ways = new ArrayList<>(List.of(StateFormula.in(configurations, waived), HAS_PATH));
+        if (progressing) {
+            Fires anyStep = new Fires(model.configurations().stream()
+                    .map(net ->
+                            IntStream.range(0, net.transitions().size()).boxed().toList())
+                    .toList());
+            ways.add(StateFormula.existsFinally(StateFormula.allGlobally(StateFormula.not(anyStep))));
+        }
+        return new Claim.Holds(
+                StateFormula.allGlobally(StateFormula.or(ways)),
+                new ClaimScope(List.of(), steps(false), steps(true), progressing));
+    }
+
+    /** A local property sees no switch. */
+    private List<Property> byStepsAlone(IntPredicate waived, List<Claim> others) {
+        List<Integer> doubtful = others.stream()
+                .map(Claim::scope)
+                .filter(scope -> scope.isLocal() && scope.hasFairness())
+                .map(scope -> scope.presence().indexOf(Presence.JUDGED))
+                .distinct()
+                .filter(index -> !waived.test(index) && !surelyLeavesAPath(index))
+                .sorted()
+                .toList();
+        List<Presence> presence =
+                new ArrayList<>(Collections.nCopies(model.configurations().size(), Presence.ABSENT));
+        doubtful.forEach(index -> presence.set(index, Presence.SHARED));
+        ClaimScope shared = new ClaimScope(presence, steps(false), steps(true));
+        StateFormula formula = StateFormula.allGlobally(HAS_PATH);
+        return doubtful.stream()
+                .map(index -> new Property(
+                        Allowance.FAIR_PATH_EXISTS.word(),
+                        new Claim.Holds(formula, shared.judging(index)),
+                        blamed(line -> !line.transitions().get(index).isEmpty()),
+                        "",
+                        model.configurations().get(index).name()))
+                .toList();
+    }
+
+    /** Returns where the first {@code rare} among some lines stands, or else the first of them. */
+    private Location blamed(Predicate<Line> among) {
+        return lines.values().stream()
+                .filter(among)
+                .min(Comparator.comparing(line -> !line.rare()))
+                .orElseThrow()
+                .location();
     }
 
     /**

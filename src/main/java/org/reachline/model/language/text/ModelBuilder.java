@@ -88,13 +88,15 @@ public final class ModelBuilder {
         return new Model(nets, changes, rules, settings.initial(blocks));
     }
 
-    /** Returns the properties that tasks judge: {@code fair_path_exists} and the model's own, or if there is a query, only that. */
+    /**
+     * Returns the properties that tasks judge: {@code fair_path_exists} and the model's own. A query takes the place of those and comes
+     * first, and {@code fair_path_exists} follows if fairness bears on it.
+     */
     public List<Property> properties(Model model, @Nullable String query) {
         PropertyResolver resolver = new PropertyResolver(model, constants, wirings);
         FairnessResolver lines = new FairnessResolver(model, wirings, fairness, resolver);
         ClaimScope scope = lines.scope();
         List<Property> all = new ArrayList<>();
-        lines.fairPathExists(findingRules()).ifPresent(all::add);
         properties.values().forEach(declared -> all.add(resolver.resolve(declared, scope)));
         List<Declaration.Allow> waivers =
                 allows.stream().filter(FindingRules::waivesProperty).toList();
@@ -103,7 +105,15 @@ public final class ModelBuilder {
         waivers.forEach(waiver -> assumptions.add(new Assumption(
                 "allow " + waiver.name().text(),
                 requireNonNull(waiver.configuration()).text())));
-        return query == null ? all : List.of(resolver.query(query, scope));
+        if (query == null) {
+            all.addAll(0, lines.fairPathExists(findingRules(), all));
+            return all;
+        }
+        List<Property> asked = new ArrayList<>(List.of(resolver.query(query, scope)));
+        if (asked.getFirst().claim().scope().hasFairness()) {
+            asked.addAll(lines.fairPathExists(findingRules(), asked));
+        }
+        return asked;
     }
 
     /** They are known once the {@link #properties} are. */

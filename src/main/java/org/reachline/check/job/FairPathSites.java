@@ -1,0 +1,125 @@
+package org.reachline.check.job;
+
+import com.google.common.collect.Iterables;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.reachline.check.PropertyResult;
+import org.reachline.model.Claim;
+import org.reachline.model.Configuration;
+import org.reachline.model.Model;
+import org.reachline.model.Property;
+import org.reachline.model.StateFormula;
+import org.reachline.model.language.ParsedModel;
+import org.reachline.model.language.text.Allowance;
+import org.reachline.model.task.Verdict;
+
+/**
+ * Finds each configuration in which {@code fair_path_exists} fails. One claim about the whole graph tells whether it fails anywhere, so
+ * a sound model pays for one search. Only if it does is the same asked of each entered configuration. Not thread-safe.
+ */
+final class FairPathSites {
+    private static final String NAME = Allowance.FAIR_PATH_EXISTS.word();
+
+    private final ParsedModel parsed;
+
+    /** The index of the claim about the whole graph, or -1 if no task judges one. */
+    private final int anywhere;
+
+    /** The model's properties, and then those that this adds. */
+    private final List<Property> properties;
+
+    private boolean hasLooked;
+
+    FairPathSites(ParsedModel parsed) {
+        this.parsed = parsed;
+        properties = new ArrayList<>(parsed.properties());
+        anywhere = Iterables.indexOf(
+                properties,
+                property -> property.name().equals(NAME) && !property.claim().equals(Claim.Holds.ALWAYS));
+    }
+
+    List<Property> properties() {
+        return properties;
+    }
+
+    /** Adds its claims to an exchange, if any are called for. The verdicts on the model's properties are final. */
+    void askAfter(Supplier<List<Verdict>> verdicts, Set<String> entered, ExchangedClaims exchange) {
+        if (hasLooked || anywhere < 0) {
+            return;
+        }
+        hasLooked = true;
+        if (!fails(verdicts.get().get(anywhere))) {
+            return;
+        }
+        List<Configuration> nets = parsed.model().configurations();
+        for (int index = 0; index < nets.size(); index++) {
+            String name = nets.get(index).name();
+            if (entered.contains(name) && !parsed.findingRules().allows(Allowance.FAIR_PATH_EXISTS, name)) {
+                properties.add(new Property(
+                        NAME, onlyIn(index), properties.get(anywhere).location(), "", name));
+            }
+        }
+        if (added().count() > 1) {
+            added().forEach(exchange::add);
+        }
+    }
+
+    private Claim onlyIn(int configuration) {
+        Claim claim = properties.get(anywhere).claim();
+        if (!(claim instanceof Claim.Holds holds
+                && holds.formula() instanceof StateFormula.Not(StateFormula.ExistsUntil reaching))) {
+            throw new IllegalStateException(NAME + " is no claim about each state");
+        }
+        StateFormula here = StateFormula.in(parsed.model().configurations().size(), index -> index == configuration);
+        return new Claim.Holds(
+                StateFormula.not(StateFormula.existsFinally(StateFormula.and(List.of(here, reaching.goal())))),
+                claim.scope());
+    }
+
+    /** Takes the verdicts on the model's properties and those of the exchange, and returns one for each of the {@link #properties}. */
+    List<Verdict> verdicts(List<Verdict> ofModel, Map<Integer, Verdict> exchanged) {
+        List<Verdict> all = new ArrayList<>(ofModel);
+        boolean alone = added().count() == 1;
+        added().forEach(index ->
+                all.add(alone ? ofModel.get(anywhere) : exchanged.getOrDefault(index, Verdict.UNDECIDED)));
+        if (added().anyMatch(index -> fails(all.get(index)))) {
+            // Its failure is told by those, which do not depend on where a trace happens to end.
+            all.set(anywhere, new Verdict(true, null, null));
+        }
+        return all;
+    }
+
+    private IntStream added() {
+        return IntStream.range(parsed.properties().size(), properties.size());
+    }
+
+    private static boolean fails(Verdict verdict) {
+        return !verdict.holds() && !verdict.equals(Verdict.UNDECIDED);
+    }
+
+    /** Joins the results of its claims into one, which comes first and has its failures in the order of the configurations. */
+    static List<PropertyResult> joined(List<PropertyResult> results, Model model, boolean allDecided) {
+        List<PropertyResult> joined = new ArrayList<>(results);
+        if (joined.removeIf(result -> result.name().equals(NAME))) {
+            Map<String, PropertyResult> failing = new HashMap<>();
+            results.stream()
+                    .filter(result -> result.name().equals(NAME) && !result.holds())
+                    .forEach(failure -> failing.putIfAbsent(Objects.requireNonNull(failure.configuration()), failure));
+            if (allDecided || !failing.isEmpty()) {
+                joined.addFirst(PropertyResult.of(
+                        NAME,
+                        model.configurations().stream()
+                                .flatMap(net -> Stream.ofNullable(failing.get(net.name())))
+                                .toList()));
+            }
+        }
+        return joined;
+    }
+}

@@ -33,6 +33,17 @@ class ReleasedDataFolderTest {
     }
 
     @Test
+    void aWrongPassOrCountDoesNotComeBackFromTheStore(@TempDir Path later) throws IOException {
+        ReleasedFiles.unpack("a1a7b0c7-passes.zip", later);
+        Path data = later.resolve("local");
+
+        CommandRun.of("check", "--data", data, later.resolve("namesake.tnces")).expect(1);
+        assertThat(CommandRun.of("query", "--data", data, later.resolve("gripper.tnces"), "AF g.done")
+                        .out())
+                .contains("2 of 2 states");
+    }
+
+    @Test
     void storedSpacesAreBuiltAgain() throws IOException {
         Path model = folder.resolve("pusher.tnces");
         Files.writeString(model, Files.readString(model).replaceAll("(?m)^switch .*$", ""));

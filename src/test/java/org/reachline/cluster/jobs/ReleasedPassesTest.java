@@ -28,7 +28,12 @@ class ReleasedPassesTest {
 
     /** Among them are a time lock, a wrong import, a misread net and a faulty comparison that were called ok. */
     @ParameterizedTest
-    @CsvSource({"22f48e5-catalog.zip, 27931", "22f48e5-doubts.zip, 26100", "22f48e5-misread.zip, 25400"})
+    @CsvSource({
+        "22f48e5-catalog.zip, 27931",
+        "22f48e5-doubts.zip, 26100",
+        "22f48e5-misread.zip, 25400",
+        "a1a7b0c7-passes.zip, 24010"
+    })
     void nothingThatEarlierEnginesHaveJudgedIsAPassAndAllElseIsAsItWasStored(String archive, int port)
             throws IOException {
         try (TestLedger ledger = open(archive, port)) {
@@ -49,16 +54,16 @@ class ReleasedPassesTest {
     }
 
     @Test
-    void onlyTheNetsAndComparisonsOfTheLastReleaseAreUndecided() throws IOException {
+    void mergedPassesOfAnEarlierReleaseAreUndecidedAndItsFindingsStand() throws IOException {
         ReleasedFiles.unpack("ca673bfc-set-aside.zip", folder);
         try (TestLedger ledger = TestLedger.form(folder.resolve("new"), LedgerLimits.DEFAULT)) {
             ledger.merge(ledger.contentsOf(new Copy(folder.resolve("n1/catalog/set-aside/1/1"))));
 
-            assertJudged(ledger, "clean.tnces", ExitCode.CLEAN, ExitCode.CLEAN);
-            assertJudged(ledger, "stuck.tnces", ExitCode.FOUND, ExitCode.FOUND);
+            assertJudged(ledger, "clean.tnces", ExitCode.NO_VERDICT, ExitCode.NO_VERDICT, OutdatedPasses.VERDICT);
+            assertJudged(ledger, "stuck.tnces", ExitCode.FOUND, ExitCode.FOUND, OutdatedPasses.VERDICT);
             assertJudged(ledger, "clean.pnml", ExitCode.NO_VERDICT, ExitCode.NO_VERDICT, OutdatedPasses.VERDICT);
-            assertJudged(ledger, "compared.tnces", ExitCode.CLEAN, ExitCode.NO_VERDICT);
-            assertJudged(ledger, "known.tnces", ExitCode.FOUND, ExitCode.NO_VERDICT);
+            assertJudged(ledger, "compared.tnces", ExitCode.NO_VERDICT, ExitCode.NO_VERDICT, OutdatedPasses.VERDICT);
+            assertJudged(ledger, "known.tnces", ExitCode.FOUND, ExitCode.NO_VERDICT, OutdatedPasses.VERDICT);
         }
     }
 

@@ -23,6 +23,9 @@ public record Undecided(
     /** The name under which the job of a query leaves the model's own properties open. The web page knows it too. */
     public static final String OF_QUERY = "properties (the job is a query)";
 
+    /** Comes before a tool's name. */
+    public static final String TOOL_DATA = "tool_data ";
+
     /** Returns what keeps the job of a query from passing for a check of its model, or nothing for any other job. */
     public static Stream<Undecided> ofQuery(List<Property> asked) {
         return asked.stream().filter(Property::isQuery).map(query -> ofQuery(query.location()));
@@ -39,7 +42,7 @@ public record Undecided(
     /** The counts and findings are those of the net without that data. */
     public static Undecided of(UnreadToolData data) {
         return new Undecided(
-                "tool_data " + data.tool(),
+                TOOL_DATA + data.tool(),
                 null,
                 data.location(),
                 "the net has data that is not read and may change its behaviour: %s; if it is only layout, name that tool with --ignore-tool-data"

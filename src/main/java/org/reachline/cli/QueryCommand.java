@@ -19,6 +19,7 @@ import org.reachline.cli.checking.Venue;
 import org.reachline.cli.exit.ExitCode;
 import org.reachline.cli.option.CheckFlags;
 import org.reachline.cli.option.ConstantValues;
+import org.reachline.cli.option.IgnoredToolData;
 import org.reachline.cli.output.ProgressLine;
 import org.reachline.cluster.web.ClusterClient;
 import org.reachline.model.language.ModelReader;
@@ -60,6 +61,9 @@ final class QueryCommand implements Callable<Integer> {
     private ConstantValues constants;
 
     @Mixin
+    private IgnoredToolData toolData;
+
+    @Mixin
     private Venue venue;
 
     @Mixin
@@ -71,7 +75,7 @@ final class QueryCommand implements Callable<Integer> {
         checkArgument(!options.failFast(), "query needs the whole graph, so it cannot --fail-fast");
         checkArgument(arguments.size() == (job == null ? 2 : 1), "give either a MODEL or --job ID, and then a FORMULA");
         Sources sources = constants
-                .addTo(job == null ? Sources.collect(Path.of(arguments.getFirst())) : sourcesOf(job))
+                .addTo(toolData.addTo(job == null ? Sources.collect(Path.of(arguments.getFirst())) : sourcesOf(job)))
                 .withQuery(arguments.getLast());
         ParsedModel parsed = ModelReader.parse(sources);
         try (Checks checks = venue.open(options)) {
@@ -97,7 +101,7 @@ final class QueryCommand implements Callable<Integer> {
         if (answer.isPresent()) {
             QueryReport report = answer.orElseThrow();
             out.println(json ? Json.write(report) : report.text(parsed::model));
-            return ExitCode.CLEAN;
+            return report.undecided().isEmpty() ? ExitCode.CLEAN : ExitCode.NO_VERDICT;
         }
         (json ? out : spec.commandLine().getErr())
                 .println(json ? Json.write(result) : TextReport.of(result, parsed::model));

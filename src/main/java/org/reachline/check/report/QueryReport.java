@@ -7,24 +7,29 @@ import com.google.common.base.Suppliers;
 import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.reachline.check.Counterexample;
 import org.reachline.check.JobWork;
 import org.reachline.check.PropertyResult;
 import org.reachline.check.Result;
 import org.reachline.check.Status;
+import org.reachline.check.Undecided;
 import org.reachline.model.Claim;
 import org.reachline.model.Model;
 import org.reachline.model.Property;
+import org.reachline.model.language.text.Allowance;
 
 /**
  * The answer to a query. As JSON it is also a trace file, if it has a trace.
  *
  * @param states how many reachable states satisfy the formula; null for a {@code live} or a {@code leads to}
  * @param holds the verdict on one of those, whose times are as in a {@link PropertyResult}
+ * @param undecided why the answer cannot be trusted, if there is a reason
  * @param witness leads to one of the states, or shows the failure; null if there is none
  */
 @JsonPropertyOrder({"model", "job", "status"})
@@ -39,6 +44,7 @@ public record QueryReport(
         @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable BigInteger least,
         @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String message,
         BigInteger reachableStates,
+        @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Undecided> undecided,
         @JsonUnwrapped @Nullable Counterexample witness,
         JobWork work) {
     /** Takes the result of a model that was checked with this query, which makes that claim. Returns nothing if it is undecided. */
@@ -58,8 +64,26 @@ public record QueryReport(
                         answer.least(),
                         counts ? null : answer.message(),
                         result.states(),
+                        doubts(result),
                         answer.counterexample(),
                         result.work()));
+    }
+
+    /** The answer rests on all of the net having been read, and on {@code fair} and {@code rare} leaving a path. */
+    private static List<Undecided> doubts(Result.Complete result) {
+        String fairPath = Allowance.FAIR_PATH_EXISTS.word();
+        return Stream.concat(
+                        result.undecided().stream()
+                                .filter(open -> open.name().startsWith(Undecided.TOOL_DATA)
+                                        || open.name().equals(fairPath)),
+                        result.propertyFailures()
+                                .filter(failure -> failure.name().equals(fairPath))
+                                .map(failure -> new Undecided(
+                                        Property.QUERY,
+                                        failure.configuration(),
+                                        Objects.requireNonNull(failure.location()),
+                                        fairPath + " fails: " + failure.message())))
+                .toList();
     }
 
     private String answer() {
@@ -77,7 +101,8 @@ public record QueryReport(
     /** The model is asked for only if there is a trace to tell. */
     public String text(Supplier<Model> checked) {
         List<String> lines = new ArrayList<>();
-        lines.add(model + ": " + answer());
+        lines.add(model + ": " + answer() + (undecided.isEmpty() ? "" : ", but that is UNDECIDED"));
+        Wording.someLines(undecided).forEach(line -> lines.add("  " + line));
         if (witness != null) {
             lines.add("");
             lines.add("  "

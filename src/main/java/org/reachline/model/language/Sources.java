@@ -69,7 +69,12 @@ public record Sources(
 
     /** Returns the same model with a query, and compared with no other. */
     public Sources withQuery(String formula) {
-        return new Sources(main, files, links, null, new Questions(null, formula, false, asked().constants(), null));
+        return new Sources(
+                main,
+                files,
+                links,
+                null,
+                new Questions(null, formula, false, asked().constants(), asked().ignoreToolData()));
     }
 
     /** Returns the same model with other values for some constants. */

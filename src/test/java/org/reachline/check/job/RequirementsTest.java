@@ -169,11 +169,13 @@ final class RequirementsTest {
                 initial First  switch on_ : First -> Second when oven.curing  switch back : Second -> First""";
         check(line.formatted(8, ""), Method.AUTO);
 
-        for (String edit : List.of(line.formatted(10, ""), line.formatted(8, "property p : live oven"))) {
-            assertThat(check(edit, Method.AUTO).configurations())
-                    .extracting(row -> row.reuse().source() == Source.STORED)
-                    .containsExactly(true, false);
-        }
+        assertThat(check(line.formatted(10, ""), Method.AUTO).configurations())
+                .extracting(row -> row.reuse().source() == Source.STORED)
+                .containsExactly(true, false);
+        // The states of Second are stored too, if its first check was slow enough for its graph to be kept.
+        Result.Complete asked = check(line.formatted(8, "property p : AG oven.idle"), Method.AUTO);
+        assertThat(asked.configurations().getFirst().reuse().source()).isEqualTo(Source.STORED);
+        assertThat(asked.failedProperties()).extracting(PropertyResult::title).containsExactly("p in Second");
     }
 
     @Test

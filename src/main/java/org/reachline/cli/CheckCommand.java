@@ -40,7 +40,7 @@ final class CheckCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException {
-        reporting.begin();
+        reporting.begin(revisions.inputs().and(venue.connection()));
         CheckOptions options = flags.options();
         List<Path> models = revisions.files(spec.commandLine().getErr());
         Sources old = revisions.old();

@@ -23,6 +23,7 @@ import org.reachline.check.report.TextReport;
 import org.reachline.cli.checking.Checks;
 import org.reachline.cli.checking.GraphLoader;
 import org.reachline.cli.checking.GraphVenue;
+import org.reachline.cli.checking.InputFiles;
 import org.reachline.cli.checking.JobWatcher;
 import org.reachline.cli.checking.Venue;
 import org.reachline.cli.exit.ExitCode;
@@ -35,7 +36,9 @@ import org.reachline.cli.output.ProgressLine;
 import org.reachline.cluster.web.ClusterClient;
 import org.reachline.model.Model;
 import org.reachline.model.language.ModelReader;
+import org.reachline.model.language.ParsedModel;
 import org.reachline.model.language.Sources;
+import org.reachline.model.language.pnml.UnreadToolData;
 import org.reachline.model.task.CheckOptions;
 import org.reachline.platform.concurrent.Interruption;
 import org.reachline.platform.failure.NoVerdictException;
@@ -115,7 +118,8 @@ final class ExportCommand implements Callable<Integer> {
                         format != null ? format : ExportOutputs.Format.byExtensionOf(output),
                         output,
                         part == null ? ExportPart.ALL : ExportPart.parse(part),
-                        markings);
+                        markings,
+                        InputFiles.NONE.and(model).and(venue.connection()));
                 GraphVenue graphs = new GraphVenue(venue, options.reuse())) {
             checkArgument(
                     !json || !outputs.useStandardOutput(),
@@ -169,7 +173,13 @@ final class ExportCommand implements Callable<Integer> {
 
     private String write(
             Sources sources, Result.Complete result, GraphVenue graphs, CheckOptions options, ExportOutputs outputs) {
-        Model checked = ModelReader.read(sources);
+        ParsedModel parsed = ModelReader.parse(sources);
+        for (UnreadToolData data : parsed.unreadToolData()) {
+            err().println(Printable.line(
+                    "%s: the graph is that of the net without the data of %s, which is not read and may change its behaviour: %s"
+                            .formatted(data.location(), data.tool(), String.join(", ", data.words()))));
+        }
+        Model checked = parsed.model();
         try {
             return new GraphLoader(graphs, options, ticket -> ProgressLine.await(err(), ticket))
                     .withGraph(sources, checked, result, manifest -> write(checked, manifest, result, graphs, outputs));

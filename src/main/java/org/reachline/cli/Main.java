@@ -11,6 +11,7 @@ import java.nio.file.Path;
 import java.util.List;
 import org.reachline.cli.exit.CommandFailures;
 import org.reachline.cli.exit.ExitCode;
+import org.reachline.cli.option.PathConverter;
 import org.reachline.cli.output.EarlierReports;
 import org.reachline.cli.output.PrintableLog;
 import org.reachline.platform.concurrent.ThreadFailures;
@@ -18,6 +19,7 @@ import org.reachline.platform.store.Release;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.ParseResult;
 import picocli.CommandLine.ScopeType;
 
 /** The entry point. Whatever goes wrong ends with exit code 2 or 3, since 1 is a verdict. */
@@ -68,6 +70,8 @@ public final class Main {
                     .setErr(err)
                     .setExpandAtFiles(false)
                     .setCaseInsensitiveEnumValuesAllowed(true)
+                    .registerConverter(Path.class, new PathConverter())
+                    .setExecutionStrategy(Main::execute)
                     .setParameterExceptionHandler((failure, given) -> refuse(failure, given, err))
                     .setExecutionExceptionHandler((failure, command, parsed) -> CommandFailures.report(failure, err))
                     .execute(arguments);
@@ -80,6 +84,21 @@ public final class Main {
             out.flush();
             err.flush();
         }
+    }
+
+    /** To picocli, a file {@code -heavy.tnces} is {@code -h} and a rest that it need not understand, so the command would exit 0. */
+    private static int execute(ParseResult parsed) {
+        for (CommandLine command : parsed.asCommandLineList()) {
+            if (command.isUsageHelpRequested() || command.isVersionHelpRequested()) {
+                for (String word : parsed.originalArgs()) {
+                    if (word.matches("(?s)-[hV]++.+")) {
+                        throw new ParameterException(
+                                command, "Unknown option: '%1$s'. If that is a file, write ./%1$s".formatted(word));
+                    }
+                }
+            }
+        }
+        return new CommandLine.RunLast().execute(parsed);
     }
 
     private static int refuse(ParameterException failure, String[] arguments, PrintWriter err) {

@@ -73,7 +73,7 @@ final class NodeCommand implements Callable<Integer> {
         HeapWatch.start(ExitCode.NO_VERDICT);
         boolean warms = warmsUp(listenHost, config.memoryBytes());
         try (Node node = Node.start(config);
-                var _ = warms ? WarmUp.start(data.resolve("warm-up"), config.memoryBytes(), node::idle) : null) {
+                var _ = warms ? WarmUp.start(data, config.memoryBytes(), node::idle) : null) {
             Runtime.getRuntime().addShutdownHook(new Thread(node::handOver, "farewell"));
             ThreadFailures.beforeHalt(node::announceFailure);
             new LastAddress(data).remember(self);

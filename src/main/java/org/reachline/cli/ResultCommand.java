@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
+import org.reachline.cli.checking.InputFiles;
 import org.reachline.cli.checking.JobWatcher;
 import org.reachline.cli.checking.KnownByName;
 import org.reachline.cli.checking.Ticket;
@@ -51,7 +52,7 @@ final class ResultCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException {
-        reporting.begin();
+        reporting.begin(InputFiles.NONE.and(connection));
         try (ClusterClient client = connection.open();
                 JobWatcher watcher = new JobWatcher(client)) {
             List<String> jobs =

@@ -78,7 +78,7 @@ class ExportCommandTest {
 
     @Test
     void aModelWithoutAVerdictLeavesTheOldFileAndNoOther() throws IOException {
-        Path old = Files.writeString(outputs.resolve("graph.aut"), "old");
+        Path old = Files.writeString(outputs.resolve("graph.aut"), "des (0, 0, 1)");
 
         export(
                         "module Tap { place sink  transition drip : -> sink } configuration Only { instance tap : Tap }",
@@ -88,7 +88,7 @@ class ExportCommandTest {
         try (Stream<Path> files = Files.list(outputs)) {
             assertThat(files).containsExactly(old);
         }
-        assertThat(old).hasContent("old");
+        assertThat(old).hasContent("des (0, 0, 1)");
     }
 
     @Test

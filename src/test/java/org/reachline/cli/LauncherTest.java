@@ -21,10 +21,10 @@ import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.reachline.check.Result;
 import org.reachline.check.Status;
 import org.reachline.cluster.ClusterFile;
-import org.reachline.testing.KnownIssue;
 
 /** Uses Reachline as it is installed: the release archive, unpacked outside the checkout and called through a link. */
 @Execution(ExecutionMode.CONCURRENT)
@@ -77,15 +77,57 @@ class LauncherTest {
         assertThat(run.expect(2).err()).contains("not UTF-8");
     }
 
-    @Test
-    @KnownIssue(
-            because = "Java puts a replacement character for each byte of an argument that is not UTF-8",
-            failsWith = "caf\\357\\277\\275.xml")
-    void aReportIsWrittenWhereItWasAskedForThoughThePathIsNotUtf8() throws Exception {
-        CommandRun run =
-                besideLatinFolder("$reachline check pusher.tnces $small --junit $latin.xml; ls -b; test -f $latin.xml");
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "$reachline check pusher.tnces $small --junit $latin.xml",
+                "$reachline check pusher.tnces --data $latin",
+                "cd $latin; $reachline export \"$0\" $small -o graph.aut"
+            })
+    void anOutputWhosePathIsNotUtf8IsRefusedAndNotWrittenElsewhere(String command) throws Exception {
+        CommandRun run = besideLatinFolder("(" + command + "); echo $?; ls -b");
 
-        run.expect(0);
+        assertThat(run.out().lines()).containsExactly("2", "caf\\351", "pusher.tnces");
+        assertThat(run.err()).contains("not UTF-8");
+    }
+
+    @Test
+    void aNameMayHoldTheReplacementCharacterItself() throws Exception {
+        besideLatinFolder(
+                        "name=$'\\xef\\xbf\\xbd.xml'; $reachline check pusher.tnces $small --junit $name; test -f $name")
+                .expect(0);
+    }
+
+    @Test
+    void aCommandThatIsKilledInItsFirstStartLeavesAnErrorForAReport() throws Exception {
+        String script = """
+                mkdir killed && cd killed && cp -r "../installed here"/{reachline,scripts} . && ln -s "../installed here/lib" .
+                echo 'kill -KILL $LAUNCHER' >scripts/start-cache
+                echo '<testsuites errors="0"/>' >report.xml && ln report.xml archived.xml
+                (export LAUNCHER=$BASHPID REACHLINE_START_CACHE=on; exec ./reachline check "$0" --junit report.xml); exit $?
+                """;
+
+        CommandRun.launch(folder, "bash", "-c", script, pusher).expect(137);
+
+        assertThat(folder.resolve("killed/report.xml")).content().contains("errors=\"1\"", "has not reached its end");
+        assertThat(folder.resolve("killed/archived.xml")).content().contains("errors=\"0\"");
+    }
+
+    @Test
+    void makingTheStartCacheDeletesOnlyOldStartCaches() throws Exception {
+        String script = """
+                mkdir -p tidy/cache/{123,work-abcdef} && cd tidy && cp -r "../installed here/scripts" . && ln -s "../installed here/lib" .
+                export JAVA_HOME=$0 OMP_NUM_THREADS=2
+                old=$("$PWD/scripts/start-cache" make false old)
+                test -d "$old" && touch -d '40 days ago' cache/notes.txt cache/* || exit
+                rm -r "$("$PWD/scripts/start-cache" make false new)" && ls cache
+                """;
+
+        assertThat(CommandRun.launch(folder, "bash", "-c", script, System.getProperty("java.home"))
+                        .expect(0)
+                        .out()
+                        .lines())
+                .containsExactly("123", "notes.txt", "work-abcdef");
     }
 
     @Test
@@ -96,7 +138,7 @@ class LauncherTest {
 
         launch(broken, "check", "--junit=" + report, "--junit", model).expect(3);
 
-        assertThat(report).isEmptyFile();
+        assertThat(report).content().contains("errors=\"1\"").doesNotContain("errors='0'");
         assertThat(model).hasSameTextualContentAs(pusher);
     }
 

@@ -10,6 +10,8 @@ import java.nio.file.Path;
 import java.util.zip.GZIPOutputStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ModelFolderTest {
     private static final String DEAD = "module M { place p = 1 } configuration C { instance m : M }";
@@ -58,5 +60,37 @@ class ModelFolderTest {
 
         assertThat(run.results()).map(result -> Path.of(result.model())).containsExactly(night.resolve("net.xml"));
         assertThat(run.err()).contains("2 other files");
+    }
+
+    @Test
+    void anImportedModelThatNeedsItsConstantsSetIsChecked() throws IOException {
+        Path line = Files.createDirectory(folder.resolve("line"));
+        Files.writeString(line.resolve("base.tnces"), """
+                constant batch = 0
+                module M(stock) { place p = stock  transition t : batch * p[1, inf] -> batch * p }
+                configuration Small { instance m : M(2) }
+                """);
+        Files.writeString(
+                line.resolve("large.tnces"),
+                "import \"base.tnces\" configuration Large { instance m : M(4) } initial Large allow never_entered");
+
+        assertThat(CommandRun.of("check", line, "--set=batch=3", "--json", "--data", folder.resolve("data"))
+                        .expect(1)
+                        .results())
+                .hasSize(2);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {"initial C", "property p : AG m.p", "switch s : C -> C when not m.p", "allow no_standstill in C"
+            })
+    void aFileThatNeedsAConfigurationIsLeftOutOnlyIfAModelImportsIt(String text) throws IOException {
+        Path line = Files.createDirectory(folder.resolve("line"));
+        Files.writeString(line.resolve("part.tnces"), text);
+        Files.writeString(line.resolve("model.tnces"), DEAD);
+        CommandRun.of("check", line, "--data", folder.resolve("data")).expect(2);
+
+        Files.writeString(line.resolve("model.tnces"), "import \"part.tnces\" " + DEAD);
+        CommandRun.of("check", line, "--data", folder.resolve("data")).expect(1);
     }
 }

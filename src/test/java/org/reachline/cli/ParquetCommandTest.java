@@ -2,6 +2,7 @@ package org.reachline.cli;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
@@ -223,6 +224,25 @@ class ParquetCommandTest {
         assertThat(export(Models.PUSHER, "graph", "--part=" + part).expect(2).err())
                 .contains("--part takes K/N");
         assertThat(folder.resolve("graph")).doesNotExist();
+    }
+
+    @Test
+    void placesThatDifferOnlyInCaseCannotBeReadForEachOther() throws IOException, SQLException {
+        String valve = """
+                module Valve { place open = 1, Open  transition there : open[1, inf] -> Open  transition back : Open[2, inf] -> open }
+                configuration Line { instance v : Valve }
+                """;
+        Path graph = folder.resolve("graph");
+
+        assertThat(export(valve, "graph").expect(0).err()).contains("v.Open#1", "v.open#2");
+
+        assertThat(
+                        DuckDb.query(
+                                graph,
+                                "select marking.\"v.open#2\", marking.\"v.Open#1\", clocks.\"v.Open#1\" from states order by id"))
+                .containsExactly("1|0|0", "0|1|0");
+        assertThatThrownBy(() -> DuckDb.query(graph, "select marking.\"v.Open\" from states"))
+                .isInstanceOf(SQLException.class);
     }
 
     private CommandRun export(String text, String output, String... options) throws IOException {

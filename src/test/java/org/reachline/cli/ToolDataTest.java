@@ -35,6 +35,22 @@ final class ToolDataTest {
                 .contains("DEADLOCK", "2 states, 1 edge", "tool_data Other");
     }
 
+    @Test
+    void anExportSaysWhatItsGraphLeavesOut() throws IOException {
+        Path file = Files.writeString(folder.resolve("net.pnml"), NET.formatted(""));
+
+        assertThat(CommandRun.of(
+                                "export",
+                                "--cluster=",
+                                "--data=" + folder.resolve("data"),
+                                file,
+                                "-o",
+                                folder.resolve("g.aut"))
+                        .expect(0)
+                        .err())
+                .contains("net.pnml:3:", "without the data of Other", "<place>");
+    }
+
     private CommandRun check(String net, String option) throws IOException {
         Path file = Files.writeString(folder.resolve("net.pnml"), net);
         return CommandRun.of("check", "--cluster=", "--threads=1", "--data=" + folder.resolve("data"), option, file);

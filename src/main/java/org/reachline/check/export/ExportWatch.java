@@ -17,11 +17,26 @@ public final class ExportWatch {
     private static final double LEAST_ROOM = 0.5;
 
     private final Consumer<String> notes;
+    private final Disks disks;
     private final AtomicLong written = new AtomicLong();
     private volatile long total;
 
     public ExportWatch(Consumer<String> notes) {
+        this(notes, place -> Files.getFileStore(place).getUsableSpace());
+    }
+
+    public ExportWatch(Consumer<String> notes, Disks disks) {
         this.notes = notes;
+        this.disks = disks;
+    }
+
+    /** Tells how many bytes are free on the disk of a path. */
+    public interface Disks {
+        long roomAt(Path place) throws IOException;
+    }
+
+    public long roomAt(Path place) throws IOException {
+        return disks.roomAt(place);
     }
 
     /** Hears that some states are to be written, in about so many bytes. {@code place} is on their disk, if they go to one as they are. */
@@ -30,7 +45,7 @@ public final class ExportWatch {
         written.set(0);
         notes.accept("writing %s, which with their edges take about %s"
                 .formatted(Wording.count(states, "state"), size(bytes)));
-        long room = place == null ? Long.MAX_VALUE : Files.getFileStore(place).getUsableSpace();
+        long room = place == null ? Long.MAX_VALUE : roomAt(place);
         if (room < LEAST_ROOM * bytes) {
             throw new NoVerdictException(
                     NoVerdictException.Reason.DISK_FULL,

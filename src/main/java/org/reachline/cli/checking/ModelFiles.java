@@ -11,16 +11,18 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.reachline.check.report.Printable;
 import org.reachline.check.report.Wording;
+import org.reachline.cli.option.ConstantValues;
 import org.reachline.model.language.ModelReader;
 import org.reachline.model.language.Sources;
 import org.reachline.model.language.diagnostic.ModelException;
 
 /**
  * Turns a command's arguments into the models to check. A folder stands for the model files below it, in the order of
- * their paths. Library files are left out: those in a folder that declare no configuration, and those that another of
+ * their paths. Library files are left out: those in a folder that neither declare nor need a configuration, and those that another of
  * the files imports and that are no model on their own.
  */
 public final class ModelFiles {
@@ -33,7 +35,7 @@ public final class ModelFiles {
     private ModelFiles() {}
 
     /** Says on {@code err} what it leaves out. */
-    public static List<Path> of(List<Path> arguments, PrintWriter err) throws IOException {
+    public static List<Path> of(List<Path> arguments, ConstantValues constants, PrintWriter err) throws IOException {
         List<Candidate> candidates = new ArrayList<>();
         for (Path argument : arguments) {
             if (Files.isDirectory(argument)) {
@@ -67,7 +69,7 @@ public final class ModelFiles {
         List<Path> leftOut = new ArrayList<>();
         for (int index = 0; index < candidates.size(); index++) {
             Path file = candidates.get(index).file();
-            if (inspections.get(index).library() || (covered.contains(absolute(file)) && !isValid(file))) {
+            if (inspections.get(index).library() || (covered.contains(absolute(file)) && !isModel(file, constants))) {
                 leftOut.add(file);
             } else {
                 models.add(file);
@@ -106,9 +108,15 @@ public final class ModelFiles {
         }
     }
 
-    private static boolean isValid(Path file) {
+    /** A file that only the command's constants make invalid is still a model, and gets a result that says so. */
+    private static boolean isModel(Path file, ConstantValues constants) {
+        return isValid(() -> Sources.collect(file))
+                || (!constants.values().isEmpty() && isValid(() -> constants.addToOld(Sources.collect(file))));
+    }
+
+    private static boolean isValid(Supplier<Sources> sources) {
         try {
-            var _ = ModelReader.read(file);
+            var _ = ModelReader.read(sources.get());
             return true;
         } catch (ModelException _) {
             return false;

@@ -20,7 +20,7 @@ import org.reachline.model.language.ModelReader;
  * control, are in no list. What cannot be read counts as a model, so that it gets a result that says so.
  */
 final class ModelFolder {
-    private static final Pattern MODEL_NAME =
+    static final Pattern MODEL_NAME =
             Pattern.compile(".*\\.(tnces|pnml)(\\.gz)?", Pattern.DOTALL | Pattern.CASE_INSENSITIVE);
 
     private final List<Path> models = new ArrayList<>();

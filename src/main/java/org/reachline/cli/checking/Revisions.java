@@ -10,6 +10,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.reachline.cli.option.ConstantValues;
 import org.reachline.cli.option.FormulaFile;
+import org.reachline.cli.option.PathConverter;
 import org.reachline.model.language.ModelReader;
 import org.reachline.model.language.Sources;
 import org.reachline.model.language.diagnostic.ModelException;
@@ -22,6 +23,7 @@ public final class Revisions {
     @Parameters(
             arity = "1..*",
             paramLabel = "MODEL",
+            converter = PathConverter.OfModels.class,
             description = "A .tnces or .pnml file, plain or gzipped, or a folder of them.")
     private List<Path> models;
 
@@ -51,10 +53,14 @@ public final class Revisions {
         return constants.addTo(knownByName.addTo(formulas.addTo(model))).ignoringToolData(ignoredTools);
     }
 
+    public InputFiles inputs() {
+        return new InputFiles(models).and(against).and(formulas.file());
+    }
+
     public List<Path> files(PrintWriter err) throws IOException {
         // A malformed value is told once, and not for each model.
         var _ = constants.values();
-        return ModelFiles.of(models, err);
+        return ModelFiles.of(models, constants, err);
     }
 
     /** Throws {@link ModelException} if the old model is invalid, since no revision could be compared with it. */

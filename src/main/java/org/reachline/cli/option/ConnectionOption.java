@@ -22,6 +22,11 @@ public final class ConnectionOption {
         return !file.isEmpty();
     }
 
+    /** Returns the path as it was given, whatever is there. */
+    public Path name() {
+        return Path.of(file);
+    }
+
     public Path file() {
         checkArgument(isGiven(), "this command needs a cluster: give --cluster FILE or set REACHLINE_CLUSTER");
         checkArgument(

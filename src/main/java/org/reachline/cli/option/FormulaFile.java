@@ -21,6 +21,10 @@ public final class FormulaFile {
     /** Read once for all nets, since it may be a pipe. */
     private final Supplier<Sources> formulas = Suppliers.memoize(() -> Sources.collectUpToFault(requireNonNull(file)));
 
+    public @Nullable Path file() {
+        return file;
+    }
+
     /** Throws {@link org.reachline.model.language.diagnostic.ModelException} if the file cannot be read. */
     public Sources addTo(Sources net) {
         return file == null ? net : net.withFormulas(formulas.get());

@@ -1,14 +1,8 @@
 package org.reachline.cli.output;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import java.io.IOException;
-import java.io.InputStream;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.function.Predicate;
-import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.reachline.check.Result;
 import org.reachline.check.Status;
@@ -17,10 +11,6 @@ import org.reachline.check.report.JUnitReport;
 /** Keeps the JUnit file of an earlier command from standing for one that gives no results. */
 public final class EarlierReports {
     static final String OPTION = "--junit";
-
-    private static final int HEAD_BYTES = 256;
-    private static final Predicate<String> BEGINS_A_REPORT =
-            Pattern.compile("^(<\\?xml[^>]*>)?\\s*<testsuites\\b").asPredicate();
 
     private EarlierReports() {}
 
@@ -35,28 +25,28 @@ public final class EarlierReports {
                 .mapToObj(index -> arguments.get(index).replaceFirst("^" + OPTION + "=", ""))
                 .toList();
         for (String name : names) {
-            Path file = Path.of(name);
-            if (OutputFile.isReplaced(file) && isReport(file)) {
-                replace(file);
-            }
+            replaceIfReport(Path.of(name));
         }
+    }
+
+    /** Returns whether the file was a report. */
+    static boolean replaceIfReport(Path file) throws IOException {
+        boolean isReport = OutputFile.isReplaced(file) && OutputKind.JUNIT.describes(file);
+        if (isReport) {
+            replace(file);
+        }
+        return isReport;
     }
 
     /** Puts a report with one error in the place of a file, if there is one. */
     static void replace(Path report) throws IOException {
         if (OutputFile.isReplaced(report)) {
-            try (OutputFile file = new OutputFile(report)) {
+            try (OutputFile file = new OutputFile(report, OutputKind.JUNIT)) {
                 Result none = new Result.Unanswered(
                         "reachline", "", Status.FAILED, "the command has not reached its end; see its output");
                 file.stream().write(JUnitReport.toXml(List.of(JUnitReport.of(none, Reporting.NO_MODEL, false))));
                 file.commit();
             }
-        }
-    }
-
-    private static boolean isReport(Path file) throws IOException {
-        try (InputStream content = Files.newInputStream(file)) {
-            return BEGINS_A_REPORT.test(new String(content.readNBytes(HEAD_BYTES), UTF_8));
         }
     }
 }

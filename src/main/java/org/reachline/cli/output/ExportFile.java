@@ -8,19 +8,19 @@ import java.util.Optional;
 import java.util.zip.GZIPOutputStream;
 
 /** An {@link OutputFile} that is gzipped if its name ends in {@code .gz}. The name {@code -} is standard output. */
-public final class ExportFile implements Closeable {
+final class ExportFile implements Closeable {
     private static final int BUFFER_BYTES = 1 << 16;
 
     private final OutputFile file;
     private final OutputStream stream;
 
     /** Fails at once if the file could not be written. */
-    public ExportFile(Path name) throws IOException {
-        file = new OutputFile(name.toString().equals("-") ? Path.of("/dev/stdout") : name);
+    ExportFile(Path name, OutputKind kind) throws IOException {
+        file = new OutputFile(pathOf(name), kind);
         stream = name.toString().endsWith(".gz") ? new GZIPOutputStream(file.stream(), BUFFER_BYTES) : file.stream();
     }
 
-    public OutputStream stream() {
+    OutputStream stream() {
         return stream;
     }
 
@@ -29,15 +29,15 @@ public final class ExportFile implements Closeable {
         return stream instanceof GZIPOutputStream ? Optional.empty() : file.partial();
     }
 
-    public boolean isSameAs(ExportFile other) throws IOException {
-        return file.isSameAs(other.file);
+    static Path pathOf(Path name) {
+        return name.toString().equals("-") ? Path.of("/dev/stdout") : name;
     }
 
-    public boolean isStandardOutput() {
+    boolean isStandardOutput() {
         return file.isStandardOutput();
     }
 
-    public void commit() throws IOException {
+    void commit() throws IOException {
         if (stream instanceof GZIPOutputStream gzip) {
             gzip.finish();
         }

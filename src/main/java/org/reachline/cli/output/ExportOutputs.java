@@ -22,6 +22,7 @@ import org.reachline.check.export.parquet.GraphStretches;
 import org.reachline.check.export.parquet.ParquetExport;
 import org.reachline.check.export.parquet.StretchWriter;
 import org.reachline.check.report.Wording;
+import org.reachline.cli.checking.InputFiles;
 import org.reachline.cli.option.ExportPart;
 import org.reachline.cluster.export.SharedStretches;
 import org.reachline.cluster.web.ClusterClient;
@@ -60,21 +61,28 @@ public final class ExportOutputs implements AutoCloseable {
         }
     }
 
-    /** Fails at once if one of them could not be written. */
-    public ExportOutputs(Format format, Path output, ExportPart part, @Nullable Path markings) throws IOException {
+    /** Fails at once if one of them could not be written, or would destroy a file. */
+    public ExportOutputs(Format format, Path output, ExportPart part, @Nullable Path markings, InputFiles inputs)
+            throws IOException {
         this.format = format;
         this.part = part;
         checkArgument(format == Format.PARQUET || part.equals(ExportPart.ALL), "--part needs --format parquet");
         checkArgument(
                 format != Format.PARQUET || !output.toString().equals("-"),
                 "--format parquet writes a folder, and not to standard output");
+        OutputPlan plan = new OutputPlan(inputs);
+        if (format == Format.PARQUET) {
+            plan.addFolder("-o", output, ExportFolder::mayWrite);
+        } else {
+            plan.addFile("-o", ExportFile.pathOf(output), OutputKind.GRAPH);
+        }
+        if (markings != null) {
+            plan.addFile("--markings", ExportFile.pathOf(markings), OutputKind.MARKINGS);
+        }
         try {
             folder = format == Format.PARQUET ? new ExportFolder(output) : null;
-            text = folder == null ? files.register(new ExportFile(output)) : null;
-            table = markings == null ? null : files.register(new ExportFile(markings));
-            checkArgument(
-                    table == null || text == null || !text.isSameAs(table),
-                    "the graph and the markings need a file each");
+            text = folder == null ? files.register(new ExportFile(output, OutputKind.GRAPH)) : null;
+            table = markings == null ? null : files.register(new ExportFile(markings, OutputKind.MARKINGS));
         } catch (IOException | RuntimeException failure) {
             files.close();
             throw failure;
@@ -98,7 +106,7 @@ public final class ExportOutputs implements AutoCloseable {
                 : OptionalLong.of(result.edges().longValueExact());
         TextExport texts = new TextExport(graph, Marks.of(result), means.walkers(), watch);
         String summary = text == null
-                ? writeFolder(new GraphStretches(graph), result.job(), edges, means, cluster, watch)
+                ? writeFolder(stretchesOf(graph, watch), result.job(), edges, means, cluster, watch)
                 : counts(
                         graph.states(),
                         texts.write(
@@ -119,6 +127,15 @@ public final class ExportOutputs implements AutoCloseable {
     @Override
     public void close() throws IOException {
         files.close();
+    }
+
+    private static GraphStretches stretchesOf(NumberedGraph graph, ExportWatch watch) {
+        GraphStretches stretches = new GraphStretches(graph);
+        if (!stretches.numberedColumns().isEmpty()) {
+            watch.note("places whose names differ only in case have numbered columns: "
+                    + Wording.some(stretches.numberedColumns()));
+        }
+        return stretches;
     }
 
     private String writeFolder(

@@ -1,6 +1,5 @@
 package org.reachline.cli.output;
 
-import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNull;
 
 import java.io.FileDescriptor;
@@ -21,7 +20,8 @@ import org.reachline.platform.store.DurableFiles;
  * A file that appears only when it is complete, with the access rights of the one that it replaces. A device, a pipe
  * and whatever the caller has opened for this process, such as {@code /dev/stdout}, is added to instead.
  */
-public final class OutputFile implements AutoCloseable {
+final class OutputFile implements AutoCloseable {
+    private final OutputKind kind;
     private final Path target;
     private final @Nullable Path partial;
     private final @Nullable FileChannel channel;
@@ -29,8 +29,8 @@ public final class OutputFile implements AutoCloseable {
     private final OutputStream stream;
 
     /** Fails at once if the file could not be written. */
-    public OutputFile(Path file) throws IOException {
-        checkArgument(!Files.isDirectory(file), "%s is a folder", file);
+    OutputFile(Path file, OutputKind kind) throws IOException {
+        this.kind = kind;
         standardStream = standardStream(file);
         if (standardStream != null || (Files.exists(file) && (!Files.isRegularFile(file) || isDescriptor(file)))) {
             target = file;
@@ -56,12 +56,12 @@ public final class OutputFile implements AutoCloseable {
         return Optional.ofNullable(partial);
     }
 
-    public OutputStream stream() {
+    OutputStream stream() {
         return stream;
     }
 
-    boolean isSameAs(OutputFile other) throws IOException {
-        return target.equals(other.target) || isSame(target, other.target);
+    static boolean isStandardStream(Path file) throws IOException {
+        return standardStream(file) != null;
     }
 
     boolean isStandardOutput() {
@@ -73,9 +73,11 @@ public final class OutputFile implements AutoCloseable {
         return Files.isRegularFile(file) && standardStream(file) == null && !isDescriptor(file);
     }
 
-    public void commit() throws IOException {
+    void commit() throws IOException {
         if (partial != null) {
             requireNonNull(channel).force(true);
+            // Another file may have got this name since the command began.
+            kind.requireReplaceable(target);
             DurableFiles.copyAccess(target, partial);
             Files.move(partial, target, StandardCopyOption.ATOMIC_MOVE);
         }
@@ -105,7 +107,7 @@ public final class OutputFile implements AutoCloseable {
                 || (Files.isSymbolicLink(file) && isDescriptor(folder.resolve(Files.readSymbolicLink(file))));
     }
 
-    private static boolean isSame(Path one, Path other) throws IOException {
+    static boolean isSame(Path one, Path other) throws IOException {
         return Files.exists(one) && Files.exists(other) && Files.isSameFile(one, other);
     }
 }

@@ -24,6 +24,7 @@ import org.reachline.check.report.Json;
 import org.reachline.check.report.TextReport;
 import org.reachline.check.report.UntoldStepsException;
 import org.reachline.check.report.Wording;
+import org.reachline.cli.checking.InputFiles;
 import org.reachline.cli.checking.Ticket;
 import org.reachline.cli.exit.CommandFailures;
 import org.reachline.cli.exit.ExitCode;
@@ -62,10 +63,21 @@ public final class Reporting {
         return newOnly;
     }
 
-    /** Replaces an earlier JUnit file by an error, which stays if the command ends in any way before its results. */
-    public void begin() throws IOException {
+    /**
+     * Refuses outputs that would destroy a file. It replaces an earlier JUnit file by an error, which stays if the command ends in any way
+     * before its results, also by that refusal.
+     */
+    public void begin(InputFiles inputs) throws IOException {
+        boolean replaced = junit != null && EarlierReports.replaceIfReport(junit);
+        OutputPlan plan = new OutputPlan(inputs);
+        if (traces != null) {
+            plan.addFolder("--traces", traces, TraceFolder::mayWrite);
+        }
         if (junit != null) {
-            EarlierReports.replace(junit);
+            plan.addFile(EarlierReports.OPTION, junit, OutputKind.JUNIT);
+            if (!replaced) {
+                EarlierReports.replace(junit);
+            }
         }
     }
 
@@ -77,7 +89,7 @@ public final class Reporting {
         TraceFolder traceFolder = traces == null ? null : new TraceFolder(traces);
         ExecutorService writers = ThreadPools.queueing(
                 "report-", Math.min(MOST_WRITERS, Runtime.getRuntime().availableProcessors()));
-        try (OutputFile junitFile = junit == null ? null : new OutputFile(junit)) {
+        try (OutputFile junitFile = junit == null ? null : new OutputFile(junit, OutputKind.JUNIT)) {
             List<Ticket> tickets = work.get();
             Queue<CompletableFuture<Report>> reports = new ArrayDeque<>();
             for (Ticket ticket : tickets) {

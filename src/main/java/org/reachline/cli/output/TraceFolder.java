@@ -10,8 +10,6 @@ import java.nio.ByteBuffer;
 import java.nio.CharBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
-import java.util.Arrays;
 import java.util.HashSet;
 import java.util.Locale;
 import java.util.Objects;
@@ -21,7 +19,6 @@ import org.reachline.check.Counterexample;
 import org.reachline.check.Findings;
 import org.reachline.check.Result;
 import org.reachline.check.report.Json;
-import org.slf4j.LoggerFactory;
 
 /** Writes counterexamples as files that {@code replay} reads, each under a name of its own, all inside one folder. */
 final class TraceFolder {
@@ -31,8 +28,8 @@ final class TraceFolder {
     private static final int DIGEST_CHARACTERS = 12;
     private static final int END_BYTES = (PART_CHARACTERS - DIGEST_CHARACTERS - 2) / 2;
 
-    private static final String MODEL_ATTRIBUTE = "reachline.model";
-    private static final Pattern LEADING_DOTS = Pattern.compile("^(\\./)+");
+    private static final Pattern NAME =
+            Pattern.compile("[^./]+\\.[^./]+\\.(deadlock|(invariant|property)-[^./]*)(\\.\\d+)?\\.json");
 
     private final Path folder;
     private final Set<String> used = new HashSet<>();
@@ -54,37 +51,23 @@ final class TraceFolder {
             };
             String stem = part(model) + "." + part(Objects.requireNonNullElse(found.judgedIn(), found.configuration()))
                     + "." + part(finding);
+            String json = Json.write(found);
             String name = stem;
-            // Some file systems ignore case.
-            for (int copy = 2; !used.add(name.toLowerCase(Locale.ROOT)) || !claim(file(name), result.model()); copy++) {
+            for (int copy = 2; !tryToWrite(name, result.model(), json); copy++) {
                 name = stem + "." + copy;
             }
-            Files.writeString(file(name), Json.write(found) + "\n");
         }
     }
 
-    private Path file(String name) {
-        return folder.resolve(name + ".json");
+    /** Whether a counterexample could get this path within the folder. */
+    static boolean mayWrite(Path path) {
+        return NAME.matcher(path.toString()).matches();
     }
 
-    /**
-     * Marks a file as a model's, unless another command has marked it as that of another model, whose path gives the same
-     * name. The mark is an extended attribute, so that names and contents are as scripts expect them.
-     */
-    private static boolean claim(Path file, String model) throws IOException {
-        byte[] mark = Hashing.sha256()
-                .hashString(LEADING_DOTS.matcher(model).replaceFirst(""), UTF_8)
-                .asBytes();
-        Files.write(file, new byte[0], StandardOpenOption.CREATE, StandardOpenOption.APPEND);
-        try {
-            if (Files.readAttributes(file, "user:*").get(MODEL_ATTRIBUTE) instanceof byte[] earlier) {
-                return Arrays.equals(earlier, mark);
-            }
-            Files.setAttribute(file, "user:" + MODEL_ATTRIBUTE, mark);
-        } catch (IOException | UnsupportedOperationException withoutAttributes) {
-            LoggerFactory.getLogger(TraceFolder.class).debug("{} cannot be marked", file, withoutAttributes);
-        }
-        return true;
+    private boolean tryToWrite(String name, String model, String json) throws IOException {
+        // Some file systems ignore case.
+        return used.add(name.toLowerCase(Locale.ROOT))
+                && new TraceFile(folder.resolve(name + ".json"), model).tryToWrite(json);
     }
 
     /** Of a long text it keeps both ends, where the paths of revisions differ, and a digest for the rest. */

@@ -14,6 +14,7 @@ import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 import org.reachline.platform.store.Checksum;
 import org.reachline.platform.store.Folders;
+import org.reachline.platform.store.ScratchFolder;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -28,7 +29,7 @@ final class LocalRunLocks implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(LocalRunLocks.class);
 
     private final Path folder;
-    private final boolean temporary;
+    private final @Nullable ScratchFolder temporary;
     private final @Nullable FileChannel locks;
 
     /** The right to one run's files. Without a lock, no other process can guess its name. */
@@ -45,7 +46,7 @@ final class LocalRunLocks implements AutoCloseable {
         }
     }
 
-    private LocalRunLocks(Path folder, boolean temporary, @Nullable FileChannel locks) {
+    private LocalRunLocks(Path folder, @Nullable ScratchFolder temporary, @Nullable FileChannel locks) {
         this.folder = folder;
         this.temporary = temporary;
         this.locks = locks;
@@ -56,20 +57,20 @@ final class LocalRunLocks implements AutoCloseable {
             if (!Files.isWritable(Folders.createPrivate(wanted))) {
                 throw new AccessDeniedException(wanted.toString());
             }
-            return new LocalRunLocks(wanted, false, openLocks(wanted));
+            return new LocalRunLocks(wanted, null, openLocks(wanted));
         } catch (IOException cause) {
             LOG.warn(
                     "Cannot write to {}, so this check cannot be resumed if it is ended: {}", wanted, cause.toString());
         }
         try {
-            Path standIn = Files.createTempDirectory(temporaryFolders, "reachline-checkpoints-");
-            return new LocalRunLocks(standIn, true, openLocks(standIn));
+            ScratchFolder standIn = ScratchFolder.create(temporaryFolders, "reachline-checkpoints-");
+            return new LocalRunLocks(standIn.path(), standIn, openLocks(standIn.path()));
         } catch (IOException cause) {
             LOG.warn(
                     "Cannot write to {} either, so all states must fit in memory: {}",
                     temporaryFolders,
                     cause.toString());
-            return new LocalRunLocks(wanted, false, null);
+            return new LocalRunLocks(wanted, null, null);
         }
     }
 
@@ -123,8 +124,8 @@ final class LocalRunLocks implements AutoCloseable {
     @Override
     public void close() throws IOException {
         unlockAll();
-        if (temporary) {
-            Folders.deleteIfExists(folder);
+        if (temporary != null) {
+            temporary.close();
         }
     }
 }

@@ -3,11 +3,15 @@ package org.reachline.explore.node;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.primitives.Ints;
+import java.io.DataInputStream;
+import java.io.EOFException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.AccessDeniedException;
+import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
@@ -170,7 +174,36 @@ final class RunFolders {
 
     /** Throws {@link UncheckedIOException} if they cannot be listed. */
     Set<String> runs() {
-        return namesIn(root, Files::isDirectory);
+        return namesIn(root, folder -> Files.isDirectory(folder) && isRun(folder));
+    }
+
+    /** A node deletes the runs that nobody needs, so a folder of the user's must not pass for one. A killed writer leaves empty files. */
+    private static boolean isRun(Path folder) {
+        boolean empty = true;
+        try (DirectoryStream<Path> files = Files.newDirectoryStream(folder)) {
+            for (Path file : files) {
+                if (Files.isRegularFile(file) && hasHeader(file)) {
+                    return true;
+                }
+                empty &= !Files.isDirectory(file) && file.toFile().length() == 0;
+            }
+            return empty;
+        } catch (NoSuchFileException | AccessDeniedException _) {
+            return false;
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    private static boolean hasHeader(Path file) throws IOException {
+        try (DataInputStream content = new DataInputStream(Files.newInputStream(file))) {
+            int version = content.readInt();
+            return version > 0
+                    && version <= VERSION
+                    && NAME.matcher(String.valueOf(file.getFileName())).matches();
+        } catch (NoSuchFileException | EOFException _) {
+            return false;
+        }
     }
 
     private static Set<String> namesIn(Path folder, Predicate<Path> wanted) {

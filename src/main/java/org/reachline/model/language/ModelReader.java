@@ -82,7 +82,7 @@ public final class ModelReader {
         return new ParsedModel(net.model(), properties, net.unread());
     }
 
-    /** Whether the files parse and declare something, but no configuration: they are there to be imported. */
+    /** Whether the files parse and declare something, but neither have nor need a configuration: they are there to be imported. */
     public static boolean isLibrary(Sources sources) {
         FileIndex files = new FileIndex(sources);
         SourceFile main = files.main();
@@ -90,7 +90,17 @@ public final class ModelReader {
             return false;
         }
         List<Declaration> declarations = declarations(files, main, Map.of());
-        return !declarations.isEmpty() && declarations.stream().noneMatch(Declaration.Configuration.class::isInstance);
+        return !declarations.isEmpty() && declarations.stream().noneMatch(ModelReader::concernsConfiguration);
+    }
+
+    private static boolean concernsConfiguration(Declaration declaration) {
+        return switch (declaration) {
+            case Declaration.Configuration _, Declaration.Switch _, Declaration.Property _, Declaration.Fairness _ ->
+                true;
+            case Declaration.Setting setting -> setting.keyword().text().equals("initial");
+            case Declaration.Allow allow -> allow.configuration() != null;
+            case Declaration.Import _, Declaration.Constant _, Declaration.Deny _, Declaration.ModuleType _ -> false;
+        };
     }
 
     /** Whether these files, which must have been read before, are read as a PNML net. */

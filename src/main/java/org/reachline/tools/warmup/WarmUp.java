@@ -15,7 +15,7 @@ import org.reachline.cluster.protocol.SessionMessage;
 import org.reachline.cluster.protocol.TaskEnding;
 import org.reachline.cluster.worker.Engine;
 import org.reachline.platform.store.Cbor;
-import org.reachline.platform.store.Folders;
+import org.reachline.platform.store.ScratchFolder;
 import org.reachline.platform.transport.Credentials;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -49,7 +49,7 @@ public final class WarmUp implements AutoCloseable {
         this.lull = lull;
     }
 
-    /** Starts warming up in a folder that it empties first and deletes afterwards. */
+    /** Starts warming up in temporary folders of its own, below one that exists. */
     public static WarmUp start(Path folder, long memoryBytes, BooleanSupplier idle) {
         WarmUp warmUp = new WarmUp(folder, memoryBytes, Exercises.all(), idle, LULL);
         warmUp.thread.start();
@@ -89,12 +89,11 @@ public final class WarmUp implements AutoCloseable {
         int checkedModels = 0;
         for (Exercise exercise : exercises) {
             awaitLull();
-            Folders.deleteIfExists(folder);
             // Real groups open new links too, which code compiled for old ones alone would not expect.
-            try (PracticeGroup group = new PracticeGroup(exercise.nodes(), credentials, folder, memoryBytes)) {
-                checkedModels += practise(exercise, group);
-            } finally {
-                Folders.deleteIfExists(folder);
+            try (ScratchFolder scratch = ScratchFolder.create(folder, "warm-up-");
+                    PracticeGroup group =
+                            new PracticeGroup(exercise.nodes(), credentials, scratch.path(), memoryBytes)) {
+                checkedModels += practise(exercise, group, scratch.path());
             }
         }
         return checkedModels;
@@ -106,10 +105,11 @@ public final class WarmUp implements AutoCloseable {
         }
     }
 
-    private int practise(Exercise exercise, PracticeGroup group) throws IOException, InterruptedException {
+    private int practise(Exercise exercise, PracticeGroup group, Path scratch)
+            throws IOException, InterruptedException {
         Stopwatch watch = Stopwatch.createStarted();
         int checkedModels = 0;
-        for (Path model : exercise.models().writeTo(folder.resolve("models"))) {
+        for (Path model : exercise.models().writeTo(scratch.resolve("models"))) {
             Duration left = exercise.allowance().minus(watch.elapsed());
             if (!completesWhileIdle(group.check(model, exercise.options()), left)) {
                 break;

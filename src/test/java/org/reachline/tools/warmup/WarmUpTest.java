@@ -23,16 +23,17 @@ class WarmUpTest {
     Path data;
 
     @Test
-    void checksEveryKindOfExerciseAndLeavesNoFiles() throws Exception {
+    void checksEveryKindOfExerciseAndLeavesTheFolderAsItWas() throws Exception {
         List<Exercise> all = Exercises.all();
         Exercise line = new Exercise(all.getFirst().models(), all.getFirst().options(), AMPLE);
         Exercise night = all.get(1);
         Exercise revision =
                 new Exercise(folder -> night.models().writeTo(folder).subList(0, 1), night.options(), AMPLE);
-        Files.createDirectories(data.resolve("warm-up/models/left-by-a-crash"));
+        Path foreign = Files.createDirectories(data.resolve("warm-up/models/of-the-user"));
 
         assertThat(practise(() -> true, line, revision, SMALL)).isEqualTo(3);
-        assertThat(data).isEmptyDirectory();
+        assertThat(foreign).exists();
+        assertThat(data.toFile().list()).containsExactly("warm-up");
     }
 
     @Test
@@ -59,14 +60,13 @@ class WarmUpTest {
             return false;
         };
 
-        try (var _ = WarmUp.start(data.resolve("warm-up"), MEMORY_BYTES, busy)) {
+        try (var _ = WarmUp.start(data, MEMORY_BYTES, busy)) {
             polls.await();
             assertThat(data).isEmptyDirectory();
         }
     }
 
     private int practise(BooleanSupplier idle, Exercise... exercises) throws IOException, InterruptedException {
-        return new WarmUp(data.resolve("warm-up"), MEMORY_BYTES, List.of(exercises), idle, Duration.ofMillis(40))
-                .practise();
+        return new WarmUp(data, MEMORY_BYTES, List.of(exercises), idle, Duration.ofMillis(40)).practise();
     }
 }

@@ -11,13 +11,13 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
+import java.nio.file.DirectoryNotEmptyException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
@@ -41,9 +41,10 @@ public final class ExportFolder {
     static final String STEPS = "steps.parquet";
     static final String MANIFEST = "manifest.json";
 
+    private static final String UNFINISHED = "unfinished";
     private static final String SUFFIX = ".parquet";
     private static final String RECEIPT_SUFFIX = ".json";
-    private static final Pattern OWN_NAME = Pattern.compile("(\\d{13,18})\\.parquet");
+    private static final Pattern ID = Pattern.compile("\\d{13,18}");
     private static final int BUFFER_BYTES = 1 << 16;
 
     private final Path folder;
@@ -83,22 +84,19 @@ public final class ExportFolder {
     /** Throws {@link IllegalArgumentException} if an export would replace something that none has written. It changes nothing. */
     public ExportFolder(Path folder) throws IOException {
         this.folder = folder;
-        unfinished = folder.resolve("unfinished");
+        unfinished = folder.resolve(UNFINISHED);
         for (Path path : List.of(folder, unfinished, folder.resolve(STATES), folder.resolve(EDGES))) {
             checkArgument(Files.isDirectory(path) || !Files.exists(path), "%s is not a folder", path);
         }
-        for (Path file : placedFiles()) {
-            checkArgument(firstIdOf(file).isPresent(), "%s is no file of an export; choose another folder", file);
-        }
-        checkArgument(
-                manifest().isPresent() || !Files.exists(folder.resolve(MANIFEST)),
-                "%s is no file of an export; choose another folder",
-                folder.resolve(MANIFEST));
-        checkArgument(
-                Files.exists(unfinished.resolve("lock"))
-                        || Folders.list(unfinished).isEmpty(),
-                "%s is no folder of an export; choose another folder",
-                unfinished);
+        ExportOwnership.require(this);
+    }
+
+    /** Whether an export may need this path within its folder. */
+    public static boolean mayWrite(Path path) {
+        String first = path.getName(0).toString();
+        return List.of(STATES, EDGES).contains(first)
+                ? path.getNameCount() == 1 || path.getName(1).toString().endsWith(SUFFIX)
+                : List.of(STEPS, MANIFEST, UNFINISHED).contains(first);
     }
 
     /** Returns the path of the file in {@link #STATES} or {@link #EDGES} whose stretch begins with an id. */
@@ -110,46 +108,56 @@ public final class ExportFolder {
         return folder;
     }
 
-    /** Makes the folders, and opens a file whose bytes stand for ids, so that a process can lock those that it writes. */
-    FileChannel openLocks() throws IOException {
-        Files.createDirectories(unfinished);
-        return FileChannel.open(unfinished.resolve("lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+    Path lockFile() {
+        return unfinished.resolve("lock");
     }
 
     Optional<ExportManifest> manifest() throws IOException {
-        return read(folder.resolve(MANIFEST), ExportManifest.class);
+        try {
+            return read(folder.resolve(MANIFEST)).map(bytes -> Json.read(bytes, ExportManifest.class));
+        } catch (IllegalArgumentException _) {
+            return Optional.empty();
+        }
     }
 
-    /** Returns them by their ids. One that a killed writer has left half done is left out. */
+    /** Returns them by their ids. One that is damaged, or that a killed writer has left half done, is left out. */
     List<StretchReceipt> receipts() throws IOException {
         List<StretchReceipt> receipts = new ArrayList<>();
-        for (Path file : Folders.list(unfinished)) {
-            if (file.toString().endsWith(RECEIPT_SUFFIX)) {
-                read(file, StretchReceipt.class).ifPresent(receipts::add);
-            }
+        for (long firstId : idsOf(unfinishedFiles())) {
+            read(receiptOf(firstId))
+                    .flatMap(StretchReceipt::parse)
+                    .filter(receipt -> receipt.ids().first() == firstId)
+                    .ifPresent(receipts::add);
         }
-        receipts.sort(Comparator.comparingLong(receipt -> receipt.ids().first()));
         return receipts;
     }
 
     void note(StretchReceipt receipt) throws IOException {
-        Files.writeString(receiptOf(receipt.ids().first()), Json.write(receipt));
+        Files.write(receiptOf(receipt.ids().first()), receipt.toBytes());
     }
 
     /** Deletes the receipt and the files, in their places or not, of the stretch that begins with an id. */
     void discard(long firstId) throws IOException {
-        Files.deleteIfExists(receiptOf(firstId));
-        for (String path : List.of(pathOf(STATES, firstId), pathOf(EDGES, firstId))) {
-            Files.deleteIfExists(draftOf(path));
-            Files.deleteIfExists(folder.resolve(path));
+        for (Path file : filesOf(firstId).toList()) {
+            Files.deleteIfExists(file);
         }
     }
 
     /** Returns the first ids of the stretches that have a file in its place. */
     SortedSet<Long> placedIds() throws IOException {
-        return placedFiles().stream()
-                .flatMap(file -> firstIdOf(file).stream())
-                .collect(Collectors.toCollection(TreeSet::new));
+        return idsOf(placedFiles());
+    }
+
+    /** Returns the first ids of the stretches of which there is anything. */
+    SortedSet<Long> allIds() throws IOException {
+        SortedSet<Long> ids = idsOf(unfinishedFiles());
+        ids.addAll(placedIds());
+        return ids;
+    }
+
+    /** Returns the room that {@link #discard} would free. */
+    long bytesOf(long firstId) {
+        return filesOf(firstId).mapToLong(file -> file.toFile().length()).sum();
     }
 
     boolean isPlaced(FileEntry entry) throws IOException {
@@ -192,18 +200,43 @@ public final class ExportFolder {
         DurableFiles.sync(folder);
     }
 
-    void deleteUnfinished() throws IOException {
-        Folders.deleteIfExists(unfinished);
+    /** The file of locks goes last, since another process may begin as soon as it is gone. */
+    void emptyUnfinished() throws IOException {
+        for (Path file : unfinishedFiles()) {
+            if (!file.equals(lockFile())) {
+                Files.deleteIfExists(file);
+            }
+        }
+        Files.deleteIfExists(lockFile());
     }
 
-    private List<Path> placedFiles() throws IOException {
+    /** On NFS it is empty only once the file of locks is closed. */
+    void deleteUnfinishedIfEmpty() throws IOException {
+        try {
+            if (!Files.isSymbolicLink(unfinished)) {
+                Files.deleteIfExists(unfinished);
+            }
+        } catch (DirectoryNotEmptyException _) {
+            // Another process has begun, or there are hidden files.
+        }
+    }
+
+    /** Leaves out hidden files, such as those of a file manager or of NFS. */
+    List<Path> unfinishedFiles() throws IOException {
+        return Folders.list(unfinished).stream()
+                .filter(file -> !String.valueOf(file.getFileName()).startsWith("."))
+                .sorted()
+                .toList();
+    }
+
+    List<Path> placedFiles() throws IOException {
         return Stream.concat(
                         Folders.list(folder.resolve(STATES)).stream(), Folders.list(folder.resolve(EDGES)).stream())
                 .filter(file -> file.toString().endsWith(SUFFIX))
                 .toList();
     }
 
-    private Path draftOf(String path) {
+    Path draftOf(String path) {
         return unfinished.resolve(path.replace('/', '-') + DurableFiles.PARTIAL_SUFFIX);
     }
 
@@ -215,15 +248,33 @@ public final class ExportFolder {
         return String.format(Locale.ROOT, "%013d", firstId);
     }
 
-    private static Optional<Long> firstIdOf(Path file) {
-        Matcher name = OWN_NAME.matcher(String.valueOf(file.getFileName()));
-        return name.matches() ? Optional.of(Long.valueOf(name.group(1))) : Optional.empty();
+    /** Returns the first id of the stretch that would have a file at this path. */
+    Optional<Long> firstIdOf(Path file) {
+        Matcher id = ID.matcher(String.valueOf(file.getFileName()));
+        return id.find()
+                ? Optional.of(Long.valueOf(id.group()))
+                        .filter(first -> filesOf(first).anyMatch(file::equals))
+                : Optional.empty();
     }
 
-    private static <T> Optional<T> read(Path file, Class<T> type) throws IOException {
+    /** Returns the paths of a stretch's tables, as drafts and in their places. */
+    Stream<Path> tablesOf(long firstId) {
+        return Stream.of(pathOf(STATES, firstId), pathOf(EDGES, firstId))
+                .flatMap(path -> Stream.of(draftOf(path), folder.resolve(path)));
+    }
+
+    private SortedSet<Long> idsOf(List<Path> files) {
+        return files.stream().flatMap(file -> firstIdOf(file).stream()).collect(Collectors.toCollection(TreeSet::new));
+    }
+
+    private Stream<Path> filesOf(long firstId) {
+        return Stream.concat(Stream.of(receiptOf(firstId)), tablesOf(firstId));
+    }
+
+    private static Optional<byte[]> read(Path file) throws IOException {
         try {
-            return Optional.of(Json.read(Files.readAllBytes(file), type));
-        } catch (NoSuchFileException | IllegalArgumentException _) {
+            return Optional.of(Files.readAllBytes(file));
+        } catch (NoSuchFileException _) {
             return Optional.empty();
         }
     }

@@ -14,6 +14,19 @@ record ExportManifest(String format, int version, String graph, long states, lon
     static final int VERSION = 1;
 
     ExportManifest {
-        checkArgument(FORMAT.equals(format) && graph != null && files != null, "it is no manifest of a graph");
+        checkArgument(
+                FORMAT.equals(format)
+                        && graph != null
+                        && files != null
+                        && files.stream().allMatch(file -> file != null && file.path() != null),
+                "it is no manifest of a graph");
+    }
+
+    /** Returns the rows of the files whose paths begin so. */
+    long rowsOf(String table) {
+        return files.stream()
+                .filter(file -> file.path().startsWith(table))
+                .mapToLong(FileEntry::rows)
+                .sum();
     }
 }

@@ -8,6 +8,7 @@ import com.google.common.io.CountingOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
+import java.util.List;
 import java.util.function.Consumer;
 import org.reachline.check.plan.WholeGraphs;
 import org.reachline.model.Configuration;
@@ -30,7 +31,12 @@ public final class GraphStretches implements StretchWriter {
     public GraphStretches(NumberedGraph graph) {
         this.graph = graph;
         columns = new StateColumns(graph.model());
-        digest = digestOf(graph);
+        digest = digestOf(graph, columns);
+    }
+
+    /** Returns the names of the columns that are not just their places' names. */
+    public List<String> numberedColumns() {
+        return List.copyOf(columns.numbered.values());
     }
 
     @Override
@@ -63,7 +69,7 @@ public final class GraphStretches implements StretchWriter {
         }
     }
 
-    private static String digestOf(NumberedGraph graph) {
+    private static String digestOf(NumberedGraph graph, StateColumns columns) {
         Model model = graph.model();
         Hasher hasher = Hashing.sha256()
                 .newHasher()
@@ -76,6 +82,7 @@ public final class GraphStretches implements StretchWriter {
             net.transitions().forEach(transition -> name.accept(transition.name()));
         }
         model.switches().forEach(change -> name.accept(change.name()));
+        columns.numbered.values().forEach(name);
         return hasher.hash().toString();
     }
 

@@ -6,19 +6,17 @@ import static com.google.common.base.Preconditions.checkState;
 import com.google.common.collect.Streams;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.nio.channels.FileChannel;
 import java.nio.channels.FileLock;
 import java.util.ArrayList;
-import java.util.HashSet;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
-import java.util.SortedSet;
-import java.util.TreeSet;
 import java.util.stream.Stream;
 import org.reachline.check.export.ExportWatch;
 import org.reachline.platform.concurrent.Parallel;
+import org.reachline.platform.failure.NoVerdictException;
 import org.reachline.states.numbered.IdRange;
 
 /**
@@ -26,7 +24,7 @@ import org.reachline.states.numbered.IdRange;
  *
  * <ul>
  *   <li>It keeps the stretches that an earlier export of the same graph has finished, once it has checked their files.
- *   <li>Its files get their places only when all of them are written.
+ *   <li>Its files get their places only when all of them are written. An earlier export stays whole until then, if the disk can hold both.
  *   <li>Several processes may write different states into one folder. Whichever finds all stretches in their places adds the manifest.
  * </ul>
  */
@@ -38,9 +36,6 @@ public final class ParquetExport {
     private static final int LEAST_STRETCHES = 64;
 
     private static final int LEAST_STATES_OF_A_STRETCH = 1 << 16;
-
-    /** The lock of whoever writes the files that all stretches have in common. It lies past every id. */
-    private static final long COMMON_LOCK = Long.MAX_VALUE - 1;
 
     private final ExportFolder folder;
     private final StretchWriter writer;
@@ -69,44 +64,71 @@ public final class ParquetExport {
 
     /** Fails if it would complete a graph with other {@code edges} than the check has counted, where it has. */
     public Written run(OptionalLong edges) throws IOException {
-        try (FileChannel locks = folder.openLocks()) {
-            checkArgument(
-                    share.size() == 0 || locks.tryLock(share.first(), share.size(), false) != null,
-                    "another export is writing these states into %s",
-                    folder.path());
-            Optional<ExportManifest> earlier = folder.manifest();
-            if (earlier.isPresent() && isIntact(earlier.orElseThrow())) {
-                folder.deleteUnfinished();
-                return new Written(all.size(), earlier.orElseThrow().edges(), true);
+        try (ExportLocks locks = ExportLocks.take(folder.lockFile(), share)
+                .orElseThrow(() ->
+                        new IllegalArgumentException("another export is writing these states into " + folder.path()))) {
+            try {
+                return run(locks, edges);
+            } catch (IllegalArgumentException | NoVerdictException refusal) {
+                try (FileLock _ = locks.awaitTurn()) {
+                    if (locks.leave() && folder.unfinishedFiles().equals(List.of(folder.lockFile()))) {
+                        folder.emptyUnfinished();
+                    }
+                }
+                throw refusal;
             }
-            checkArgument(
-                    share.equals(all)
-                            || Stream.concat(
-                                            earlier.stream().map(ExportManifest::graph),
-                                            folder.receipts().stream().map(StretchReceipt::graph))
-                                    .allMatch(writer.graph()::equals),
-                    "%s holds files of another graph; empty it, or choose another folder",
-                    folder.path());
-            List<StretchReceipt> own = writeShare();
-            try (FileLock _ = locks.lock(COMMON_LOCK, 1, false)) {
-                return new Written(
-                        share.size(), edgesOf(own), folder.manifest().isPresent() || completeIfWhole(own, edges));
-            }
+        } finally {
+            folder.deleteUnfinishedIfEmpty();
         }
     }
 
-    private boolean isIntact(ExportManifest manifest) {
-        return manifest.version() == ExportManifest.VERSION
-                && manifest.graph().equals(writer.graph())
-                && !forEach(manifest.files(), folder::isPlaced).contains(false);
+    private Written run(ExportLocks locks, OptionalLong edges) throws IOException {
+        Optional<Written> before = wholeGraph();
+        List<StretchReceipt> own = before.isPresent() ? List.of() : writeShare(locks);
+        try (FileLock _ = locks.awaitTurn()) {
+            ExportOwnership.require(folder);
+            // Another process may have completed the folder with what an earlier one had written of this share.
+            Optional<Written> whole = before.isPresent() ? before : wholeGraph();
+            Written written = whole.isPresent() ? whole.orElseThrow() : publish(own, edges);
+            if (locks.leave() && written.complete()) {
+                folder.emptyUnfinished();
+            }
+            return written;
+        }
     }
 
-    private List<StretchReceipt> writeShare() throws IOException {
-        List<StretchReceipt> met = folder.receipts().stream()
-                .filter(receipt -> share.equals(all) || share.overlaps(receipt.ids()))
-                .toList();
+    private Optional<Written> wholeGraph() throws IOException {
+        Optional<ExportManifest> manifest = folder.manifest();
+        return manifest.isPresent() && isIntact(manifest.orElseThrow())
+                ? Optional.of(new Written(all.size(), manifest.orElseThrow().edges(), true))
+                : Optional.empty();
+    }
+
+    private boolean isIntact(ExportManifest manifest) throws IOException {
+        return manifest.version() == ExportManifest.VERSION
+                && manifest.graph().equals(writer.graph())
+                && manifest.states() == all.size()
+                && manifest.states() == manifest.rowsOf(ExportFolder.STATES)
+                && manifest.edges() == manifest.rowsOf(ExportFolder.EDGES)
+                && manifest.files().size() == folder.placedFiles().size() + 1
+                && !forEach(manifest.files(), folder::isPlaced).contains(false)
+                && ExportFooter.of(folder.path().resolve(ExportFolder.STEPS))
+                        .equals(Optional.of(new ExportFooter(manifest.rowsOf(ExportFolder.STEPS))));
+    }
+
+    /** Writes the drafts of the stretches that are missing, and returns the receipts of the whole share. */
+    private List<StretchReceipt> writeShare(ExportLocks locks) throws IOException {
+        List<StretchReceipt> receipts = folder.receipts();
+        checkArgument(
+                share.equals(all)
+                        || Stream.concat(
+                                        folder.manifest().stream().map(ExportManifest::graph),
+                                        receipts.stream().map(StretchReceipt::graph))
+                                .allMatch(writer.graph()::equals),
+                "%s holds files of another graph; empty it, or choose another folder",
+                folder.path());
         List<StretchReceipt> own = new ArrayList<>();
-        Streams.forEachPair(met.stream(), forEach(met, this::canStay).stream(), (receipt, stays) -> {
+        Streams.forEachPair(receipts.stream(), forEach(receipts, this::canStay).stream(), (receipt, stays) -> {
             if (stays && (own.isEmpty() || !own.getLast().ids().overlaps(receipt.ids()))) {
                 own.add(receipt);
             }
@@ -118,23 +140,67 @@ public final class ParquetExport {
                         .stream())
                 .toList();
         long left = missing.stream().mapToLong(IdRange::size).sum();
+        long bytes = left == 0 ? 0 : Math.round((double) writer.estimateBytes() * left / all.size());
+        // Some file systems show the room of deleted files only later.
+        watch.begin(left, bytes, makeRoom(bytes, own, locks) ? null : folder.path());
+        own.addAll(forEach(missing, this::write));
+        return own;
+    }
+
+    /** Deletes the earlier files ahead of their time if the new ones fit in their room, but not beside them. Returns whether it has. */
+    private boolean makeRoom(long bytes, List<StretchReceipt> own, ExportLocks locks) throws IOException {
+        long lacking = bytes - watch.roomAt(folder.path());
+        if (lacking > 0
+                && lacking <= staleIds(own).stream().mapToLong(folder::bytesOf).sum()) {
+            watch.note("deleting the earlier export first, since the disk cannot hold both");
+            try (FileLock _ = locks.awaitTurn()) {
+                ExportOwnership.require(folder);
+                discardAllBut(own);
+            }
+            return true;
+        }
+        return false;
+    }
+
+    private Written publish(List<StretchReceipt> own, OptionalLong edges) throws IOException {
+        try (ExportFolder.Draft draft = folder.new Draft(ExportFolder.STEPS)) {
+            List<StretchReceipt> receipts = Stream.concat(
+                            own.stream(),
+                            folder.receipts().stream()
+                                    .filter(receipt -> isOfThisGraph(receipt)
+                                            && !isOwn(receipt.ids().first())))
+                    .sorted(Comparator.comparingLong(receipt -> receipt.ids().first()))
+                    .toList();
+            FileEntry steps = draft.finish(StepRows.write(
+                    receipts.stream().flatMap(receipt -> receipt.actions().stream()), writer.graph(), draft.stream));
+            discardAllBut(own);
+            for (StretchReceipt receipt : own) {
+                for (FileEntry file : receipt.files()) {
+                    folder.place(file.path());
+                }
+            }
+            folder.place(ExportFolder.STEPS);
+            return new Written(share.size(), edgesOf(own), completeIfWhole(receipts, steps, edges));
+        }
+    }
+
+    private void discardAllBut(List<StretchReceipt> own) throws IOException {
         folder.withdraw();
-        SortedSet<Long> stale = new TreeSet<>(
-                folder.placedIds().subSet(share.first(), share.equals(all) ? Long.MAX_VALUE : share.end()));
-        met.forEach(receipt -> stale.add(receipt.ids().first()));
-        own.forEach(receipt -> stale.remove(receipt.ids().first()));
-        for (long firstId : stale) {
+        for (long firstId : staleIds(own)) {
             folder.discard(firstId);
         }
-        watch.begin(
-                left, left == 0 ? 0 : Math.round((double) writer.estimateBytes() * left / all.size()), folder.path());
-        own.addAll(forEach(missing, this::write));
-        for (StretchReceipt receipt : own) {
-            for (FileEntry file : receipt.files()) {
-                folder.place(file.path());
-            }
-        }
-        return own;
+    }
+
+    private Set<Long> staleIds(List<StretchReceipt> own) throws IOException {
+        Set<Long> stale = folder.allIds();
+        stale.removeIf(firstId -> !isOwn(firstId));
+        own.forEach(receipt -> stale.remove(receipt.ids().first()));
+        return stale;
+    }
+
+    /** Whether this process alone may touch the stretch that begins with an id. */
+    private boolean isOwn(long firstId) {
+        return share.equals(all) || (firstId >= share.first() && firstId < share.end());
     }
 
     private boolean canStay(StretchReceipt receipt) throws IOException {
@@ -146,7 +212,7 @@ public final class ParquetExport {
     }
 
     private boolean isOfThisGraph(StretchReceipt receipt) {
-        return receipt.version() == ExportManifest.VERSION && receipt.graph().equals(writer.graph());
+        return receipt.graph().equals(writer.graph());
     }
 
     private StretchReceipt write(IdRange ids) throws IOException {
@@ -154,7 +220,7 @@ public final class ParquetExport {
                 ExportFolder.Draft edges = folder.new Draft(ExportFolder.pathOf(ExportFolder.EDGES, ids.first()))) {
             StretchWriter.Content content = writer.write(ids, states.stream, edges.stream);
             StretchReceipt receipt = new StretchReceipt(
-                    ExportManifest.VERSION,
+                    StretchReceipt.VERSION,
                     writer.graph(),
                     ids,
                     states.finish(ids.size()),
@@ -166,23 +232,20 @@ public final class ParquetExport {
         }
     }
 
-    /** Writes the steps that are known, and the manifest if the folder holds all stretches. Returns whether it does. */
-    private boolean completeIfWhole(List<StretchReceipt> own, OptionalLong expectedEdges) throws IOException {
-        List<StretchReceipt> receipts =
-                folder.receipts().stream().filter(this::isOfThisGraph).toList();
-        List<FileEntry> files = new ArrayList<>();
-        receipts.forEach(receipt -> files.addAll(receipt.files()));
-        Set<FileEntry> unchecked = new HashSet<>(files);
-        own.forEach(receipt -> receipt.files().forEach(unchecked::remove));
-        try (ExportFolder.Draft steps = folder.new Draft(ExportFolder.STEPS)) {
-            files.add(steps.finish(StepRows.write(
-                    receipts.stream().flatMap(receipt -> receipt.actions().stream()), writer.graph(), steps.stream)));
-        }
-        folder.place(ExportFolder.STEPS);
+    /** Writes the manifest if all stretches are in their places. Returns whether they are. */
+    private boolean completeIfWhole(List<StretchReceipt> receipts, FileEntry steps, OptionalLong expectedEdges)
+            throws IOException {
+        List<FileEntry> files = Stream.concat(
+                        receipts.stream().flatMap(receipt -> receipt.files().stream()), Stream.of(steps))
+                .toList();
+        List<FileEntry> unchecked = receipts.stream()
+                .filter(receipt -> !isOwn(receipt.ids().first()))
+                .flatMap(receipt -> receipt.files().stream())
+                .toList();
         if (!gaps(all, receipts).isEmpty()
                 || receipts.stream().mapToLong(receipt -> receipt.ids().size()).sum() != all.size()
                 || folder.placedIds().size() != receipts.size()
-                || forEach(List.copyOf(unchecked), folder::isPlaced).contains(false)) {
+                || forEach(unchecked, folder::isPlaced).contains(false)) {
             return false;
         }
         long edges = edgesOf(receipts);
@@ -193,7 +256,6 @@ public final class ParquetExport {
                 expectedEdges.orElse(0));
         folder.complete(new ExportManifest(
                 ExportManifest.FORMAT, ExportManifest.VERSION, writer.graph(), all.size(), edges, files));
-        folder.deleteUnfinished();
         return true;
     }
 

@@ -32,9 +32,6 @@ import org.apache.parquet.schema.MessageType;
 final class ParquetFile {
     static final ByteBufferAllocator BUFFERS = HeapByteBufferAllocator.getInstance();
 
-    /** The key under which each file's footer has the digest of its graph. */
-    private static final String GRAPH_KEY = "reachline.graph";
-
     private static final int COMPRESSION_LEVEL = 1;
 
     private final MessageType schema;
@@ -77,7 +74,7 @@ final class ParquetFile {
     }
 
     void finish() throws IOException {
-        writer.end(Map.of(GRAPH_KEY, graph));
+        writer.end(Map.of(ExportFooter.GRAPH_KEY, graph));
     }
 
     /** The content of a row group. */

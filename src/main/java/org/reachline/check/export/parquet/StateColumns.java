@@ -6,6 +6,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.stream.IntStream;
 import org.apache.parquet.schema.GroupType;
 import org.apache.parquet.schema.LogicalTypeAnnotation;
@@ -36,6 +38,9 @@ final class StateColumns {
     /** Likewise, with {@link #NONE} for a place that has no clock. */
     final int[][] clockColumns;
 
+    /** The columns' names for those places whose own names differ only in case. */
+    final Map<String, String> numbered;
+
     StateColumns(Model model) {
         this.model = model;
         List<Configuration> nets = model.configurations();
@@ -58,6 +63,7 @@ final class StateColumns {
                                     own.get(place).name(), _ -> FIRST_OF_PLACES + places.size() + timed.size()))
                     .toArray();
         }
+        numbered = numberTwins(places.keySet());
         List<Type> fields = new ArrayList<>(List.of(
                 Types.required(PrimitiveTypeName.INT64).named("id"),
                 Types.required(PrimitiveTypeName.BINARY)
@@ -68,10 +74,32 @@ final class StateColumns {
         schema = new MessageType("states", fields);
     }
 
+    /** DuckDB and Spark ignore case. If one twin kept its name, they would give its column for the name of the other too. */
+    private static Map<String, String> numberTwins(Set<String> places) {
+        Map<String, List<String>> spellings = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
+        places.forEach(
+                name -> spellings.computeIfAbsent(name, _ -> new ArrayList<>()).add(name));
+        Map<String, String> numbered = new TreeMap<>();
+        for (List<String> twins : spellings.values()) {
+            if (twins.size() > 1) {
+                int number = 0;
+                for (String name : new TreeSet<>(twins)) {
+                    do {
+                        number++;
+                    } while (spellings.containsKey(name + "#" + number));
+                    numbered.put(name, name + "#" + number);
+                }
+            }
+        }
+        return numbered;
+    }
+
     /** Parquet has no empty groups. */
-    private static Optional<Type> group(String name, PrimitiveTypeName type, Set<String> members) {
-        List<Type> fields =
-                members.stream().<Type>map(Types.required(type)::named).toList();
+    private Optional<Type> group(String name, PrimitiveTypeName type, Set<String> members) {
+        List<Type> fields = members.stream()
+                .map(place -> numbered.getOrDefault(place, place))
+                .<Type>map(Types.required(type)::named)
+                .toList();
         return fields.isEmpty() ? Optional.empty() : Optional.of(new GroupType(Type.Repetition.REQUIRED, name, fields));
     }
 }

@@ -11,6 +11,9 @@ import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.reachline.check.export.ExportWatch;
@@ -26,6 +29,8 @@ class ParquetExportTest {
             configuration Run { instance a : Rack  instance b : Rack  instance c : Rack  instance d : Rack }
             """;
     private static final long EDGES = 4 * 22 * 23 * 23 * 23;
+    private static final IdRange FIRST_HALF = new IdRange(0, 4);
+    private static final IdRange SECOND_HALF = new IdRange(4, 8);
 
     @TempDir
     Path folder;
@@ -80,6 +85,108 @@ class ParquetExportTest {
             assertThatThrownBy(() -> export(graph, 1, 10)).hasMessageContaining("its check reported 10");
         }
         assertThat(folder.resolve("graph/manifest.json")).doesNotExist();
+    }
+
+    @Test
+    void aRepeatedPartLeavesWholeWhatAnotherHasCompletedMeanwhile() throws IOException, SQLException {
+        try (NumberedGraph graph = KeptGraphs.of(Models.PUSHER, folder)) {
+            StretchWriter writer = new GraphStretches(graph);
+            export(writer, FIRST_HALF, new ExportWatch(_ -> {}));
+            AtomicBoolean overtaken = new AtomicBoolean();
+            StretchWriter paused = Reflection.newProxy(StretchWriter.class, (_, method, arguments) -> {
+                if (method.getName().equals("graph") && !overtaken.getAndSet(true)) {
+                    assertThat(export(writer, SECOND_HALF, new ExportWatch(_ -> {}))
+                                    .complete())
+                            .isTrue();
+                }
+                return method.invoke(writer, arguments);
+            });
+
+            assertThat(export(paused, FIRST_HALF, new ExportWatch(_ -> {})).complete())
+                    .isTrue();
+        }
+        assertHoldsOnlyThePusher();
+    }
+
+    @Test
+    void aRepeatedPartLeavesTheStepsWhileItIsNotItsTurn() throws IOException {
+        try (NumberedGraph graph = KeptGraphs.of(Models.PUSHER, folder)) {
+            StretchWriter writer = new GraphStretches(graph);
+            export(writer, FIRST_HALF, new ExportWatch(_ -> {}));
+
+            export(
+                    writer,
+                    FIRST_HALF,
+                    new ExportWatch(_ ->
+                            assertThat(folder.resolve("graph/steps.parquet")).exists()));
+        }
+    }
+
+    @Test
+    void noFlippedBitOfAReceiptIsBelieved() throws IOException, SQLException {
+        Path receipt = folder.resolve("graph/unfinished/0000000000000.json");
+        try (NumberedGraph graph = KeptGraphs.of(Models.PUSHER, folder)) {
+            export(new GraphStretches(graph), FIRST_HALF, new ExportWatch(_ -> {}));
+            byte[] bytes = Files.readAllBytes(receipt);
+            for (int index = bytes.length - 1; index >= 0; index--) {
+                bytes[index] ^= 1;
+                Files.write(receipt, bytes);
+                bytes[index] ^= 1;
+
+                assertThat(new ExportFolder(folder.resolve("graph")).receipts()).isEmpty();
+            }
+            export(graph, 1, 9);
+        }
+        assertHoldsOnlyThePusher();
+    }
+
+    @Test
+    void eachWrongNumberOfAManifestIsMended() throws IOException {
+        Path manifest = folder.resolve("graph/manifest.json");
+        try (NumberedGraph graph = KeptGraphs.of(Models.PUSHER, folder)) {
+            export(graph, 1, 9);
+            String right = Files.readString(manifest);
+            for (Matcher number = Pattern.compile("\":(?=\\d)").matcher(right); number.find(); ) {
+                Files.writeString(manifest, new StringBuilder(right).insert(number.end(), 1));
+
+                export(graph, Integer.MAX_VALUE, 9);
+
+                assertThat(manifest).hasContent(right);
+            }
+        }
+    }
+
+    @Test
+    void anEarlierExportGoesOnlyForOneThatIsWrittenOrNeedsItsRoom() throws IOException, SQLException {
+        try (NumberedGraph small = KeptGraphs.of(Models.PUSHER, folder);
+                NumberedGraph large = KeptGraphs.of(RACKS, folder)) {
+            ExportWatch fullDisk = new ExportWatch(_ -> {}, _ -> 0);
+            export(small, 1, 9);
+
+            assertThatThrownBy(() -> export(large, 3, EDGES)).hasRootCauseMessage("the disk is full");
+            assertThat(export(small, written.size(), 9).complete()).isTrue();
+            assertThatThrownBy(() -> export(new GraphStretches(large), new IdRange(0, large.states()), fullDisk))
+                    .hasMessageContaining("has room for only");
+            assertHoldsOnlyThePusher();
+
+            export(large, Integer.MAX_VALUE, EDGES);
+            export(new GraphStretches(small), new IdRange(0, small.states()), fullDisk);
+            assertHoldsOnlyThePusher();
+        }
+    }
+
+    private void assertHoldsOnlyThePusher() throws SQLException {
+        assertThat(folder.resolve("graph").toFile().list())
+                .containsExactlyInAnyOrder("states", "edges", "steps.parquet", "manifest.json");
+        assertThat(DuckDb.query(
+                        folder.resolve("graph"),
+                        "select count(*) from edges join steps using (step) join states on target = id"))
+                .containsExactly("9");
+    }
+
+    private ParquetExport.Written export(StretchWriter writer, IdRange share, ExportWatch watch) throws IOException {
+        return new ParquetExport(new ExportFolder(folder.resolve("graph")), writer, share, 1, watch)
+                .run(OptionalLong.empty());
     }
 
     /** The disk is full once so many stretches are written. */

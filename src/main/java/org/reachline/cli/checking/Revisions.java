@@ -5,11 +5,11 @@ import static com.google.common.base.Preconditions.checkArgument;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.reachline.cli.option.ConstantValues;
 import org.reachline.cli.option.FormulaFile;
+import org.reachline.cli.option.IgnoredToolData;
 import org.reachline.cli.option.PathConverter;
 import org.reachline.model.language.ModelReader;
 import org.reachline.model.language.Sources;
@@ -33,11 +33,8 @@ public final class Revisions {
             description = "Also say what was edited since this model, and which findings are new, known or fixed.")
     private @Nullable Path against;
 
-    @Option(
-            names = "--ignore-tool-data",
-            paramLabel = "TOOL",
-            description = "Take this tool's unknown data in a PNML net for layout. May be repeated.")
-    private List<String> ignoredTools = new ArrayList<>();
+    @Mixin
+    private IgnoredToolData ignoredTools;
 
     @Mixin
     private KnownByName knownByName;
@@ -50,7 +47,7 @@ public final class Revisions {
 
     /** Returns a model's files together with those that every model is to have. */
     public Sources complete(Sources model) {
-        return constants.addTo(knownByName.addTo(formulas.addTo(model))).ignoringToolData(ignoredTools);
+        return ignoredTools.addTo(constants.addTo(knownByName.addTo(formulas.addTo(model))));
     }
 
     public InputFiles inputs() {

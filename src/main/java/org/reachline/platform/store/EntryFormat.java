@@ -1,5 +1,6 @@
 package org.reachline.platform.store;
 
+import com.google.common.primitives.Ints;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.Optional;
@@ -39,6 +40,11 @@ final class EntryFormat {
         byte[] value = Arrays.copyOfRange(entry, HEADER_BYTES + keyBytes, valueEnd);
         boolean whole = bytes.getInt(valueEnd) == Checksum.of(header(key), key, value);
         return whole ? Optional.of(new Entry(key, value)) : Optional.empty();
+    }
+
+    /** Takes up to four bytes. */
+    static boolean mayBeginWith(byte[] head) {
+        return Arrays.equals(head, Arrays.copyOf(Ints.toByteArray(VERSION), head.length));
     }
 
     private static byte[] header(byte[] key) {

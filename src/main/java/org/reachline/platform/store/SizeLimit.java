@@ -2,6 +2,7 @@ package org.reachline.platform.store;
 
 import com.google.common.collect.Comparators;
 import java.io.IOException;
+import java.io.InputStream;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
@@ -14,6 +15,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.regex.Pattern;
 
 /**
  * Keeps a store's folder under a size, by deleting the files used longest ago. Thread-safe.
@@ -27,6 +29,8 @@ final class SizeLimit {
 
     /** No living writer holds an unpublished file for this long. */
     private static final Duration LEFTOVER_AGE = Duration.ofMinutes(10);
+
+    private static final Pattern FINGERPRINT = Pattern.compile("[0-9a-f]{64}");
 
     private final Path folder;
     private final Path ledger;
@@ -94,11 +98,24 @@ final class SizeLimit {
     private static Optional<FileUse> describe(Path path) throws IOException {
         try {
             BasicFileAttributes attributes = Files.readAttributes(path, BasicFileAttributes.class);
+            if (!attributes.isRegularFile() || !isOwn(path)) {
+                return Optional.empty();
+            }
             long blocks = Math.ceilDiv(attributes.size(), BLOCK_BYTES);
             return Optional.of(
                     new FileUse(path, blocks, attributes.lastModifiedTime().toInstant()));
         } catch (NoSuchFileException renamedOrSweptMeanwhile) {
             return Optional.empty();
+        }
+    }
+
+    /** The folder may hold files of the user's, such as a download that ends in the same suffix. */
+    private static boolean isOwn(Path file) throws IOException {
+        if (FINGERPRINT.matcher(String.valueOf(file.getFileName())).lookingAt()) {
+            return true;
+        }
+        try (InputStream content = Files.newInputStream(file)) {
+            return EntryFormat.mayBeginWith(content.readNBytes(Integer.BYTES));
         }
     }
 }

@@ -94,6 +94,20 @@ final class FolderStoreTest {
         assertThat(store.get(KEY)).isEmpty();
     }
 
+    @Test
+    void aSweepSparesFilesThatNoStoreHasWritten() throws IOException {
+        List<Path> foreign = List.of(folder.resolve("download.partial"), folder.resolve("diary.entry"));
+        for (Path file : foreign) {
+            Files.setLastModifiedTime(Files.writeString(file, "of the user"), FileTime.fromMillis(0));
+        }
+
+        for (int value = 0; value < 10; value++) {
+            store().put(bytes("large " + value), new byte[200_000]);
+        }
+
+        assertThat(foreign).allMatch(Files::exists);
+    }
+
     private FolderStore store() {
         return new FolderStore(folder, LIMIT_BYTES);
     }

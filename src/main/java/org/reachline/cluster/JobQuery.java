@@ -36,7 +36,7 @@ public record JobQuery(
 
         public boolean finds(String id, String jobOwner, String jobModel) {
             return (job == null || job.equals(id))
-                    && (owner == null || Strings.CI.contains(jobOwner, owner))
+                    && (owner == null || Strings.CI.contains(OwnerNames.composed(jobOwner), OwnerNames.composed(owner)))
                     && (model == null || Strings.CI.contains(jobModel, model));
         }
     }
@@ -65,7 +65,7 @@ public record JobQuery(
 
     /** Tests all but the search and the status, which costs more to find out. */
     public boolean admits(String jobOwner, long submittedMillis, long sequence) {
-        return (owner == null || owner.equals(jobOwner))
+        return (owner == null || OwnerNames.areSame(owner, jobOwner))
                 && (sinceMillis == null || submittedMillis >= sinceMillis)
                 && (untilMillis == null || submittedMillis < untilMillis)
                 && (after == null || sequence < after);

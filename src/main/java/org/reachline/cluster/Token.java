@@ -17,12 +17,13 @@ import org.reachline.platform.transport.Credentials;
  * command knows as whom it submits. The cluster goes only by what it has stored under the token's digest.
  */
 public record Token(String owner, String text) {
-    private static final Pattern FORM = Pattern.compile("token\\.([\\w-]+)\\.\\p{XDigit}{64}");
+    private static final Pattern FORM = Pattern.compile("token\\.([\\w-]++)\\.\\p{XDigit}{64}");
     private static final int RANDOM_BYTES = 32;
     private static final int LONGEST_NAME = 200;
 
-    public static Token generate(String owner) {
-        requireName(owner);
+    public static Token generate(String spelling) {
+        requireName(spelling);
+        String owner = OwnerNames.composed(spelling);
         byte[] random = new byte[RANDOM_BYTES];
         new SecureRandom().nextBytes(random);
         String name = BaseEncoding.base64Url().omitPadding().encode(owner.getBytes(UTF_8));
@@ -35,6 +36,10 @@ public record Token(String owner, String text) {
         return form.matches() && BaseEncoding.base64Url().canDecode(form.group(1))
                 ? Optional.of(new Token(new String(BaseEncoding.base64Url().decode(form.group(1)), UTF_8), text))
                 : Optional.empty();
+    }
+
+    public static boolean occursIn(String text) {
+        return text.contains("token.") && FORM.matcher(text).find();
     }
 
     public static void requireName(String owner) {

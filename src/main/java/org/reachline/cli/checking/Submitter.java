@@ -50,7 +50,9 @@ public final class Submitter implements AutoCloseable {
     }
 
     private CompletableFuture<Submitted> packAndUpload(String model, Sources files) {
-        PackedSources sources = packer.pack(files.withAgainst(old));
+        Sources all = files.withAgainst(old);
+        client.requireNoCredentialsIn(all);
+        PackedSources sources = packer.pack(all);
         return client.submit(JobSpec.of(UUID.randomUUID().toString(), owner(), model, options, sources)
                         .asQuery(files.holdQuery()))
                 .thenApply(job -> new Submitted(job, sources));

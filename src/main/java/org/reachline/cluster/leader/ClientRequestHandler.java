@@ -21,6 +21,7 @@ import org.reachline.cluster.ConflictException;
 import org.reachline.cluster.ForbiddenException;
 import org.reachline.cluster.JobQuery;
 import org.reachline.cluster.JobSummary;
+import org.reachline.cluster.OwnerNames;
 import org.reachline.cluster.RefusedException;
 import org.reachline.cluster.UnavailableException;
 import org.reachline.cluster.UnknownJobException;
@@ -149,7 +150,7 @@ public final class ClientRequestHandler {
     public CompletableFuture<Packed> cancel(String job, @Nullable String holder) {
         return confirmed(() -> entry(job)).thenCompose(entry -> {
             String owner = entry.job().owner();
-            if (holder != null && !holder.equals(owner)) {
+            if (holder != null && !OwnerNames.areSame(holder, owner)) {
                 throw new ForbiddenException(
                         "job %s belongs to %s, and a token of %s cannot cancel it".formatted(job, owner, holder));
             }

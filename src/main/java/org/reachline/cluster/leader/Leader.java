@@ -16,7 +16,6 @@ import org.reachline.cluster.jobs.RetentionLedger;
 import org.reachline.cluster.protocol.ClusterEnvironment;
 import org.reachline.cluster.protocol.Packet;
 import org.reachline.cluster.protocol.Sender;
-import org.reachline.cluster.protocol.TokenService;
 import org.reachline.cluster.schedule.Lead;
 import org.reachline.cluster.schedule.Scheduler;
 import org.reachline.platform.transport.Peer;
@@ -38,7 +37,7 @@ public final class Leader {
     private final LostNodes lost;
     private final WorkerSessions sessions;
     private final ClientRequestHandler desk;
-    private final TokenService tokens;
+    private final TokenRequestHandler tokens;
     private final Metrics metrics;
     private long housekeepingAtMillis;
     private boolean changed;
@@ -86,7 +85,7 @@ public final class Leader {
         return scheduler.hasNodesBack();
     }
 
-    public TokenService tokens() {
+    public TokenRequestHandler tokens() {
         return tokens;
     }
 

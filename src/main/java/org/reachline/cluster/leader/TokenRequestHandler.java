@@ -2,14 +2,16 @@ package org.reachline.cluster.leader;
 
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.Supplier;
 import org.reachline.catalog.Catalog;
+import org.reachline.cluster.EndedTokenException;
 import org.reachline.cluster.jobs.TokenLedger;
 import org.reachline.cluster.protocol.TokenService;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Answers the calls about tokens for the leader, on its thread. */
-final class TokenRequestHandler implements TokenService {
+public final class TokenRequestHandler implements TokenService {
     private static final Logger LOG = LoggerFactory.getLogger(TokenRequestHandler.class);
 
     private final TokenLedger tokens;
@@ -29,19 +31,27 @@ final class TokenRequestHandler implements TokenService {
     }
 
     @Override
-    public CompletableFuture<Boolean> revokeTokens(String owner) {
+    public CompletableFuture<Boolean> revokeTokens(String owner, String request) {
         LOG.info("Revoking the tokens of {}", owner);
-        return tokens.revoke(owner);
+        return tokens.revoke(owner, request);
     }
 
-    /**
-     * A refusal is confirmed by a majority, since a deposed leader may not know a new token. An admission is not, as every
-     * request needs one; a deposed leader can then still show a stored result, but change nothing.
-     */
+    /** A deposed leader may know neither a new token nor a revocation, so a majority confirms the answer. */
     @Override
     public CompletableFuture<Boolean> admitsToken(String digest) {
-        return tokens.admits(digest)
-                ? CompletableFuture.completedFuture(true)
-                : catalog.confirm().thenApplyAsync(_ -> tokens.admits(digest), thread);
+        return catalog.confirm().thenApplyAsync(_ -> tokens.admits(digest), thread);
+    }
+
+    /** Begins a call only while a token counts. So what it writes comes before the token's revocation. */
+    public <T> CompletableFuture<T> ifAdmitted(String digest, Supplier<CompletableFuture<T>> call) {
+        if (tokens.admits(digest)) {
+            return call.get();
+        }
+        return catalog.confirm()
+                .thenComposeAsync(
+                        _ -> tokens.admits(digest)
+                                ? call.get()
+                                : CompletableFuture.failedFuture(new EndedTokenException()),
+                        thread);
     }
 }

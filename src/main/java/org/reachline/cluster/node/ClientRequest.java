@@ -10,6 +10,14 @@ import org.reachline.cluster.protocol.Packed;
 /** A client's call on its way to the leader. */
 @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME)
 sealed interface ClientRequest {
+    /** A call of a token's holder. */
+    record WithToken(String digest, ClientRequest request) implements ClientRequest {}
+
+    /** A call for whose answer the member has made no room. A large one is held back. */
+    record IfSmall(ClientRequest request) implements ClientRequest {
+        static final int MOST_BYTES = 128 << 10;
+    }
+
     record Submit(JobSpec job) implements ClientRequest {}
 
     record GetResult(String job, long waitMillis) implements ClientRequest {
@@ -29,7 +37,7 @@ sealed interface ClientRequest {
 
     record AddToken(String owner, String digest) implements ClientRequest {}
 
-    record RevokeTokens(String owner) implements ClientRequest {}
+    record RevokeTokens(String owner, String request) implements ClientRequest {}
 
     record AdmitToken(String digest) implements ClientRequest {}
 

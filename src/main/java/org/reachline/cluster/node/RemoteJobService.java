@@ -1,12 +1,16 @@
 package org.reachline.cluster.node;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.Semaphore;
+import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.reachline.cluster.ClusterStatus;
 import org.reachline.cluster.EncodedResult;
@@ -37,12 +41,35 @@ final class RemoteJobService implements JobService {
     /** The common pool may have one thread, on which a large answer would delay all the small ones. */
     private static final Executor DECODERS = ThreadPools.queueing("answer-", 8);
 
+    /** So many large results may be on their way from the leader at once. */
+    private static final int LARGE_RESULTS = 4;
+
+    private static final Duration WAIT_FOR_TURN = Duration.ofSeconds(10);
+
     private final Transport transport;
     private final Supplier<Optional<Peer>> leader;
+    private final Semaphore largeResults;
+    private final UnaryOperator<ClientRequest> asCaller;
 
     RemoteJobService(Transport transport, Supplier<Optional<Peer>> leader) {
+        this(transport, leader, new Semaphore(LARGE_RESULTS, true), UnaryOperator.identity());
+    }
+
+    private RemoteJobService(
+            Transport transport,
+            Supplier<Optional<Peer>> leader,
+            Semaphore largeResults,
+            UnaryOperator<ClientRequest> asCaller) {
         this.transport = transport;
         this.leader = leader;
+        this.largeResults = largeResults;
+        this.asCaller = asCaller;
+    }
+
+    @Override
+    public JobService withToken(String digest) {
+        return new RemoteJobService(
+                transport, leader, largeResults, request -> new ClientRequest.WithToken(digest, request));
     }
 
     @Override
@@ -58,26 +85,43 @@ final class RemoteJobService implements JobService {
     @Override
     public CompletableFuture<JobUpdates> updates(List<String> jobs, Duration wait, boolean withProgress) {
         Duration now = Collections.min(List.of(wait, LONGEST_WAIT));
-        return call(new ClientRequest.GetUpdates(jobs, now.toMillis(), withProgress), now, JobUpdates.class);
+        return callForResults(new ClientRequest.GetUpdates(jobs, now.toMillis(), withProgress), now, JobUpdates.class);
     }
 
     @Override
     public CompletableFuture<EncodedResult> encodedResult(String job, Duration wait) {
+        CompletableFuture<EncodedResult> result = new CompletableFuture<>();
+        awaitResult(job, wait, result);
+        return result;
+    }
+
+    private void awaitResult(String job, Duration wait, CompletableFuture<EncodedResult> result) {
         Duration now = Collections.min(List.of(wait, LONGEST_WAIT));
-        return call(new ClientRequest.GetResult(job, now.toMillis()), now, ClientRequest.GetResult.Answer.class)
-                .thenCompose(answer -> answer.ended() || now.equals(wait)
-                        ? CompletableFuture.<EncodedResult>completedFuture(new PackedResult(answer.result()))
-                        : encodedResult(job, wait.minus(now)));
+        var _ = callForResults(
+                        new ClientRequest.GetResult(job, now.toMillis()), now, ClientRequest.GetResult.Answer.class)
+                .thenAccept(answer -> {
+                    if (answer.ended() || now.equals(wait)) {
+                        result.complete(new PackedResult(answer.result()));
+                    } else if (!result.isCancelled()) {
+                        awaitResult(job, wait.minus(now), result);
+                    }
+                })
+                .exceptionally(failure -> {
+                    result.completeExceptionally(failure);
+                    return null;
+                });
     }
 
     @Override
     public CompletableFuture<EncodedResult> otherResult(String job, int number) {
-        return call(new ClientRequest.GetOtherResult(job, number), Packed.class).thenApply(PackedResult::new);
+        return callForResults(new ClientRequest.GetOtherResult(job, number), Duration.ZERO, Packed.class)
+                .thenApply(PackedResult::new);
     }
 
     @Override
     public CompletableFuture<EncodedResult> cancel(String job, @Nullable String holder) {
-        return call(new ClientRequest.Cancel(job, holder), Packed.class).thenApply(PackedResult::new);
+        return callForResults(new ClientRequest.Cancel(job, holder), Duration.ZERO, Packed.class)
+                .thenApply(PackedResult::new);
     }
 
     @Override
@@ -106,8 +150,8 @@ final class RemoteJobService implements JobService {
     }
 
     @Override
-    public CompletableFuture<Boolean> revokeTokens(String owner) {
-        return call(new ClientRequest.RevokeTokens(owner), Boolean.class);
+    public CompletableFuture<Boolean> revokeTokens(String owner, String request) {
+        return call(new ClientRequest.RevokeTokens(owner, request), Boolean.class);
     }
 
     @Override
@@ -120,10 +164,32 @@ final class RemoteJobService implements JobService {
     }
 
     private <T> CompletableFuture<T> call(ClientRequest request, Class<T> type) {
-        return call(request, Duration.ZERO, type);
+        return send(asCaller.apply(request), Duration.ZERO, response -> response.value(type));
     }
 
-    private <T> CompletableFuture<T> call(ClientRequest request, Duration wait, Class<T> type) {
+    /** Any number of clients may wait for results, whose sizes nobody knows yet. So a large one is asked for again, in its turn. */
+    private <T> CompletableFuture<T> callForResults(ClientRequest request, Duration wait, Class<T> type) {
+        ClientRequest call = asCaller.apply(request);
+        return send(new ClientRequest.IfSmall(call), wait, response -> response)
+                .thenCompose(first -> first.kind() == Response.Kind.HELD_BACK
+                        ? CompletableFuture.supplyAsync(
+                                () -> sendInTurn(call, wait).orElse(first), Thread::startVirtualThread)
+                        : CompletableFuture.completedFuture(first))
+                .thenApply(response -> response.value(type));
+    }
+
+    private Optional<Response> sendInTurn(ClientRequest request, Duration wait) {
+        if (!Uninterruptibles.tryAcquireUninterruptibly(largeResults, WAIT_FOR_TURN)) {
+            return Optional.empty();
+        }
+        try {
+            return send(request, wait, Optional::of).join();
+        } finally {
+            largeResults.release();
+        }
+    }
+
+    private <T> CompletableFuture<T> send(ClientRequest request, Duration wait, Function<Response, T> decoder) {
         Optional<Peer> to = leader.get();
         if (to.isEmpty()) {
             return CompletableFuture.failedFuture(
@@ -134,6 +200,6 @@ final class RemoteJobService implements JobService {
                 .exceptionally(_ -> {
                     throw new UnavailableException("the leader " + to.get().name() + " does not answer");
                 })
-                .thenApplyAsync(bytes -> Cbor.read(bytes, Response.class).value(type), DECODERS);
+                .thenApplyAsync(bytes -> decoder.apply(Cbor.read(bytes, Response.class)), DECODERS);
     }
 }

@@ -37,18 +37,26 @@ final class RequestServer {
 
     CompletableFuture<byte[]> serve(byte[] payload) {
         boolean overloaded = open.incrementAndGet() > MOST_OPEN_REQUESTS || loop.overloaded();
-        CompletableFuture<?> value = overloaded
+        CompletableFuture<Response> value = overloaded
                 ? CompletableFuture.failedFuture(new UnavailableException("the leader is overloaded"))
                 : CompletableFuture.completedFuture(payload)
-                        .thenComposeAsync(bytes -> answer(Cbor.readMessage(bytes, ClientRequest.class)), loop);
-        return value.thenApply(Response::of).exceptionally(Response::ofFailure).thenApply(response -> {
+                        .thenComposeAsync(bytes -> respond(Cbor.readMessage(bytes, ClientRequest.class)), loop);
+        return value.exceptionally(Response::ofFailure).thenApply(response -> {
             open.decrementAndGet();
             return Cbor.write(response);
         });
     }
 
+    private CompletableFuture<Response> respond(ClientRequest request) {
+        CompletableFuture<Response> response = answer(request).thenApply(Response::of);
+        return request instanceof ClientRequest.IfSmall ? response.thenApply(Response::heldBackIfLarge) : response;
+    }
+
     private CompletableFuture<?> answer(ClientRequest request) {
         return switch (request) {
+            case ClientRequest.IfSmall(ClientRequest inner) -> answer(inner);
+            case ClientRequest.WithToken(String digest, ClientRequest inner) ->
+                term().leader().tokens().ifAdmitted(digest, () -> answer(inner));
             case ClientRequest.Submit(JobSpec job) -> atDesk(desk -> desk.submit(job));
             case ClientRequest.GetResult(String job, long waitMillis) ->
                 term().leader()
@@ -71,8 +79,8 @@ final class RequestServer {
             case ClientRequest.GetSpec(String job) -> atDesk(desk -> desk.spec(job));
             case ClientRequest.AddToken(String owner, String digest) ->
                 inTime(term().leader().tokens().addToken(owner, digest).thenApply(_ -> true));
-            case ClientRequest.RevokeTokens(String owner) ->
-                inTime(term().leader().tokens().revokeTokens(owner));
+            case ClientRequest.RevokeTokens(String owner, String key) ->
+                inTime(term().leader().tokens().revokeTokens(owner, key));
             case ClientRequest.AdmitToken(String digest) ->
                 inTime(term().leader().tokens().admitsToken(digest));
             case ClientRequest.GetStatus _ -> atDesk(ClientRequestHandler::status);

@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.Objects;
 import org.reachline.check.Failures;
 import org.reachline.cluster.ConflictException;
+import org.reachline.cluster.EndedTokenException;
 import org.reachline.cluster.ForbiddenException;
 import org.reachline.cluster.MissingPartsException;
 import org.reachline.cluster.RefusedException;
@@ -18,6 +19,8 @@ record Response(Kind kind, byte[] body) {
         REFUSED,
         CONFLICT,
         FORBIDDEN,
+        ENDED_TOKEN,
+        HELD_BACK,
         MISSING_PARTS,
         UNKNOWN_JOB,
         UNAVAILABLE
@@ -35,6 +38,7 @@ record Response(Kind kind, byte[] body) {
                 new Response(Kind.FORBIDDEN, Cbor.write(String.valueOf(forbidden.getMessage())));
             case RefusedException refused ->
                 new Response(Kind.REFUSED, Cbor.write(String.valueOf(refused.getMessage())));
+            case EndedTokenException _ -> new Response(Kind.ENDED_TOKEN, new byte[0]);
             case MissingPartsException missing -> new Response(Kind.MISSING_PARTS, Cbor.write(missing.digests()));
             case UnknownJobException unknown -> new Response(Kind.UNKNOWN_JOB, Cbor.write(unknown.job()));
             case Throwable other ->
@@ -45,6 +49,10 @@ record Response(Kind kind, byte[] body) {
         };
     }
 
+    Response heldBackIfLarge() {
+        return body.length > ClientRequest.IfSmall.MOST_BYTES ? new Response(Kind.HELD_BACK, new byte[0]) : this;
+    }
+
     /** Returns the value, or throws the exception. */
     <T> T value(Class<T> type) {
         return switch (kind) {
@@ -52,6 +60,8 @@ record Response(Kind kind, byte[] body) {
             case REFUSED -> throw new RefusedException(Cbor.read(body, String.class));
             case CONFLICT -> throw new ConflictException(Cbor.read(body, String.class));
             case FORBIDDEN -> throw new ForbiddenException(Cbor.read(body, String.class));
+            case ENDED_TOKEN -> throw new EndedTokenException();
+            case HELD_BACK -> throw new UnavailableException("this node is busy with other results");
             case MISSING_PARTS -> throw new MissingPartsException(List.of(Cbor.read(body, String[].class)));
             case UNKNOWN_JOB -> throw new UnknownJobException(Cbor.read(body, String.class));
             case UNAVAILABLE -> throw new UnavailableException(Cbor.read(body, String.class));

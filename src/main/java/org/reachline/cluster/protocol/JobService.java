@@ -7,6 +7,7 @@ import org.jspecify.annotations.Nullable;
 import org.reachline.cluster.ClusterStatus;
 import org.reachline.cluster.ConflictException;
 import org.reachline.cluster.EncodedResult;
+import org.reachline.cluster.EndedTokenException;
 import org.reachline.cluster.JobPage;
 import org.reachline.cluster.JobQuery;
 import org.reachline.cluster.MissingPartsException;
@@ -22,6 +23,8 @@ import org.reachline.cluster.UnknownJobException;
  * job may fail with {@link UnknownJobException}.
  */
 public interface JobService extends TokenService {
+    /** Returns this service for a token's holder. A call that reaches the leader after the token has ended fails with {@link EndedTokenException}. */
+    JobService withToken(String digest);
     /**
      * Completes with the job's id once the job is durable. Fails with {@link RefusedException}, or if the submission is
      * malformed with {@link IllegalArgumentException}. If it leaves out a part of its files that the catalog does not
@@ -36,7 +39,7 @@ public interface JobService extends TokenService {
     /** Waits at most this long, and at most a few seconds, until one of these jobs has ended or is not known. */
     CompletableFuture<JobUpdates> updates(List<String> jobs, Duration wait, boolean withProgress);
 
-    /** Waits at most this long for the job to end. A result that is not pending is durable and never changes. */
+    /** Waits at most this long for the job to end. A result that is not pending is durable and never changes. To cancel the future ends the wait. */
     CompletableFuture<EncodedResult> encodedResult(String job, Duration wait);
 
     /** Returns the result of one of a job's other endings, counted from 1, or fails with {@link ConflictException}. */

@@ -12,8 +12,13 @@ public interface TokenService {
     /** Completes once the token is durable. An owner may have several. */
     CompletableFuture<Void> addToken(String owner, String digest);
 
-    /** Ends all tokens of an owner. Completes once that is durable, with whether the owner ever had one. */
-    CompletableFuture<Boolean> revokeTokens(String owner);
+    /**
+     * Ends all tokens of an owner. Completes once that is durable, with whether the owner ever had one.
+     *
+     * @param request is the same in each repetition of a call, which then ends no token that was made since the first
+     */
+    CompletableFuture<Boolean> revokeTokens(String owner, String request);
 
+    /** Its answer holds at some moment between the call and its completion. */
     CompletableFuture<Boolean> admitsToken(String digest);
 }

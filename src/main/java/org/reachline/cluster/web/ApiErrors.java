@@ -8,18 +8,15 @@ import io.javalin.http.HttpResponseException;
 import io.javalin.http.HttpStatus;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.net.StandardSocketOptions;
 import java.nio.ByteBuffer;
-import java.nio.channels.NetworkChannel;
 import java.util.concurrent.CompletionException;
-import org.eclipse.jetty.ee10.servlet.ServletContextRequest;
 import org.eclipse.jetty.http.HttpHeader;
-import org.eclipse.jetty.io.EndPoint;
 import org.eclipse.jetty.server.Request;
 import org.eclipse.jetty.server.Response;
 import org.eclipse.jetty.server.handler.ErrorHandler;
 import org.eclipse.jetty.util.Callback;
 import org.reachline.cluster.ConflictException;
+import org.reachline.cluster.EndedTokenException;
 import org.reachline.cluster.ForbiddenException;
 import org.reachline.cluster.RefusedException;
 import org.reachline.cluster.TooLargeException;
@@ -79,12 +76,16 @@ final class ApiErrors {
             LOG.error("A request failed", cause);
         }
         if (context.res().isCommitted()) {
-            reset(ServletContextRequest.getServletContextRequest(context.req())
-                    .getServletChannel()
-                    .getEndPoint());
+            ClientLink.reset(ClientLink.of(context).socket());
             return;
         }
         context.res().resetBuffer();
+        context.res().setContentLengthLong(-1);
+        if (status == HttpStatus.UNAUTHORIZED) {
+            context.header(
+                    HttpHeader.WWW_AUTHENTICATE.asString(),
+                    "Basic realm=\"Reachline: any user, your token or the cluster's secret as password\"");
+        }
         String message = status == HttpStatus.INTERNAL_SERVER_ERROR
                 ? INTERNAL
                 : cause instanceof IOException
@@ -93,26 +94,13 @@ final class ApiErrors {
         Replies.send(context.status(status), new Replies.Problem(message));
     }
 
-    /** Only a broken connection can still tell the client that the reply is not whole. To HTTP/1.0, a closed one is whole. */
-    private static void reset(EndPoint connection) {
-        if (connection instanceof EndPoint.Wrapper encrypted) {
-            reset(encrypted.unwrap());
-            return;
-        }
-        try {
-            ((NetworkChannel) connection.getTransport()).setOption(StandardSocketOptions.SO_LINGER, 0);
-        } catch (IOException e) {
-            LOG.debug("The client has gone", e);
-        }
-        connection.close();
-    }
-
     private static HttpStatus status(Throwable cause) {
         return switch (cause) {
             case HttpResponseException response -> HttpStatus.forStatus(response.getStatus());
             case IllegalArgumentException _ -> HttpStatus.BAD_REQUEST;
             case UnknownJobException _ -> HttpStatus.NOT_FOUND;
             case ConflictException _, ModelException _ -> HttpStatus.CONFLICT;
+            case EndedTokenException _ -> HttpStatus.UNAUTHORIZED;
             case ForbiddenException _ -> HttpStatus.FORBIDDEN;
             case TooLargeException _ -> HttpStatus.CONTENT_TOO_LARGE;
             case RefusedException _ -> HttpStatus.TOO_MANY_REQUESTS;

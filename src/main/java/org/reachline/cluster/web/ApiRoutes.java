@@ -22,6 +22,9 @@ import org.reachline.check.report.Timeline;
 import org.reachline.cluster.EncodedResult;
 import org.reachline.cluster.JobQuery;
 import org.reachline.cluster.protocol.JobService;
+import org.reachline.cluster.protocol.JobSpec;
+import org.reachline.cluster.protocol.Packed;
+import org.reachline.cluster.protocol.PackedResult;
 import org.reachline.model.Model;
 import org.reachline.model.language.ModelReader;
 import org.reachline.model.language.Sources;
@@ -39,14 +42,14 @@ final class ApiRoutes {
         void serve(Context context, QueryParameters parameters) throws IOException;
     }
 
-    private final JobService jobs;
+    private final CredentialFilter filter;
     private final Uploads uploads = new Uploads();
     private final TokenRoutes tokens;
     private final ReplyRooms rooms = new ReplyRooms();
 
-    ApiRoutes(JobService jobs, Credentials credentials) {
-        this.jobs = jobs;
-        tokens = new TokenRoutes(jobs, credentials, uploads);
+    ApiRoutes(Credentials credentials) {
+        filter = new CredentialFilter(credentials);
+        tokens = new TokenRoutes(credentials, uploads);
     }
 
     void addTo(RoutesConfig routes) {
@@ -61,12 +64,12 @@ final class ApiRoutes {
                 routes,
                 ROOT + "/status",
                 List.of(),
-                (context, _) -> Replies.send(context, jobs.status().join()));
+                (context, _) -> Replies.send(context, jobs(context).status().join()));
         routes.post(TokenRoutes.CREATE, taking(List.of(), tokens::create));
         routes.post(TokenRoutes.REVOKE, taking(List.of(), tokens::revoke));
         get(routes, ALIVE, List.of(), (context, _) -> context.status(HttpStatus.NO_CONTENT));
         get(routes, "/metrics", List.of(), this::metrics);
-        new BulkRoutes(jobs, uploads, rooms).addTo(routes);
+        new BulkRoutes(filter, uploads, rooms).addTo(routes);
         routes.exception(HttpResponseException.class, ApiErrors::reply);
         routes.exception(Exception.class, ApiErrors::reply);
     }
@@ -83,67 +86,77 @@ final class ApiRoutes {
     }
 
     private void submit(Context context, QueryParameters none) throws IOException {
-        String job = uploads.receive(
-                context,
-                body -> jobs.submit(Json.readStrictly(body, JobRequest.class).resolve(Caller.of(context)))
-                        .join());
+        String job = uploads.receive(context, body -> {
+            JobSpec spec = JobSpec.of(Json.readStrictly(body, JobRequest.class).resolve(Caller.of(context)));
+            filter.requireNoneIn(spec);
+            return jobs(context).submit(spec).join();
+        });
         Replies.send(context.status(HttpStatus.CREATED), new Replies.Accepted(job));
     }
 
     private void list(Context context, QueryParameters parameters) throws IOException {
         JobQuery query = JobQueries.read(parameters);
-        try (ReplyRoom.Share _ = rooms.lists().reserve(ReplyRooms.PAGE_BYTES)) {
-            Replies.sendJobs(context, jobs, query);
+        try (TransferRoom.Share _ = rooms.lists().reserve(context, ReplyRooms.PAGE_BYTES)) {
+            Replies.sendJobs(context, query, filter);
         }
     }
 
     private void result(Context context, QueryParameters parameters) throws IOException {
         Duration wait = Duration.ofSeconds(parameters.number("wait", 0, LONGEST_WAIT_SECONDS));
-        send(context, jobs.encodedResult(job(context), wait).join());
+        // A client that has closed only its sending side still gets an answer.
+        send(
+                context,
+                ClientLink.of(context)
+                        .awaitWhileOpen(jobs(context).encodedResult(job(context), wait))
+                        .orElseGet(() -> resultNow(context)));
+    }
+
+    private static EncodedResult resultNow(Context context) {
+        return jobs(context).encodedResult(job(context), Duration.ZERO).join();
     }
 
     private void otherEnding(Context context, QueryParameters parameters) throws IOException {
         int number = parameters.number("number", 1, Integer.MAX_VALUE);
         checkArgument(number > 0, "number must be 1 or more");
-        send(context, jobs.otherResult(job(context), number).join());
+        send(context, jobs(context).otherResult(job(context), number).join());
     }
 
     private void cancel(Context context, QueryParameters none) throws IOException {
-        send(context, jobs.cancel(job(context), Caller.of(context).holder()).join());
+        send(
+                context,
+                jobs(context).cancel(job(context), Caller.of(context).holder()).join());
     }
 
     private void send(Context context, EncodedResult result) throws IOException {
-        try (ReplyRoom.Share _ = rooms.results().take(result.size())) {
-            Replies.sendResult(context, result);
+        try (TransferRoom.Share _ = rooms.results().take(context, result.size())) {
+            Replies.sendResult(
+                    context,
+                    result instanceof PackedResult(Packed packed) ? new PackedResult(filter.masked(packed)) : result);
         }
     }
 
     private void metrics(Context context, QueryParameters none) {
         context.contentType("text/plain; version=0.0.4; charset=utf-8")
-                .result(jobs.metrics().join());
+                .result(jobs(context).metrics().join());
     }
 
     private void timeline(Context context, QueryParameters parameters) throws IOException {
         Optional<String> finding = parameters.text("finding");
         int index = parameters.number("counterexample", 0, Integer.MAX_VALUE);
-        try (ReplyRoom.Share _ = rooms.timelines().reserve(ReplyRooms.TIMELINE_BYTES)) {
-            Counterexample found =
-                    Findings.counterexamples(jobs.encodedResult(job(context), Duration.ZERO)
-                                    .join()
-                                    .decode())
-                            .stream()
-                            .filter(one ->
-                                    finding.map(Finding.of(one)::isCalled).orElse(true))
-                            .skip(index)
-                            .findFirst()
-                            .orElseThrow(() -> new NotFoundResponse("the job has no such counterexample"));
+        try (TransferRoom.Share share = rooms.timelines().reserve(context, ReplyRooms.TIMELINE_BYTES)) {
+            Counterexample found = Findings.counterexamples(resultNow(context).decode()).stream()
+                    .filter(one -> finding.map(Finding.of(one)::isCalled).orElse(true))
+                    .skip(index)
+                    .findFirst()
+                    .orElseThrow(() -> new NotFoundResponse("the job has no such counterexample"));
             Model model = ModelReader.read(sourcesOf(context));
+            share.keepOnly(ReplyRooms.bytesOfTimeline(model, found));
             Replies.sendLarge(context, json -> Timeline.write(model, found, json));
         }
     }
 
     private void sources(Context context, QueryParameters none) throws IOException {
-        try (ReplyRoom.Share share = rooms.files().reserve(ReplyRooms.FILES_BYTES)) {
+        try (TransferRoom.Share share = rooms.files().reserve(context, ReplyRooms.FILES_BYTES)) {
             Sources sources = sourcesOf(context);
             share.keepOnly(Stream.of(sources, sources.against())
                     .filter(Objects::nonNull)
@@ -155,7 +168,12 @@ final class ApiRoutes {
     }
 
     private Sources sourcesOf(Context context) {
-        return jobs.spec(job(context)).join().sources().unpack();
+        return filter.withheldFrom(
+                jobs(context).spec(job(context)).join().sources().unpack());
+    }
+
+    private static JobService jobs(Context context) {
+        return Caller.of(context).jobs();
     }
 
     private static String job(Context context) {

@@ -7,9 +7,12 @@ import io.javalin.compression.CompressionStrategy;
 import io.javalin.config.RoutesConfig;
 import io.javalin.util.JavalinException;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.List;
+import jdk.management.VirtualThreadSchedulerMXBean;
+import org.eclipse.jetty.io.EndPoint;
 import org.eclipse.jetty.server.DetectorConnectionFactory;
 import org.eclipse.jetty.server.HttpConfiguration;
 import org.eclipse.jetty.server.HttpConnectionFactory;
@@ -24,10 +27,14 @@ import org.reachline.cluster.export.GraphService;
 import org.reachline.cluster.protocol.JobService;
 import org.reachline.platform.transport.Credentials;
 
-/** Serves the API, the metrics and the web page, all behind the {@link Gate}. Each request has a thread. */
+/** Serves the API, the metrics and the web page, all behind the {@link Gate}. Each request has a virtual thread, so one that waits holds none of the system's. */
 public final class ApiServer implements AutoCloseable {
     private static final int MAX_CONNECTIONS = 4_096;
-    private static final int SERVER_THREADS = 4;
+    private static final int SERVER_THREADS = 8;
+
+    /** Beyond one for each processor. That is more than the rooms and turns let do long work at once. */
+    private static final int SPARE_CARRIERS = 12;
+
     private static final int ACCEPT_QUEUE = 512;
 
     private static final List<String> SCRIPTS = List.of(
@@ -60,18 +67,33 @@ public final class ApiServer implements AutoCloseable {
 
     ApiServer(JobService jobs, GraphService graphs, Credentials credentials, InetSocketAddress listen, boolean secure)
             throws IOException {
+        this(jobs, graphs, credentials, listen, secure, MAX_CONNECTIONS);
+    }
+
+    ApiServer(
+            JobService jobs,
+            GraphService graphs,
+            Credentials credentials,
+            InetSocketAddress listen,
+            boolean secure,
+            int maxConnections)
+            throws IOException {
+        Connections connections = new Connections(maxConnections);
         server = Javalin.create(config -> {
             config.startup.showJavalinBanner = false;
             config.startup.showOldJavalinVersionWarning = false;
             config.startup.startupWatcherEnabled = false;
             config.jetty.threadPool = threads();
             config.http.compressionStrategy = CompressionStrategy.NONE;
-            config.jetty.addConnector((jetty, http) -> connector(jetty, http, credentials, listen, secure));
-            config.jetty.modifyServer(jetty -> jetty.addBean(new NetworkConnectionLimit(MAX_CONNECTIONS, jetty)));
+            config.jetty.addConnector(
+                    (jetty, http) -> connector(jetty, http, connections, credentials, listen, secure));
+            // This only holds new connections back until others have made way.
+            config.jetty.modifyServer(
+                    jetty -> jetty.addBean(new NetworkConnectionLimit(maxConnections + ACCEPT_QUEUE, jetty)));
             config.jetty.modifyServer(jetty -> jetty.setErrorHandler(ApiErrors.beforeRoutes()));
-            config.routes.before(new Gate(credentials, jobs, InetAddress::isLoopbackAddress));
-            new ApiRoutes(jobs, credentials).addTo(config.routes);
-            new GraphRoutes(graphs).addTo(config.routes);
+            config.routes.before(new Gate(credentials, jobs, connections, InetAddress::isLoopbackAddress));
+            new ApiRoutes(credentials).addTo(config.routes);
+            new GraphRoutes(graphs, new CredentialFilter(credentials)).addTo(config.routes);
             addPage(config.routes);
         });
         try {
@@ -93,9 +115,13 @@ public final class ApiServer implements AutoCloseable {
         server.stop();
     }
 
-    /** Virtual threads are not preempted: on one core, a large reply would hold up every other request. */
+    /** Virtual threads are not preempted, but their carriers are. With only one for each core, a large reply would hold up every other request. */
     private static QueuedThreadPool threads() {
-        QueuedThreadPool threads = new QueuedThreadPool(MAX_CONNECTIONS + SERVER_THREADS, SERVER_THREADS);
+        ManagementFactory.getPlatformMXBean(VirtualThreadSchedulerMXBean.class)
+                .setParallelism(Runtime.getRuntime().availableProcessors() + SPARE_CARRIERS);
+        QueuedThreadPool threads = new QueuedThreadPool(SERVER_THREADS, SERVER_THREADS / 2);
+        threads.setReservedThreads(0);
+        threads.setVirtualThreadsExecutor(Thread::startVirtualThread);
         threads.setName("http");
         threads.setDaemon(true);
         return threads;
@@ -103,9 +129,26 @@ public final class ApiServer implements AutoCloseable {
 
     /** Beyond loopback the port speaks TLS. It still takes plain requests, so that the gate can admit local ones. */
     private static ServerConnector connector(
-            Server jetty, HttpConfiguration http, Credentials credentials, InetSocketAddress listen, boolean secure) {
+            Server jetty,
+            HttpConfiguration http,
+            Connections connections,
+            Credentials credentials,
+            InetSocketAddress listen,
+            boolean secure) {
         http.setSendServerVersion(false);
-        ServerConnector connector = new ServerConnector(jetty, 0, 1, new HttpConnectionFactory(http));
+        ServerConnector connector = new ServerConnector(jetty, 0, 1, new HttpConnectionFactory(http)) {
+            @Override
+            protected void onEndPointOpened(EndPoint socket) {
+                super.onEndPointOpened(socket);
+                connections.opened(socket);
+            }
+
+            @Override
+            protected void onEndPointClosed(EndPoint socket) {
+                connections.closed(socket);
+                super.onEndPointClosed(socket);
+            }
+        };
         if (secure) {
             SslContextFactory.Server tls = new SslContextFactory.Server();
             tls.setSslContext(credentials.serverContext());

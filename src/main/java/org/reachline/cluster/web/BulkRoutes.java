@@ -2,31 +2,33 @@ package org.reachline.cluster.web;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import com.google.common.collect.Maps;
 import io.javalin.config.RoutesConfig;
 import io.javalin.http.Context;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.stream.Stream;
 import org.reachline.cluster.MissingPartsException;
 import org.reachline.cluster.RefusedException;
-import org.reachline.cluster.protocol.JobService;
+import org.reachline.cluster.protocol.JobSpec;
 import org.reachline.cluster.protocol.JobUpdates;
 import org.reachline.platform.concurrent.Completions;
 import org.reachline.platform.store.Cbor;
 
 /** Serves the {@link BulkMessages}. It passes files and results on without unpacking them. Thread-safe. */
 final class BulkRoutes {
-    private final JobService jobs;
+    private final CredentialFilter filter;
     private final Uploads uploads;
     private final ReplyRooms rooms;
 
-    BulkRoutes(JobService jobs, Uploads uploads, ReplyRooms rooms) {
-        this.jobs = jobs;
+    BulkRoutes(CredentialFilter filter, Uploads uploads, ReplyRooms rooms) {
+        this.filter = filter;
         this.uploads = uploads;
         this.rooms = rooms;
     }
@@ -41,16 +43,21 @@ final class BulkRoutes {
     }
 
     private void updates(Context context) throws IOException {
-        JobUpdates updates = uploads.receive(context, this::watch);
-        byte[] body = Cbor.write(updates);
-        try (ReplyRoom.Share _ = rooms.results().take(body.length)) {
+        JobUpdates updates = uploads.receive(context, request -> watch(request, context));
+        byte[] body = Cbor.write(new JobUpdates(
+                Maps.transformValues(updates.ended(), filter::masked), updates.unknown(), updates.progress()));
+        try (TransferRoom.Share _ = rooms.results().take(context, body.length)) {
             reply(context, body);
         }
     }
 
     private void sources(Context context) throws IOException {
-        try (ReplyRoom.Share share = rooms.files().reserve(ReplyRooms.PACKED_FILES_BYTES)) {
-            byte[] body = Cbor.write(jobs.spec(context.pathParam("job")).join().sources());
+        try (TransferRoom.Share share = rooms.files().reserve(context, ReplyRooms.PACKED_FILES_BYTES)) {
+            byte[] body = Cbor.write(filter.withheldFrom(Caller.of(context)
+                    .jobs()
+                    .spec(context.pathParam("job"))
+                    .join()
+                    .sources()));
             share.keepOnly(body.length);
             reply(context, body);
         }
@@ -65,17 +72,25 @@ final class BulkRoutes {
                 BulkMessages.MAX_JOBS);
         List<CompletableFuture<BulkMessages.Receipt>> receipts = Stream.of(upload)
                 .map(job -> CompletableFuture.completedFuture(job)
-                        .thenCompose(_ -> jobs.submit(job.resolve(caller)))
+                        .thenCompose(_ -> submit(job.resolve(caller), caller))
                         .<BulkMessages.Receipt>thenApply(BulkMessages.Receipt.Accepted::new)
                         .exceptionally(BulkRoutes::receiptOf))
                 .toList();
         return receipts.stream().map(CompletableFuture::join).toArray(BulkMessages.Receipt[]::new);
     }
 
-    private JobUpdates watch(byte[] body) {
+    private CompletableFuture<String> submit(JobSpec job, Caller caller) {
+        filter.requireNoneIn(job);
+        return caller.jobs().submit(job);
+    }
+
+    private static JobUpdates watch(byte[] body, Context context) {
         BulkMessages.Watch watch = read(body, BulkMessages.Watch.class);
-        return jobs.updates(watch.jobs(), Duration.ofMillis(watch.waitMillis()), watch.withProgress())
-                .join();
+        return ClientLink.of(context)
+                .awaitWhileOpen(Caller.of(context)
+                        .jobs()
+                        .updates(watch.jobs(), Duration.ofMillis(watch.waitMillis()), watch.withProgress()))
+                .orElseGet(() -> new JobUpdates(Map.of(), List.of(), Map.of()));
     }
 
     private static BulkMessages.Receipt receiptOf(Throwable failure) {

@@ -33,6 +33,7 @@ import org.reachline.cluster.protocol.JobUpdates;
 import org.reachline.cluster.protocol.Packed;
 import org.reachline.cluster.protocol.PackedSources;
 import org.reachline.model.language.Sources;
+import org.reachline.model.language.diagnostic.ModelException;
 import org.reachline.platform.store.Cbor;
 import org.reachline.platform.transport.Credentials;
 import org.reachline.platform.transport.Peer;
@@ -50,6 +51,7 @@ public final class ClusterClient implements AutoCloseable {
     private final Failover members;
     private final JobUploads uploads;
     private final Optional<Token> token;
+    private final CredentialFilter filter;
 
     public ClusterClient(ClusterFile cluster) {
         this(cluster, new ClientPatience(System::nanoTime));
@@ -58,6 +60,7 @@ public final class ClusterClient implements AutoCloseable {
     ClusterClient(ClusterFile cluster, ClientPatience patience) {
         members = new Failover(cluster, patience);
         uploads = new JobUploads(members);
+        filter = new CredentialFilter(cluster.credentials());
         token = Token.parse(cluster.credentials().secret());
     }
 
@@ -75,6 +78,11 @@ public final class ClusterClient implements AutoCloseable {
     /** Returns the one owner as whom this client may submit, if it has only a token. */
     public Optional<String> tokenHolder() {
         return token.map(Token::owner);
+    }
+
+    /** Throws {@link ModelException} if one of a model's files holds credentials, which must not leave this machine. */
+    public void requireNoCredentialsIn(Sources sources) {
+        filter.requireNoneIn(sources);
     }
 
     /**

@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeoutException;
 import org.jspecify.annotations.Nullable;
@@ -85,6 +86,7 @@ final class Failover implements AutoCloseable {
     HttpResponse<byte[]> send(String path, byte @Nullable [] firstBody, byte @Nullable [] laterBody, Duration wait) {
         patience.requireHope();
         byte[] body = firstBody;
+        String key = UUID.randomUUID().toString();
         long startNanos = patience.nowNanos();
         Multiset<Peer> timeouts = HashMultiset.create();
         while (true) {
@@ -93,7 +95,7 @@ final class Failover implements AutoCloseable {
                 try {
                     Duration timeout =
                             FIRST_TIMEOUT.multipliedBy(1L << Math.min(timeouts.count(member), MOST_DOUBLINGS));
-                    HttpResponse<byte[]> response = sendTo(member, path, body, wait, timeout);
+                    HttpResponse<byte[]> response = sendTo(member, path, key, body, wait, timeout);
                     failed.remove(member);
                     patience.served();
                     return response;
@@ -129,14 +131,16 @@ final class Failover implements AutoCloseable {
     }
 
     private HttpResponse<byte[]> sendTo(
-            Peer member, String path, byte @Nullable [] body, Duration wait, Duration timeout)
+            Peer member, String path, String key, byte @Nullable [] body, Duration wait, Duration timeout)
             throws IOException, TimeoutException {
         HttpRequest.Builder request = HttpRequest.newBuilder(address(member).resolve(path))
                 .header("Authorization", Gate.BEARER + cluster.credentials().secret())
                 // Without it, the gate would take this for a command from before 0.4.0.
                 .header("Accept", "*/*");
         if (body != null) {
-            request.header("Content-Type", BulkMessages.TYPE).POST(HttpRequest.BodyPublishers.ofByteArray(body));
+            request.header("Content-Type", BulkMessages.TYPE)
+                    .header(TokenRoutes.REQUEST_KEY, key)
+                    .POST(HttpRequest.BodyPublishers.ofByteArray(body));
         }
         Stopwatch watch = Stopwatch.createStarted();
         HttpResponse<byte[]> response = new MemberCall(http, request.build()).complete(wait, timeout);

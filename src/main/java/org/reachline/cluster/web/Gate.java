@@ -1,7 +1,5 @@
 package org.reachline.cluster.web;
 
-import com.google.common.cache.Cache;
-import com.google.common.cache.CacheBuilder;
 import io.javalin.http.BadRequestResponse;
 import io.javalin.http.Context;
 import io.javalin.http.ForbiddenResponse;
@@ -12,15 +10,10 @@ import io.javalin.http.NotAcceptableResponse;
 import io.javalin.http.UnauthorizedResponse;
 import io.javalin.security.BasicAuthCredentials;
 import java.net.InetAddress;
-import java.net.InetSocketAddress;
-import java.time.Duration;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.function.Predicate;
-import org.eclipse.jetty.ee10.servlet.ServletContextRequest;
-import org.eclipse.jetty.io.EndPoint;
 import org.reachline.cluster.Token;
-import org.reachline.cluster.protocol.TokenService;
+import org.reachline.cluster.protocol.JobService;
 import org.reachline.platform.transport.Credentials;
 
 /**
@@ -36,17 +29,17 @@ final class Gate implements Handler {
     private static final String PAGE_HEADER = "X-Reachline-Page";
 
     private final Credentials credentials;
-    private final TokenService tokens;
+    private final JobService jobs;
+    private final Admissions admissions;
+    private final Connections connections;
     private final Predicate<InetAddress> isLoopback;
 
-    /** The question whether this member lives must not wait for a leader, so the digests of recent tokens do for it. */
-    private final Cache<String, Boolean> admittedLately =
-            CacheBuilder.newBuilder().expireAfterWrite(Duration.ofMinutes(2)).build();
-
-    Gate(Credentials credentials, TokenService tokens, Predicate<InetAddress> isLoopback) {
+    Gate(Credentials credentials, JobService jobs, Connections connections, Predicate<InetAddress> isLoopback) {
         this.credentials = credentials;
-        this.tokens = tokens;
+        this.jobs = jobs;
+        this.connections = connections;
         this.isLoopback = isLoopback;
+        admissions = new Admissions(jobs);
     }
 
     @Override
@@ -54,12 +47,8 @@ final class Gate implements Handler {
         context.header(Header.CONTENT_SECURITY_POLICY, "default-src 'self'; img-src data:; frame-ancestors 'none'");
         context.header(Header.X_CONTENT_TYPE_OPTIONS, "nosniff");
         context.header(Header.CACHE_CONTROL, "no-store");
-        // The request's own isSecure() follows the scheme that its first line claims.
-        EndPoint connection = ServletContextRequest.getServletContextRequest(context.req())
-                .getServletChannel()
-                .getEndPoint();
-        if (connection.getSslSessionData() == null
-                && !isLoopback.test(((InetSocketAddress) connection.getRemoteSocketAddress()).getAddress())) {
+        ClientLink link = ClientLink.of(context);
+        if (!link.isEncrypted() && !link.comesFrom(isLoopback)) {
             throw new ForbiddenResponse("use HTTPS");
         }
         // Javalin routes by this header, so that what a proxy takes for a GET could cancel a job.
@@ -72,37 +61,25 @@ final class Gate implements Handler {
             throw new NotAcceptableResponse(
                     "this reachline command is too old for the cluster; upgrade it. Any other program is served if it sends an Accept header");
         }
-        admit(context).noteIn(context);
+        Caller caller = admit(context);
+        caller.noteIn(context);
+        connections.usedBy(link.socket(), caller.party());
     }
 
     private Caller admit(Context context) {
         String presented = presentedSecret(context);
         if (credentials.accepts(presented)) {
-            return Caller.OPERATOR;
+            return new Caller(null, jobs, () -> {});
         }
-        Optional<Token> token = Token.parse(presented);
-        if (token.isPresent() && admits(token.get().digestUnder(credentials), context)) {
-            return new Caller(token.get().owner());
+        Token token = Token.parse(presented)
+                .orElseThrow(() -> new UnauthorizedResponse("the cluster's secret is missing or wrong"));
+        String digest = token.digestUnder(credentials);
+        if (context.path().equals(ApiRoutes.ALIVE)) {
+            admissions.requireAsFarAsKnown(digest);
+        } else {
+            admissions.require(digest);
         }
-        context.header(
-                Header.WWW_AUTHENTICATE,
-                "Basic realm=\"Reachline: any user, your token or the cluster's secret as password\"");
-        throw new UnauthorizedResponse(
-                token.isPresent()
-                        ? "this token has been revoked, or is not this cluster's"
-                        : "the cluster's secret is missing or wrong");
-    }
-
-    private boolean admits(String digest, Context context) {
-        if (context.path().equals(ApiRoutes.ALIVE) && admittedLately.getIfPresent(digest) != null) {
-            return true;
-        }
-        if (tokens.admitsToken(digest).join()) {
-            admittedLately.put(digest, true);
-            return true;
-        }
-        admittedLately.invalidate(digest);
-        return false;
+        return new Caller(token.owner(), jobs.withToken(digest), () -> admissions.require(digest));
     }
 
     private static boolean takesPassword(Context context) {

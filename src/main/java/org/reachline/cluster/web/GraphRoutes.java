@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.util.Optional;
 import java.util.function.Function;
 import org.reachline.cluster.export.GraphService;
+import org.reachline.cluster.export.StretchReply;
 import org.reachline.cluster.export.StretchRequest;
 import org.reachline.platform.store.Cbor;
 import org.reachline.states.part.GraphSource;
@@ -26,13 +27,15 @@ final class GraphRoutes {
     private static final int PART_BYTES = 8 << 20;
 
     private final GraphService service;
+    private final CredentialFilter filter;
     private final Uploads uploads = new Uploads();
-    private final ReplyRoom room = new ReplyRoom("parts of graphs", 8 * PART_BYTES);
+    private final TransferRoom room = new TransferRoom("parts of graphs", 8 * PART_BYTES);
 
-    private final ReplyRoom stretchRoom = new ReplyRoom("files of exports", 128 << 20);
+    private final TransferRoom stretchRoom = new TransferRoom("files of exports", 128 << 20);
 
-    GraphRoutes(GraphService service) {
+    GraphRoutes(GraphService service, CredentialFilter filter) {
         this.service = service;
+        this.filter = filter;
     }
 
     void addTo(RoutesConfig routes) {
@@ -47,16 +50,20 @@ final class GraphRoutes {
 
     /** A request waits for its node, so it takes its room only once it has the reply. */
     private void relay(Context context) throws IOException {
+        StretchReply reply =
+                service.ask(uploads.receive(context, request -> BulkRoutes.read(request, StretchRequest.class)));
         byte[] body = Cbor.write(
-                service.ask(uploads.receive(context, request -> BulkRoutes.read(request, StretchRequest.class))));
-        try (ReplyRoom.Share _ = stretchRoom.take(body.length)) {
+                reply instanceof StretchReply.Declined(String cause)
+                        ? new StretchReply.Declined(filter.masked(cause))
+                        : reply);
+        try (TransferRoom.Share _ = stretchRoom.take(context, body.length)) {
             BulkRoutes.reply(context, body);
         }
     }
 
     private void add(RoutesConfig routes, String path, Function<byte[], Optional<byte[]>> value) {
         routes.post(path, ApiErrors.guarded(context -> {
-            try (ReplyRoom.Share _ = room.reserve(PART_BYTES)) {
+            try (TransferRoom.Share _ = room.reserve(context, PART_BYTES)) {
                 BulkRoutes.reply(context, uploads.receive(context, value).orElse(new byte[0]));
             }
         }));

@@ -11,8 +11,8 @@ import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Future;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import org.reachline.platform.concurrent.Completions;
 
 /**
  * One request to one member. It may take as long as its bytes need on a slow link, provided that the member shows that
@@ -53,7 +53,9 @@ final class MemberCall {
                                 bytes -> bytes.ifPresent(received::writeBytes)),
                         _ -> received.toByteArray()));
         try {
-            for (Duration pause = wait.plus(BETWEEN_PROBES); !endsWithin(reply, pause); pause = BETWEEN_PROBES) {
+            for (Duration pause = wait.plus(BETWEEN_PROBES);
+                    !Completions.endsWithin(reply, pause);
+                    pause = BETWEEN_PROBES) {
                 Duration limit = wait.plus(LONGEST_WITHOUT_BYTES)
                         .plusSeconds((sentBytes + received.size()) / LEAST_BYTES_A_SECOND);
                 if (watch.elapsed().compareTo(limit) > 0 || !showsLife(reply, probeTimeout)) {
@@ -77,18 +79,12 @@ final class MemberCall {
                         .build(),
                 HttpResponse.BodyHandlers.discarding());
         try {
-            boolean answered = endsWithin(CompletableFuture.anyOf(reply, probe), timeout)
+            boolean answered = Completions.endsWithin(CompletableFuture.anyOf(reply, probe), timeout)
                     && probe.state() == Future.State.SUCCESS
                     && !Failover.isProxyFailure(probe.resultNow().statusCode());
             return reply.isDone() || answered || received.size() > receivedBefore;
         } finally {
             probe.cancel(true);
         }
-    }
-
-    private static boolean endsWithin(CompletableFuture<?> future, Duration timeout) {
-        return future.handle((_, _) -> true)
-                .completeOnTimeout(false, timeout.toMillis(), TimeUnit.MILLISECONDS)
-                .join();
     }
 }

@@ -18,7 +18,6 @@ import org.reachline.cluster.EncodedResult;
 import org.reachline.cluster.JobPage;
 import org.reachline.cluster.JobQuery;
 import org.reachline.cluster.JobSummary;
-import org.reachline.cluster.protocol.JobService;
 
 /** The JSON that the API answers with. What may be large is written as it is sent. */
 final class Replies {
@@ -81,20 +80,20 @@ final class Replies {
         if (context.protocol().equals("HTTP/1.1") && context.method().equals(HandlerType.GET)) {
             context.header(Header.TRANSFER_ENCODING, "chunked");
         }
-        return context.contentType(JSON).res().getOutputStream();
+        return ClientLink.of(context.contentType(JSON)).reply();
     }
 
     /** Sends one {@link JobPage} that is joined from as many of the service's as the query's limit takes. */
-    static void sendJobs(Context context, JobService jobs, JobQuery query) throws IOException {
+    static void sendJobs(Context context, JobQuery query, CredentialFilter filter) throws IOException {
         OutputStream body = open(context);
         try (JsonGenerator json = Json.generator(body)) {
             json.writeStartObject();
             json.writeArrayFieldStart("jobs");
             Long next = null;
             for (JobQuery rest = query; rest != null; ) {
-                JobPage page = jobs.jobs(rest).join();
+                JobPage page = Caller.of(context).jobs().jobs(rest).join();
                 for (JobSummary job : page.jobs()) {
-                    json.writeObject(job);
+                    json.writeRawValue(filter.masked(Json.write(job)));
                 }
                 next = page.next();
                 rest = rest.rest(page).orElse(null);

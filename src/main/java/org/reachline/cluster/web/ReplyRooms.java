@@ -1,7 +1,10 @@
 package org.reachline.cluster.web;
 
-/** The {@link ReplyRoom}s of one server. Each kind of reply that grows with a model has its own. */
-record ReplyRooms(ReplyRoom results, ReplyRoom lists, ReplyRoom files, ReplyRoom timelines) {
+import org.reachline.check.Counterexample;
+import org.reachline.model.Model;
+
+/** The {@link TransferRoom}s of one server. Each kind of reply that grows with a model has its own. */
+record ReplyRooms(TransferRoom results, TransferRoom lists, TransferRoom files, TransferRoom timelines) {
     /** A page of a list. */
     static final int PAGE_BYTES = 1 << 20;
 
@@ -11,14 +14,33 @@ record ReplyRooms(ReplyRoom results, ReplyRoom lists, ReplyRoom files, ReplyRoom
     /** The most that they take while they are unpacked. */
     static final int FILES_BYTES = 64 << 20;
 
-    /** A timeline holds a whole result and a model, so it takes all of its room. */
+    /** A timeline begins by reading a whole result and a model, of any size, so only one does that at a time. */
     static final int TIMELINE_BYTES = 1 << 30;
+
+    /** The room beside it, for those that are being sent. */
+    private static final int SENT_TIMELINES_BYTES = 128 << 20;
+
+    private static final int BYTES_PER_ELEMENT = 600;
+    private static final int BYTES_PER_NAME = 80;
 
     ReplyRooms() {
         this(
-                new ReplyRoom("results", 96 << 20),
-                new ReplyRoom("lists", 128 * PAGE_BYTES),
-                new ReplyRoom("models' files", 2 * FILES_BYTES),
-                new ReplyRoom("timelines", TIMELINE_BYTES));
+                new TransferRoom("results", 96 << 20),
+                new TransferRoom("lists", 128 * PAGE_BYTES),
+                new TransferRoom("models' files", 2 * FILES_BYTES),
+                new TransferRoom("timelines", TIMELINE_BYTES + SENT_TIMELINES_BYTES));
+    }
+
+    /** Estimates what a timeline holds while it is sent. */
+    static long bytesOfTimeline(Model model, Counterexample found) {
+        long elements = model.configurations().stream()
+                .mapToLong(
+                        each -> (long) each.places().size() + each.transitions().size())
+                .sum();
+        long names = found.trace().stream()
+                .mapToLong(
+                        entry -> 1L + (entry.fire() == null ? 0 : entry.fire().size()))
+                .sum();
+        return PAGE_BYTES + elements * BYTES_PER_ELEMENT + names * BYTES_PER_NAME;
     }
 }

@@ -5,15 +5,19 @@ import static com.google.common.base.Preconditions.checkArgument;
 import io.javalin.http.Context;
 import io.javalin.http.HttpStatus;
 import java.io.IOException;
+import java.util.Optional;
+import java.util.UUID;
 import org.reachline.check.report.Json;
 import org.reachline.cluster.Token;
-import org.reachline.cluster.protocol.TokenService;
 import org.reachline.platform.transport.Credentials;
 
 /** Lets the operator make and revoke tokens. Thread-safe. */
-record TokenRoutes(TokenService tokens, Credentials credentials, Uploads uploads) {
+record TokenRoutes(Credentials credentials, Uploads uploads) {
     static final String CREATE = ApiRoutes.ROOT + "/tokens";
     static final String REVOKE = CREATE + "/revoke";
+
+    /** A client gives all tries of one request the same value of this header. */
+    static final String REQUEST_KEY = "Idempotency-Key";
 
     record Named(String name) {
         Named {
@@ -29,12 +33,21 @@ record TokenRoutes(TokenService tokens, Credentials credentials, Uploads uploads
 
     void create(Context context, QueryParameters none) throws IOException {
         Token token = Token.generate(nameIn(context));
-        tokens.addToken(token.owner(), token.digestUnder(credentials)).join();
+        Caller.of(context)
+                .jobs()
+                .addToken(token.owner(), token.digestUnder(credentials))
+                .join();
         Replies.send(context.status(HttpStatus.CREATED), new Created(token.text()));
     }
 
     void revoke(Context context, QueryParameters none) throws IOException {
-        Replies.send(context, new Revoked(tokens.revokeTokens(nameIn(context)).join()));
+        String request = Optional.ofNullable(context.header(REQUEST_KEY))
+                .filter(key -> !key.isBlank())
+                .orElseGet(() -> UUID.randomUUID().toString());
+        boolean known =
+                Caller.of(context).jobs().revokeTokens(nameIn(context), request).join();
+        Admissions.outwaitLeases();
+        Replies.send(context, new Revoked(known));
     }
 
     private String nameIn(Context context) throws IOException {

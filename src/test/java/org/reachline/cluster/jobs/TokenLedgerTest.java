@@ -21,8 +21,8 @@ class TokenLedgerTest {
             catalog.tokens.add("ada", "first").join();
             catalog.tokens.add("ada", "second").join();
             catalog.tokens.add("bob", "bob's").join();
-            assertThat(catalog.tokens.revoke("ada").join()).isTrue();
-            assertThat(catalog.tokens.revoke("nobody").join()).isFalse();
+            assertThat(catalog.tokens.revoke("ada", "1").join()).isTrue();
+            assertThat(catalog.tokens.revoke("nobody", "1").join()).isFalse();
             catalog.tokens.add("ada", "later").join();
 
             for (int leader = 0; leader < 2; leader++, catalog.takeOver()) {
@@ -39,7 +39,7 @@ class TokenLedgerTest {
                 TestLedger unaware = TestLedger.form(root.resolve("unaware"), LedgerLimits.DEFAULT)) {
             revoking.tokens.add("ada", "common").join();
             unaware.merge(revoking.asLeftover());
-            revoking.tokens.revoke("ada").join();
+            revoking.tokens.revoke("ada", "1").join();
             revoking.tokens.add("ada", "after the revocation").join();
             unaware.wallMillis += 1_000;
             unaware.tokens.add("ada", "beside the revocation").join();

@@ -247,7 +247,7 @@ class ApiServerTest {
 
     @Test
     void tlsPresentsTheClustersCertificate() throws Exception {
-        try (ApiServer secure = new ApiServer(jobs, GraphService.NONE, CREDENTIALS, ANY_PORT, true)) {
+        try (ApiServer secure = new ApiServer(jobs, GraphService.NONE, CREDENTIALS, ANY_PORT, true, 100)) {
             URI metrics = URI.create("https://127.0.0.1:" + secure.port() + "/metrics");
 
             assertThat(send(HttpRequest.newBuilder(metrics)

@@ -57,6 +57,11 @@ final class FakeJobs implements JobService {
     volatile Runnable beforeStatus = () -> {};
 
     @Override
+    public JobService withToken(String digest) {
+        return this;
+    }
+
+    @Override
     public synchronized CompletableFuture<String> submit(JobSpec job) {
         receivedBytes += job.size();
         if (job.query()) {
@@ -169,7 +174,7 @@ final class FakeJobs implements JobService {
     }
 
     @Override
-    public CompletableFuture<Boolean> revokeTokens(String owner) {
+    public CompletableFuture<Boolean> revokeTokens(String owner, String request) {
         return CompletableFuture.completedFuture(ownersByToken.values().removeIf(owner::equals));
     }
 

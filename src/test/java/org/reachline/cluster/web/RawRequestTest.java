@@ -24,7 +24,7 @@ class RawRequestTest {
     @Test
     void aPlainConnectionFromAfarIsRefusedWhateverSchemeItNames() throws IOException {
         Javalin server = Javalin.create(config -> {
-                    config.routes.before(new Gate(CREDENTIALS, new FakeJobs(), _ -> false));
+                    config.routes.before(new Gate(CREDENTIALS, new FakeJobs(), new Connections(100), _ -> false));
                     config.routes.get("/", context -> context.result("served"));
                 })
                 .start(HOST.getHostAddress(), 0);

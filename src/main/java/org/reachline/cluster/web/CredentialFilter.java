@@ -1,0 +1,154 @@
+package org.reachline.cluster.web;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.collect.Maps;
+import com.google.common.io.ByteStreams;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import java.util.zip.GZIPInputStream;
+import org.reachline.cluster.Token;
+import org.reachline.cluster.protocol.JobSpec;
+import org.reachline.cluster.protocol.Packed;
+import org.reachline.cluster.protocol.PackedSources;
+import org.reachline.model.language.Sources;
+import org.reachline.model.language.diagnostic.ModelException;
+import org.reachline.platform.transport.Credentials;
+
+/**
+ * Keeps credentials out of jobs, which every token can read. It knows one secret, be it the cluster's or a token, and by their form any token
+ * and any connection file, even a part of one. Earlier releases have stored such files, so it also keeps them out of replies. Thread-safe.
+ */
+final class CredentialFilter {
+    private static final String CAUSE =
+            "it holds a cluster's secret or a token, and every user of a cluster can read its models";
+    private static final byte[] WITHHELD = ("! This file is withheld: " + CAUSE + ".\n").getBytes(UTF_8);
+    private static final Pattern SECRET = Pattern.compile("secret\"\\s*+:\\s*+\"?\\p{XDigit}{64}");
+    private static final Pattern KEY = Pattern.compile("privateKey\"\\s*+:\\s*+\"?M[\\w+/\\\\]{60}");
+
+    /** A secret that was chosen by hand, and is shorter, may be any model's word. */
+    private static final int SHORTEST_SOUGHT = 16;
+
+    /** Credentials are small, and so is the result of a job that took them for a model. No more than this is unpacked to look for them. */
+    private static final int MOST_UNPACKED_BYTES = 64 << 10;
+
+    private final List<String> own;
+
+    CredentialFilter(Credentials credentials) {
+        own = Stream.of(credentials.secret(), credentials.privateKey())
+                .filter(text -> text.length() >= SHORTEST_SOUGHT)
+                .toList();
+    }
+
+    /** Throws {@link ModelException} for a file, or a query, that must not be sent. */
+    void requireNoneIn(Sources sources) {
+        for (Sources model = sources; model != null; model = model.against()) {
+            model.files().forEach(this::requireNoneIn);
+            requireNoneIn(
+                    "the query", Objects.toString(model.asked().query(), "").getBytes(UTF_8));
+        }
+    }
+
+    /** Throws {@link IllegalArgumentException} for a job that must not be stored. It sees only the parts that the job carries. */
+    void requireNoneIn(JobSpec job) {
+        job.sources().requireFits();
+        try {
+            Stream.of(job.key(), job.owner(), job.model())
+                    .forEach(label -> requireNoneIn("the job's key, owner or name", label.getBytes(UTF_8)));
+            unpacked(job.sources())
+                    .ifPresentOrElse(
+                            this::requireNoneIn,
+                            () -> job.sources().parts().stream()
+                                    .flatMap(part -> Stream.ofNullable(part.content()))
+                                    .forEach(part -> requireNoneIn("a file of " + job.model(), unpacked(part))));
+        } catch (ModelException found) {
+            throw new IllegalArgumentException(found.getMessage(), found);
+        }
+    }
+
+    /** Puts a notice, which is no model, in place of each file with credentials. */
+    Sources withheldFrom(Sources sources) {
+        return new Sources(
+                sources.main(),
+                Maps.transformValues(sources.files(), file -> areIn(file) ? WITHHELD : file),
+                sources.links(),
+                sources.against() == null ? null : withheldFrom(sources.against()),
+                sources.questions());
+    }
+
+    PackedSources withheldFrom(PackedSources packed) {
+        Sources sources = packed.unpack();
+        Sources served = withheldFrom(sources);
+        return served.equals(sources) ? packed : PackedSources.of(served);
+    }
+
+    /** A syntax error quotes the word that it met, which may be the secret. The text keeps its length. */
+    String masked(String text) {
+        String masked = text;
+        for (String secret : own) {
+            masked = masked.replace(secret, "*".repeat(secret.length()));
+        }
+        return masked;
+    }
+
+    Packed masked(Packed result) {
+        if (result.plainSize() > MOST_UNPACKED_BYTES) {
+            return result;
+        }
+        String bytes = new String(unpacked(result), ISO_8859_1);
+        String masked = masked(bytes);
+        return masked.equals(bytes) ? result : Packed.of(masked.getBytes(ISO_8859_1));
+    }
+
+    private void requireNoneIn(String name, byte[] file) {
+        if (areIn(file)) {
+            throw new ModelException(name, "not submitted: " + CAUSE);
+        }
+    }
+
+    /** Without its zeros, UTF-16 reads as ASCII. */
+    private boolean areIn(byte[] file) {
+        return Stream.of(file, gunzippedStart(file))
+                .map(bytes -> new String(bytes, ISO_8859_1).replace("\0", ""))
+                .anyMatch(text -> own.stream().anyMatch(text::contains)
+                        || Token.occursIn(text)
+                        || (text.contains("secret\"") && SECRET.matcher(text).find())
+                        || (text.contains("privateKey\"") && KEY.matcher(text).find()));
+    }
+
+    private static byte[] gunzippedStart(byte[] file) {
+        ByteArrayOutputStream start = new ByteArrayOutputStream();
+        try (InputStream content = new GZIPInputStream(new ByteArrayInputStream(file))) {
+            ByteStreams.limit(content, MOST_UNPACKED_BYTES).transferTo(start);
+        } catch (IOException _) {
+            // It is no gzip file, or only as far as it was read.
+        }
+        return start.toByteArray();
+    }
+
+    /** Returns nothing if a part is left out, or malformed. */
+    private static Optional<Sources> unpacked(PackedSources sources) {
+        try {
+            return Optional.of(sources.unpack());
+        } catch (ModelException _) {
+            return Optional.empty();
+        }
+    }
+
+    /** What cannot be unpacked here cannot be read by anyone else. */
+    private static byte[] unpacked(Packed part) {
+        try {
+            return part.unpack();
+        } catch (RuntimeException _) {
+            return new byte[0];
+        }
+    }
+}

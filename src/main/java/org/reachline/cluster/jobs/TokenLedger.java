@@ -25,9 +25,12 @@ import org.reachline.cluster.protocol.ClusterEnvironment;
  * catalog has surely lost no write.
  */
 public final class TokenLedger {
-    static final String REVOCATION = "tokens/revocation/";
+    /** The prefix of all keys. */
+    static final String PREFIX = "tokens/";
 
-    private static final String GRANT = "tokens/grant/";
+    static final String REVOCATION = PREFIX + "revocation/";
+
+    private static final String GRANT = PREFIX + "grant/";
 
     /** No token has this name. */
     private static final String EVERYONE = "\n";
@@ -45,7 +48,7 @@ public final class TokenLedger {
     /** By the {@linkplain OwnerNames#comparable comparable} name. */
     private final SetMultimap<String, String> revocationsByOwner = HashMultimap.create();
 
-    TokenLedger(Catalog.Lead lead, ClusterEnvironment environment) {
+    public TokenLedger(Catalog.Lead lead, ClusterEnvironment environment) {
         this.lead = lead;
         this.environment = environment;
         lead.scan(GRANT).forEach((key, record) -> grants.put(key, Records.read(record, Grant.class)));

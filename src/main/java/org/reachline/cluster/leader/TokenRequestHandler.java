@@ -18,7 +18,7 @@ public final class TokenRequestHandler implements TokenService {
     private final Catalog.Lead catalog;
     private final Executor thread;
 
-    TokenRequestHandler(TokenLedger tokens, Catalog.Lead catalog, Executor thread) {
+    public TokenRequestHandler(TokenLedger tokens, Catalog.Lead catalog, Executor thread) {
         this.tokens = tokens;
         this.catalog = catalog;
         this.thread = thread;

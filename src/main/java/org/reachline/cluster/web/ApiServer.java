@@ -22,7 +22,7 @@ import org.eclipse.jetty.server.Server;
 import org.eclipse.jetty.server.ServerConnector;
 import org.eclipse.jetty.server.SslConnectionFactory;
 import org.eclipse.jetty.util.ssl.SslContextFactory;
-import org.eclipse.jetty.util.thread.QueuedThreadPool;
+import org.eclipse.jetty.util.thread.VirtualThreadPool;
 import org.reachline.cluster.export.GraphService;
 import org.reachline.cluster.protocol.JobService;
 import org.reachline.platform.transport.Credentials;
@@ -30,7 +30,6 @@ import org.reachline.platform.transport.Credentials;
 /** Serves the API, the metrics and the web page, all behind the {@link Gate}. Each request has a virtual thread, so one that waits holds none of the system's. */
 public final class ApiServer implements AutoCloseable {
     private static final int MAX_CONNECTIONS = 4_096;
-    private static final int SERVER_THREADS = 8;
 
     /** Beyond one for each processor. That is more than the rooms and turns let do long work at once. */
     private static final int SPARE_CARRIERS = 12;
@@ -116,14 +115,12 @@ public final class ApiServer implements AutoCloseable {
     }
 
     /** Virtual threads are not preempted, but their carriers are. With only one for each core, a large reply would hold up every other request. */
-    private static QueuedThreadPool threads() {
+    private static VirtualThreadPool threads() {
         ManagementFactory.getPlatformMXBean(VirtualThreadSchedulerMXBean.class)
                 .setParallelism(Runtime.getRuntime().availableProcessors() + SPARE_CARRIERS);
-        QueuedThreadPool threads = new QueuedThreadPool(SERVER_THREADS, SERVER_THREADS / 2);
-        threads.setReservedThreads(0);
-        threads.setVirtualThreadsExecutor(Thread::startVirtualThread);
+        // The connections limit the tasks.
+        VirtualThreadPool threads = new VirtualThreadPool(Integer.MAX_VALUE);
         threads.setName("http");
-        threads.setDaemon(true);
         return threads;
     }
 

@@ -1,14 +1,21 @@
 package org.reachline.cluster.jobs;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.reachline.catalog.leftover.PagedTable;
+import org.reachline.catalog.protocol.FingerprintPage;
+import org.reachline.catalog.protocol.ValuePage;
+import org.reachline.cluster.leader.TokenRequestHandler;
+import org.reachline.cluster.protocol.TokenService;
 
 @Timeout(120)
 class TokenLedgerTest {
@@ -34,11 +41,11 @@ class TokenLedgerTest {
     }
 
     @Test
-    void aRevocationWinsWhicheverCopyIsMergedIntoTheOther() throws IOException {
+    void aMergeBringsRevocationsAndNoTokens() throws IOException {
         try (TestLedger revoking = TestLedger.form(root.resolve("revoking"), LedgerLimits.DEFAULT);
                 TestLedger unaware = TestLedger.form(root.resolve("unaware"), LedgerLimits.DEFAULT)) {
             revoking.tokens.add("ada", "common").join();
-            unaware.merge(revoking.asLeftover());
+            unaware.tokens.add("ada", "common").join();
             revoking.tokens.revoke("ada", "1").join();
             revoking.tokens.add("ada", "after the revocation").join();
             unaware.wallMillis += 1_000;
@@ -50,11 +57,62 @@ class TokenLedgerTest {
             revoking.merge(withoutRevocation);
             revoking.takeOver();
 
-            for (TestLedger merged : List.of(revoking, unaware)) {
-                assertThat(List.of("common", "after the revocation", "beside the revocation", "bob's"))
-                        .filteredOn(merged.tokens::admits)
-                        .containsExactly("after the revocation", "bob's");
-            }
+            List<String> all = List.of("common", "after the revocation", "beside the revocation", "bob's");
+            assertThat(all).filteredOn(revoking.tokens::admits).containsExactly("after the revocation");
+            assertThat(all).filteredOn(unaware.tokens::admits).containsExactly("bob's");
         }
+    }
+
+    @Test
+    void aRevocationThatCannotBeReadEndsAllTokensOnce() throws IOException {
+        PagedTable damaged = new PagedTable() {
+            @Override
+            public FingerprintPage fingerprintPage(String prefix, String after) {
+                String key = TokenLedger.REVOCATION + "lost";
+                return new FingerprintPage(new TreeMap<>(key.startsWith(prefix) ? Map.of(key, 1L) : Map.of()), true);
+            }
+
+            @Override
+            public ValuePage valuePage(List<String> keys) {
+                return new ValuePage(Map.of(), 0, "damaged");
+            }
+        };
+        try (TestLedger catalog = TestLedger.form(root.resolve("catalog"), LedgerLimits.DEFAULT)) {
+            catalog.tokens.add("ada", "before").join();
+            assertThat(catalog.merge(damaged)).isPresent();
+            catalog.tokens.add("ada", "after").join();
+            catalog.merge(damaged);
+
+            assertThat(List.of("before", "after"))
+                    .filteredOn(catalog.tokens::admits)
+                    .containsExactly("after");
+        }
+    }
+
+    @Test
+    void aRevocationEndsEverySpellingOfItsNameAndItsRepetitionEndsNothing() throws IOException {
+        List<String> spellings = List.of("Ren\u00e9e B", "Rene\u0301e B", "\ufeffRen\u00e9e\u00a0B ", "Renee B");
+        try (TestLedger catalog = TestLedger.form(root.resolve("catalog"), LedgerLimits.DEFAULT)) {
+            spellings.forEach(name -> catalog.tokens.add(name, name).join());
+            catalog.tokens.revoke(spellings.getFirst(), "1").join();
+            catalog.tokens.add(spellings.get(1), "later").join();
+            catalog.takeOver();
+            catalog.tokens.revoke(spellings.getFirst(), "1").join();
+
+            assertThat(spellings).filteredOn(catalog.tokens::admits).containsExactly("Renee B");
+            assertThat(catalog.tokens.admits("later")).isTrue();
+        }
+    }
+
+    @Test
+    void aLeaderThatNoMajorityFollowsAdmitsNoToken() throws IOException {
+        TokenService deposed;
+        try (TestLedger catalog = TestLedger.form(root.resolve("catalog"), LedgerLimits.DEFAULT)) {
+            deposed = new TokenRequestHandler(catalog.tokens, catalog.lead, Runnable::run);
+            deposed.addToken("ada", "digest").join();
+            assertThat(deposed.admitsToken("digest").join()).isTrue();
+        }
+
+        assertThatThrownBy(deposed.admitsToken("digest")::join).hasCauseInstanceOf(IOException.class);
     }
 }

@@ -6,8 +6,10 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.LinkedBlockingQueue;
 import java.util.function.Function;
 import org.reachline.check.JudgingRules;
 import org.reachline.check.Result;
@@ -40,7 +42,12 @@ import org.reachline.platform.transport.Peer;
 final class FakeJobs implements JobService {
     static final Peer NODE = new Peer("<i>node</i>", "127.0.0.1", 7000, "rack");
 
+    /** A wait for this job ends only if it is cancelled. */
+    static final String ENDLESS = "endless";
+
     private static final int PAGE_JOBS = 2;
+
+    final BlockingQueue<CompletableFuture<EncodedResult>> waits = new LinkedBlockingQueue<>();
 
     final Map<String, Submission> submissions = new ConcurrentHashMap<>();
     final Map<String, Result> results = new ConcurrentHashMap<>();
@@ -87,6 +94,11 @@ final class FakeJobs implements JobService {
 
     @Override
     public CompletableFuture<EncodedResult> encodedResult(String job, Duration wait) {
+        if (job.equals(ENDLESS) && wait.isPositive()) {
+            CompletableFuture<EncodedResult> never = new CompletableFuture<>();
+            waits.add(never);
+            return never;
+        }
         return results.containsKey(job)
                 ? CompletableFuture.completedFuture(new PackedResult(Packed.ofValue(results.get(job))))
                 : CompletableFuture.failedFuture(new UnknownJobException(job));

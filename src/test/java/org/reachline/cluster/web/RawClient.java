@@ -21,7 +21,7 @@ final class RawClient implements AutoCloseable {
         port = server.port();
     }
 
-    Socket connect() throws IOException {
+    private Socket connect() throws IOException {
         Socket socket = sockets.register(new Socket());
         socket.setReceiveBufferSize(1 << 14);
         socket.setSoTimeout(100_000);

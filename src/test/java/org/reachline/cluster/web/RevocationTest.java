@@ -144,16 +144,22 @@ class RevocationTest {
     @Test
     void oneHoldersConnectionsKeepNobodyOut() throws IOException {
         String token = operator.createToken("fay");
-        Socket oldest = raw.connect();
+        Socket others = keptOpen(operator.createToken("bob"));
+        Socket oldest = keptOpen(token);
         for (int count = 0; count < 2 * CONNECTIONS; count++) {
-            var _ = raw.connect();
-        }
-        assertThatThrownBy(oldest.getInputStream()::read).hasMessageContaining("reset");
-        for (int count = 0; count < CONNECTIONS / 2; count++) {
-            var _ = raw.open("POST jobs", token, 1);
+            var _ = keptOpen(token);
         }
 
+        assertThatThrownBy(oldest.getInputStream()::readAllBytes).hasMessageContaining("reset");
+        assertThat(RawClient.finish(others, "GET / HTTP/1.0\r\n\r\n".getBytes(UTF_8)))
+                .contains("HTTP/1.1 401");
         assertThat(operator.revokeTokens("fay")).isTrue();
+    }
+
+    private Socket keptOpen(String token) throws IOException {
+        Socket socket = raw.open("GET alive", token, 0, "Connection: keep-alive");
+        assertThat(RawClient.statusOn(socket)).isEqualTo("204");
+        return socket;
     }
 
     private String revokeDee(String key) throws IOException {

@@ -4,11 +4,14 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.base.Stopwatch;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
+import org.reachline.catalog.leftover.Leftover;
+import org.reachline.catalog.leftover.LeftoverExchange;
 import org.reachline.catalog.protocol.CatalogRequest;
 import org.reachline.catalog.protocol.Group;
 import org.reachline.catalog.protocol.MemberStanding;
@@ -82,6 +85,38 @@ public final class CatalogAdmin {
      */
     public Recovery recover(List<Peer> additions, boolean mayStartEmpty) throws IOException, InterruptedException {
         return new RecoveryCommand(transport, known, additions).run(mayStartEmpty);
+    }
+
+    /**
+     * Has a node's unused copy merged although nothing shows that it is this catalog's, and waits for that.
+     *
+     * @return why the copy is still there, if it is damaged
+     */
+    public Optional<String> accept(Peer holder, String folder) throws IOException, InterruptedException {
+        LeftoverExchange.accept(
+                transport,
+                holder,
+                leftoverOf(holder, folder)
+                        .orElseThrow(() -> new IllegalArgumentException(
+                                "%s has no unused copy in %s; 'status' lists them".formatted(holder.name(), folder))));
+        while (true) {
+            Optional<Leftover> left = leftoverOf(holder, folder);
+            if (left.isEmpty() || left.get().state() == Leftover.State.KEPT) {
+                return left.map(Leftover::cause);
+            }
+            if (left.get().state() != Leftover.State.WAITING) {
+                throw new IOException(
+                        "the copy is not merged yet: " + left.get().cause());
+            }
+            var _ = calls.awaitLeader(known);
+            Thread.sleep(OperatorCalls.PAUSE);
+        }
+    }
+
+    private Optional<Leftover> leftoverOf(Peer holder, String folder) throws IOException {
+        return LeftoverExchange.heldBy(transport, holder).stream()
+                .filter(leftover -> Path.of(leftover.folder()).equals(Path.of(folder)))
+                .findAny();
     }
 
     private void requireSuccession(String formerName, Peer successor) throws IOException, InterruptedException {

@@ -14,7 +14,7 @@ import org.reachline.catalog.disk.Table;
 import org.reachline.catalog.leftover.LocalPagedTable;
 import org.reachline.catalog.leftover.PagedTable;
 import org.reachline.catalog.protocol.CatalogRequest;
-import org.reachline.catalog.protocol.CopySummary;
+import org.reachline.catalog.protocol.Holding;
 import org.reachline.catalog.protocol.ValuePage;
 import org.reachline.catalog.raft.Replica;
 
@@ -57,7 +57,9 @@ final class CopyReader {
         if (runner.isChanging() && seat.isPledged() && !runner.hasBeenChangingFor(diskPatience)) {
             throw new IOException("this member is still closing its copy");
         }
-        List<CopySummary> found = running.isPresent() ? List.of(running.get().summary()) : copies.inspect();
+        List<Holding> found = running.isPresent()
+                ? List.of(new Holding(running.get().summary(), seat.roster().orElse(null)))
+                : copies.inspect(read.roster());
         return new CatalogRequest.Read.Reply(seat.pledge(), found);
     }
 

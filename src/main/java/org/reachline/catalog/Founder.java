@@ -2,6 +2,7 @@ package org.reachline.catalog;
 
 import com.google.common.base.Stopwatch;
 import com.google.common.collect.Iterables;
+import com.google.common.collect.Lists;
 import com.google.common.primitives.Longs;
 import java.security.SecureRandom;
 import java.time.Duration;
@@ -15,6 +16,7 @@ import org.reachline.catalog.protocol.CatalogRequest;
 import org.reachline.catalog.protocol.CopySummary;
 import org.reachline.catalog.protocol.Group;
 import org.reachline.catalog.protocol.GroupId;
+import org.reachline.catalog.protocol.Holding;
 import org.reachline.catalog.protocol.Listing;
 import org.reachline.catalog.protocol.MemberStanding;
 import org.reachline.catalog.protocol.Roster;
@@ -78,6 +80,10 @@ final class Founder {
             report("This catalog member waits for a leader or for all members. No answer from: "
                     + silent.stream().map(Peer::name).distinct().toList()
                     + ". If they are gone for good, run 'catalog recover'");
+        } else if (!new Claims(census, own.listing()).allow(roster)) {
+            timer.hold();
+            report(
+                    "The members hold copies of different catalogs, and none shows that it is this cluster's. Empty the folders that are another cluster's. If there are none, run 'catalog recover'");
         } else if (timer.isDue(census, roster.group(), rank)) {
             found(roster, own.listing().certificate(), census.answers().keySet());
         }
@@ -100,8 +106,14 @@ final class Founder {
         if (!members.stream().map(replies::get).allMatch(reply -> reply != null && reply.pledge() == group)) {
             return;
         }
+        List<Holding> all = replies.values().stream()
+                .flatMap(reply -> reply.copies().stream())
+                .toList();
+        List<Holding> credible = Holding.credible(all, roster);
         List<Candidate> candidates = replies.entrySet().stream()
-                .flatMap(reply -> reply.getValue().copies().stream().map(copy -> new Candidate(reply.getKey(), copy)))
+                .flatMap(reply -> reply.getValue().copies().stream()
+                        .filter(credible::contains)
+                        .map(held -> new Candidate(reply.getKey(), held.copy())))
                 .toList();
         List<CopySummary> copies = candidates.stream().map(Candidate::copy).toList();
         Optional<CopySummary> best = CopySummary.bestOf(copies, roster.recoveredUpTo());
@@ -119,7 +131,7 @@ final class Founder {
         Instant now = Instant.now();
         long serial = Math.max(now.toEpochMilli(), roster.recoveredUpTo() + 1);
         long term = now.getEpochSecond();
-        for (CopySummary copy : copies) {
+        for (CopySummary copy : Lists.transform(all, Holding::copy)) {
             serial = Math.max(serial, copy.group().serial() + 1);
             term = Longs.max(term, copy.last().term() + 1, copy.acknowledged().term() + 1);
         }

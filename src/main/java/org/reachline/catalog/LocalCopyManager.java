@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.reachline.catalog.disk.CatalogFolder;
 import org.reachline.catalog.disk.Copy;
 import org.reachline.catalog.disk.CopyLabel;
@@ -21,6 +22,7 @@ import org.reachline.catalog.leftover.PagedTable;
 import org.reachline.catalog.protocol.CatalogRequest;
 import org.reachline.catalog.protocol.CopySummary;
 import org.reachline.catalog.protocol.GroupId;
+import org.reachline.catalog.protocol.Holding;
 import org.reachline.catalog.protocol.Listing;
 import org.reachline.catalog.protocol.Roster;
 import org.reachline.catalog.raft.StoredCopy;
@@ -29,7 +31,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The copies of the catalog on this node's disk. Another cluster's are left as they are, and are not told of.
+ * The copies of the catalog on this node's disk. Another cluster's are left as they are, and no group starts from them.
  * Thread-safe: changes take turns and may wait for the disk, while lists come from memory.
  */
 final class LocalCopyManager {
@@ -81,7 +83,7 @@ final class LocalCopyManager {
         List<HeldCopy> current = new ArrayList<>();
         for (Copy copy : folder.current()) {
             HeldCopy known = hold(copy, before.current());
-            HeldCopy found = moved ? hold(copy, List.of()) : known;
+            HeldCopy found = moved || known.isGuessed() ? hold(copy, List.of()) : known;
             current.add(found.label().equals(known.label()) ? known : found);
         }
         List<HeldCopy> aside = new ArrayList<>();
@@ -105,6 +107,16 @@ final class LocalCopyManager {
         return !abandoned && shelves.current().stream().anyMatch(this::isOwn);
     }
 
+    Optional<Roster> listOfCurrent() {
+        return shelves.current().stream().map(held -> held.label().roster()).reduce(seat.listing()::choose);
+    }
+
+    /** Tells whether a list may be stored beside the current copy, for whose label it stands in if that is damaged. */
+    boolean mayStore(Roster roster) {
+        return shelves.current().stream()
+                .allMatch(held -> !held.isGuessed() && roster.owns(held.label().roster()));
+    }
+
     /** Returns the copy with which this node can rejoin a group. */
     Optional<HeldCopy> currentOf(GroupId group) {
         return shelves.current().stream()
@@ -120,11 +132,18 @@ final class LocalCopyManager {
                 .toList();
     }
 
+    /** Lists the copies that no group will use, whoever's they are. */
     List<HeldCopy> leftovers() {
         Shelves now = shelves;
-        return (abandoned ? now.all() : now.aside().stream())
-                .filter(this::isOwn)
+        return Stream.concat(
+                        now.current().stream().filter(held -> abandoned || !(isOwn(held) || seat.isAdmitted())),
+                        now.aside().stream())
                 .toList();
+    }
+
+    /** Tells whether a copy's label shows that it is this catalog's. */
+    boolean isSurelyOwn(HeldCopy held) {
+        return isOwn(held) && !held.label().roster().certificates().isEmpty();
     }
 
     /** Forgets what is known of the current copy, since a run changes it. */
@@ -141,20 +160,22 @@ final class LocalCopyManager {
         return inspecting;
     }
 
-    /** Reads the copies, from the latest group back to the first that has had a leader. For one thread. */
-    List<CopySummary> inspect() throws IOException {
+    /** Reads the copies of a list's catalog, from the latest group back to the first that has had a leader. For one thread. */
+    List<Holding> inspect(@Nullable Roster wanted) throws IOException {
         if (moved) {
             rescan();
         }
-        List<CopySummary> found = new ArrayList<>();
+        List<Holding> found = new ArrayList<>();
         long enough = -1;
         inspecting = true;
         try {
             for (HeldCopy held : own()) {
-                if (held.label().group().serial() >= enough) {
+                if (held.label().group().serial() >= enough && (wanted == null || isOf(wanted, held))) {
                     CopySummary summary = inspectOrMend(held);
-                    found.add(summary);
-                    if (summary.condition() == CopySummary.Condition.READ && summary.hasHadLeader()) {
+                    found.add(held.as(summary));
+                    if (isSurelyOwn(held)
+                            && summary.condition() == CopySummary.Condition.READ
+                            && summary.hasHadLeader()) {
                         enough = summary.group().serial();
                     }
                 }
@@ -194,7 +215,9 @@ final class LocalCopyManager {
         // Foundings may break for as long as other disks are full. One copy of the same contents keeps their rank.
         for (HeldCopy same :
                 Iterables.skip(usable(summary -> summary.digest() == source.digest() && summary.intact()), 1)) {
-            discard(same);
+            if (same.salvage().whole()) {
+                discard(same);
+            }
         }
         return copy;
     }
@@ -219,7 +242,7 @@ final class LocalCopyManager {
     /** Gives up the copies of a group in which this member has caught up. A group's history does not fork. */
     synchronized void discardLeftoversOf(GroupId group) throws IOException {
         for (HeldCopy held : leftovers()) {
-            if (held.label().group().equals(group)) {
+            if (isSurelyOwn(held) && held.label().group().equals(group)) {
                 folder.delete(held.copy());
             }
         }
@@ -232,12 +255,11 @@ final class LocalCopyManager {
             return;
         }
         try {
-            if (seat.listing().trustIn(held.label().roster()) == Listing.Trust.PROVEN
-                    || held.read().summary().wasNeverUsed()) {
+            if (isUnderPresentSecret(held) || held.read().summary().wasNeverUsed()) {
                 folder.delete(held.copy());
             } else {
                 LOG.info(
-                        "A copy of the catalog from before an upgrade or a change of secret is merged. It is kept in {}, which may be deleted",
+                        "A copy of the catalog that was not made under the present secret is merged. It is kept in {}, which may be deleted",
                         folder.retire(held.copy()));
             }
         } finally {
@@ -245,14 +267,15 @@ final class LocalCopyManager {
         }
     }
 
-    private CopySummary inspectOrMend(HeldCopy held) throws IOException {
+    /** Every reader of a copy that no group runs on calls this first. */
+    CopySummary inspectOrMend(HeldCopy held) throws IOException {
         CopySummary summary = held.inspect();
         if (summary.condition() != CopySummary.Condition.UNUSABLE) {
             return summary;
         }
         try {
             synchronized (this) {
-                if (!seat.isAdmitted() && own().contains(held)) {
+                if (leftovers().contains(held) || (!seat.isAdmitted() && own().contains(held))) {
                     held.copy().mend();
                 }
             }
@@ -276,9 +299,16 @@ final class LocalCopyManager {
     }
 
     private boolean isOwn(HeldCopy held) {
-        Roster ofCopy = held.label().roster();
-        return seat.listing().trustIn(ofCopy) == Listing.Trust.PROVEN
-                || seat.roster().filter(roster -> roster.owns(ofCopy)).isPresent();
+        return isUnderPresentSecret(held)
+                || seat.roster().filter(roster -> isOf(roster, held)).isPresent();
+    }
+
+    private boolean isOf(Roster roster, HeldCopy held) {
+        return isUnderPresentSecret(held) || roster.owns(held.label().roster());
+    }
+
+    private boolean isUnderPresentSecret(HeldCopy held) {
+        return seat.listing().trustIn(held.label().roster()) == Listing.Trust.PROVEN;
     }
 
     private void move(Move move) throws IOException {
@@ -298,6 +328,6 @@ final class LocalCopyManager {
     private HeldCopy hold(Copy copy, List<HeldCopy> known) throws IOException {
         Optional<HeldCopy> same =
                 known.stream().filter(each -> each.copy().equals(copy)).findAny();
-        return same.isPresent() ? same.get() : HeldCopy.of(copy, seat.listing(), self);
+        return same.isPresent() ? same.get() : HeldCopy.of(copy, folder, seat.listing(), self);
     }
 }

@@ -17,7 +17,7 @@ import org.reachline.catalog.leftover.LeftoverCopies;
 import org.reachline.catalog.protocol.CopySummary;
 import org.reachline.catalog.protocol.Group;
 import org.reachline.catalog.protocol.Listing;
-import org.reachline.catalog.raft.StoredCopy;
+import org.reachline.catalog.raft.Salvage;
 import org.reachline.platform.transport.Peer;
 
 /** This node's copies that no group uses, as the leader gets to see them. */
@@ -50,8 +50,7 @@ final class LocalLeftovers implements LeftoverCopies {
     public Table open(Copy copy) throws IOException {
         HeldCopy held = find(copy).orElseThrow(() -> new IOException(copy.folder() + " is no leftover"));
         readWhole.remove(held);
-        StoredCopy stored = held.read();
-        if (stored.summary().condition() == CopySummary.Condition.PARTLY_READ
+        if (copies.inspectOrMend(held).condition() == CopySummary.Condition.PARTLY_READ
                 && sinceReadsFail
                                 .computeIfAbsent(held, _ -> Stopwatch.createStarted())
                                 .elapsed()
@@ -59,10 +58,16 @@ final class LocalLeftovers implements LeftoverCopies {
                         < 0) {
             throw new IOException("its log cannot be read");
         }
-        if (stored.summary().intact()) {
+        Salvage found = held.salvage();
+        if (found.whole()) {
             readWhole.add(held);
         }
-        return stored.table();
+        return found.table();
+    }
+
+    @Override
+    public boolean isSurelyOwn(Copy copy) {
+        return find(copy).filter(copies::isSurelyOwn).isPresent();
     }
 
     @Override

@@ -1,6 +1,7 @@
 package org.reachline.catalog;
 
 import com.google.common.base.Stopwatch;
+import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
 import java.io.IOException;
@@ -21,6 +22,7 @@ import org.reachline.catalog.leftover.LeftoverExchange;
 import org.reachline.catalog.protocol.CatalogRequest;
 import org.reachline.catalog.protocol.CopySummary;
 import org.reachline.catalog.protocol.Group;
+import org.reachline.catalog.protocol.Holding;
 import org.reachline.catalog.protocol.Listing;
 import org.reachline.catalog.protocol.MemberStanding;
 import org.reachline.catalog.protocol.Roster;
@@ -81,7 +83,7 @@ final class RecoveryCommand {
         Set<Peer> answering = census.answers().keySet();
         Map<Peer, List<CopySummary>> copies = Maps.transformValues(
                 new CatalogRequest.Read(newest.orElse(null)).sendToAll(transport, answering, READ_TIMEOUT),
-                CatalogRequest.Read.Reply::copies);
+                reply -> Lists.transform(reply.copies(), Holding::copy));
         // A copy that was only formed may stand where a whole one was lost.
         Map<Peer, List<CopySummary>> sources = Maps.filterValues(
                 copies,
@@ -156,8 +158,17 @@ final class RecoveryCommand {
             return Optional.empty();
         }
         Listing file = new Listing(certificateIn(census), nodes);
-        Roster newest = lists.stream().reduce(file::choose).orElseThrow();
-        if (file.trustIn(newest) == Listing.Trust.FOREIGN && !lists.stream().allMatch(newest::owns)) {
+        Claims claims = new Claims(census, file);
+        Optional<Roster> surest = lists.stream()
+                .filter(list -> file.trustIn(list) == Listing.Trust.PROVEN)
+                .findAny()
+                .or(claims::forRecovery);
+        Roster newest = Stream.concat(surest.stream(), lists.stream())
+                .reduce(file::choose)
+                .orElseThrow();
+        if ((surest.isEmpty() && claims.areContested())
+                || (file.trustIn(newest) == Listing.Trust.FOREIGN
+                        && !lists.stream().allMatch(newest::owns))) {
             throw new IOException(
                     "nothing was changed, since the nodes hold copies of different clusters, and none shows that it is this one's. "
                             + "Stop the nodes whose disks are another cluster's, and run this again");

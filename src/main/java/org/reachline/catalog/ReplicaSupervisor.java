@@ -114,6 +114,7 @@ final class ReplicaSupervisor implements AutoCloseable {
                 roster.orElse(null),
                 roster.equals(Optional.ofNullable(stored)),
                 copies.holdsCopy(),
+                copies.listOfCurrent().orElse(null),
                 seat.pledge(),
                 runner.replica().isEmpty() && (seat.isAdmitted() || runner.isChanging() || copies.isInspecting()),
                 runner.replica().map(Replica::glance).orElse(null));
@@ -280,7 +281,7 @@ final class ReplicaSupervisor implements AutoCloseable {
     private void tidyFolder() {
         try {
             Roster roster = seat.roster().orElse(null);
-            if (roster != null && !roster.equals(stored)) {
+            if (roster != null && !roster.equals(stored) && copies.mayStore(roster)) {
                 folder.writeRoster(roster);
                 stored = roster;
             }

@@ -63,6 +63,10 @@ final class Seat {
 
     /** Closes any run, and waits for a new group. */
     synchronized void pledge(CatalogRequest.Close close) {
+        if (roster != null && listing.trustIn(roster) != Listing.Trust.PROVEN && !roster.isAkinTo(close.roster())) {
+            // The founder has weighed the claims.
+            roster = close.roster();
+        }
         learn(close.roster());
         checkState(fits(close.roster(), close.group()), "there is a newer list of members");
         take(new Guard(close.group()));

@@ -29,7 +29,9 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import picocli.CommandLine.Spec;
 
-@Command(name = "catalog", description = "Change which nodes keep the jobs and results (replace, add, recover).")
+@Command(
+        name = "catalog",
+        description = "Change which nodes keep the jobs and results (replace, add, recover, accept).")
 final class CatalogCommand {
     private static final int LOOKS_FOR_A_NODE = 16;
     private static final Duration BETWEEN_LOOKS = Duration.ofMillis(500);
@@ -96,6 +98,24 @@ final class CatalogCommand {
 
             return recovery.members();
         });
+    }
+
+    @Command(
+            name = "accept",
+            description = "Merge a copy of the catalog that status lists as perhaps another cluster's.")
+    void accept(
+            @Mixin ConnectionOption connection,
+            @Parameters(index = "0", paramLabel = "NODE", description = "The node that has the copy.") String name,
+            @Parameters(index = "1", paramLabel = "FOLDER", description = "The copy's folder, as status shows it.")
+                    String folder)
+            throws IOException, InterruptedException {
+        Peer holder = runningNode(connection, name);
+        ClusterFile cluster = read(connection);
+        try (NettyTransport transport = NettyTransport.forCaller(cluster.credentials())) {
+            Optional<String> kept = new CatalogAdmin(transport, cluster.catalog()).accept(holder, folder);
+            out().println(kept.map(cause -> "The copy is kept: " + Printable.lines(cause))
+                    .orElse("The copy's jobs and results are in the catalog."));
+        }
     }
 
     private void change(ConnectionOption connection, Change change) throws IOException, InterruptedException {

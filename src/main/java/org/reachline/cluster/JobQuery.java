@@ -64,11 +64,11 @@ public record JobQuery(
     }
 
     /** Tests all but the search and the status, which costs more to find out. */
-    public boolean admits(String jobOwner, long submittedMillis, long sequence) {
+    public boolean admits(String jobOwner, long submittedMillis, long rank) {
         return (owner == null || OwnerNames.areSame(owner, jobOwner))
                 && (sinceMillis == null || submittedMillis >= sinceMillis)
                 && (untilMillis == null || submittedMillis < untilMillis)
-                && (after == null || sequence < after);
+                && (after == null || rank < after);
     }
 
     public boolean admits(Status status) {

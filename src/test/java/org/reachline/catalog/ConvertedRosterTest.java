@@ -7,7 +7,6 @@ import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.reachline.testing.KnownIssue;
 
 /** Old disks start with a connection file in which a member that they never knew has replaced one of them. */
 class ConvertedRosterTest {
@@ -20,9 +19,6 @@ class ConvertedRosterTest {
     }
 
     @Test
-    @KnownIssue(
-            because = "a file of equal size may as well be an older one",
-            failsWith = "the members that must not lead")
     void disksOfAnEarlierReleaseWaitForTheSuccessor() throws IOException {
         assertTheyWait(true);
     }

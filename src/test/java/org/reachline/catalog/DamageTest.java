@@ -15,9 +15,13 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.reachline.catalog.disk.CatalogFolder;
+import org.reachline.catalog.protocol.CopySummary;
+import org.reachline.catalog.protocol.GroupId;
+import org.reachline.catalog.raft.StoredCopy;
 import org.reachline.platform.transport.Peer;
 
-/** Damage costs only what lies behind it, and never in silence. */
+/** Damage costs only the writes that it has hit, and never in silence. */
 class DamageTest {
     private static final String LARGE = "x".repeat((int) TestGroup.QUICK.snapshotAfterBytes());
 
@@ -40,6 +44,9 @@ class DamageTest {
                 CopyFiles.damage(group, name, "damaged");
             }
             assertStallsUntilRecovered(group);
+            if (inClosedFile) {
+                assertThat(group.get("latest")).isEqualTo("behind the damage");
+            }
         }
     }
 
@@ -85,6 +92,22 @@ class DamageTest {
                 assertThat(group.get("early")).isEqualTo("kept");
                 group.stop(group.names);
             }
+        }
+    }
+
+    @Test
+    void aBadSectorThatTheSnapshotCoversCostsARecoveryNothing() throws IOException {
+        try (FaultyDisks disks = new FaultyDisks(root, new SplittableRandom(1));
+                TestGroup group = new TestGroup(root, 1)) {
+            putAroundSnapshot(group);
+            group.stop("a");
+            disks.failAtStartOf(CopyFiles.holding(group, "a", "precious"));
+
+            StoredCopy read = StoredCopy.read(
+                    new CatalogFolder(group.folder("a")).current().getFirst(), GroupId.NONE);
+
+            assertThat(read.summary().condition()).isEqualTo(CopySummary.Condition.PARTLY_READ);
+            assertThat(read.table().sizes("")).containsKeys("early", "late");
         }
     }
 
@@ -334,7 +357,7 @@ class DamageTest {
     }
 
     /** Returns once the snapshot before is gone, and its spare too. */
-    private static void putIntoSnapshot(TestGroup group, String key) {
+    static void putIntoSnapshot(TestGroup group, String key) {
         group.leader();
         Path first = CopyFiles.named(group, "a", "/snapshots/");
         group.put(key, LARGE);

@@ -21,6 +21,7 @@ import java.nio.file.attribute.BasicFileAttributes;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
@@ -85,6 +86,7 @@ final class FaultyDisks implements AutoCloseable {
     private final Map<FileChannel, Object> fileKeys = new WeakHashMap<>();
     private final Map<Object, Unsynced> unsynced = new HashMap<>();
     private volatile BiPredicate<Operation, Path> hangs = (_, _) -> false;
+    private final Set<Path> badStarts = new HashSet<>();
     private int errors;
 
     FaultyDisks(Path root, SplittableRandom random) {
@@ -106,6 +108,11 @@ final class FaultyDisks implements AutoCloseable {
 
     synchronized void fail(Collection<String> disks, Set<Operation> operations, double chance) {
         disks.forEach(disk -> faults.put(disk, new Fault(operations, chance)));
+    }
+
+    /** Fails every read of a file's first bytes, as a bad sector does. */
+    synchronized void failAtStartOf(Path file) {
+        badStarts.add(file);
     }
 
     /** Lets some more syncs pass, and fails the next and all writes and syncs after it. */
@@ -193,6 +200,9 @@ final class FaultyDisks implements AutoCloseable {
         }
         Fault fault = faults.get(disk);
         boolean fails = fault != null && fault.operations().contains(operation) && random.nextDouble() < fault.chance();
+        if (operation == Operation.READ && badStarts.contains(path)) {
+            fails |= (arguments.length > 1 ? (Long) arguments[1] : channel.position()) == 0;
+        }
         try {
             if (operation == Operation.FORCE) {
                 noteSync(keyOf(channel, path), fails);

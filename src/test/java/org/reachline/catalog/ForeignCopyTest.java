@@ -1,6 +1,7 @@
 package org.reachline.catalog;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.reachline.catalog.TestGroup.await;
 import static org.reachline.catalog.TestGroup.awaitTrue;
 import static org.reachline.testing.MemoryNetwork.peer;
@@ -16,11 +17,17 @@ import java.util.Set;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.reachline.catalog.disk.CatalogFolder;
+import org.reachline.catalog.disk.Copy;
+import org.reachline.catalog.leftover.Leftover;
+import org.reachline.catalog.leftover.LeftoverExchange;
 import org.reachline.catalog.protocol.Group;
 import org.reachline.catalog.protocol.Listing;
 import org.reachline.catalog.protocol.Roster;
 import org.reachline.platform.transport.Peer;
+import org.reachline.platform.transport.Transport;
 
 /** Another cluster's copy counts for nothing, even if its list of members is newer. */
 class ForeignCopyTest {
@@ -133,6 +140,93 @@ class ForeignCopyTest {
             awaitTrue(() ->
                     group.get("first").equals("kept") && group.get("second").equals("kept"));
         }
+    }
+
+    @Test
+    void itIsListedAndMergedOnlyOnceTheOperatorAcceptsIt() throws Exception {
+        try (TestGroup group = new TestGroup(root, 1)) {
+            group.put("job", "kept");
+            startOnAForeignCopy(group, "worker");
+            Leftover listed = awaitForeign(group, "worker");
+            assertUntouched(group, "worker");
+
+            assertThat(group.admin().accept(peer("worker"), listed.folder())).isEmpty();
+
+            assertThat(group.get("foreign")).isNotEqualTo("absent");
+            assertThat(group.member("a").members()).isEqualTo(group.peers());
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"c, true", "worker, true", "worker, false"})
+    void aDamagedLabelDoesNotMakeItThisClusters(String holder, boolean allRestart) throws IOException {
+        try (TestGroup group = new TestGroup(root, 3)) {
+            group.put("job", "kept");
+            group.awaitAllCaughtUp();
+            List<String> restarted = allRestart ? group.except(holder) : List.of();
+            group.stop(restarted);
+            group.stop(holder);
+            group.wipe(holder);
+            CopyFiles.plant(group, holder, foreignList(group.peers()), FOREIGN);
+            Copy copy = new CatalogFolder(group.folder(holder)).current().getFirst();
+            Files.createDirectories(
+                    copy.log(copy.readLabel(TestGroup.listing(group.peers())).group()));
+            TestGroup.flipByte(copy.folder().resolve("group"), 20);
+
+            for (int start = 0; start < 2; start++) {
+                group.stop(holder);
+                group.start(holder);
+                await(() -> group.standing(holder));
+                group.start(start == 0 ? restarted : List.of());
+                awaitForeign(group, holder);
+                assertUntouched(group, holder);
+            }
+        }
+    }
+
+    @Test
+    void inAChangeOfSecretTheCatalogOfMostMembersPrevails() throws IOException {
+        try (TestGroup group = new TestGroup(root, 3)) {
+            changeTheSecretBesideAForeignCopy(group, List.of("c"));
+
+            awaitForeign(group, "c");
+            assertUntouched(group, "c");
+        }
+    }
+
+    @Test
+    void inAChangeOfSecretOneCopyAgainstAnotherWaitsForTheOperator() throws IOException {
+        try (TestGroup group = new TestGroup(root, 3)) {
+            changeTheSecretBesideAForeignCopy(group, List.of("b", "c"));
+
+            group.assertStalls();
+            assertThatThrownBy(() -> group.admin().recover(List.of(), false))
+                    .hasMessageContaining("different clusters");
+            group.stop("c");
+            group.wipe("c");
+            group.start("c", new Listing("renewed certificate", group.peers()));
+            assertThat(group.get("job")).isEqualTo("kept");
+        }
+    }
+
+    private static void changeTheSecretBesideAForeignCopy(TestGroup group, List<String> wiped) throws IOException {
+        group.put("job", "kept");
+        group.awaitAllCaughtUp();
+        group.stop(group.names);
+        for (String name : wiped) {
+            group.wipe(name);
+        }
+        CopyFiles.plant(group, "c", foreignList(group.peers()), FOREIGN);
+        for (String name : group.names.reversed()) {
+            group.start(name, new Listing("renewed certificate", group.peers()));
+        }
+    }
+
+    private static Leftover awaitForeign(TestGroup group, String holder) {
+        Transport asker = group.network.join("asker");
+        return await(() -> LeftoverExchange.ask(asker, List.of(peer(holder))).stream()
+                .filter(leftover -> leftover.state() == Leftover.State.FOREIGN)
+                .findAny());
     }
 
     /** That cluster ran on the same machines, and was recovered onto this one. */

@@ -119,6 +119,7 @@ class OlderMembersTest {
             group.put("job", "of a second catalog");
             group.put("second", "merged");
             assertTheNewMembersPrevail(group, members, "second");
+            assertThat(group.get("job")).isEqualTo("new");
         }
     }
 

@@ -98,10 +98,7 @@ class SecondCatalogTest {
 
             awaitTrue(() -> group.member("a").members().size() == 3);
             assertThat(group.get("only-new")).isEqualTo("kept");
-            // If all restart, the backup may found the latest group, whose value of a key then stays.
-            if (!allRestart) {
-                assertThat(group.get("job")).isEqualTo("new");
-            }
+            assertThat(group.get("job")).isEqualTo("new");
         }
     }
 

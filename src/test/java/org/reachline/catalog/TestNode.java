@@ -4,6 +4,7 @@ import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -11,6 +12,7 @@ import java.util.concurrent.CountDownLatch;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.reachline.catalog.leftover.LeftoverExchange;
+import org.reachline.catalog.leftover.LeftoverMerger;
 import org.reachline.catalog.leftover.PagedTable;
 import org.reachline.catalog.protocol.Listing;
 import org.reachline.catalog.raft.MemberTuning;
@@ -51,21 +53,29 @@ final class TestNode implements AutoCloseable {
     private void collectInEachLead() {
         while (!Uninterruptibles.awaitUninterruptibly(closed, Duration.ofMillis(10))) {
             member.lead().filter(lead -> !lead.equals(serving)).ifPresent(lead -> {
-                exchange.collect(leftover -> merge(leftover, lead), List.of(), lead.ended())
-                        .join();
+                exchange.collect(new Union(lead), List.of(), lead.ended()).join();
                 serving = lead;
             });
         }
     }
 
-    private static Optional<String> merge(PagedTable leftover, Catalog.Lead lead) throws IOException {
-        Set<String> held = lead.sizes("").keySet();
-        for (String key : leftover.fingerprints("").keySet()) {
-            if (!held.contains(key) && !NEVER_MERGED.matcher(key).matches()) {
-                lead.write(leftover.read(List.of(key)), Set.of()).join();
-            }
+    private record Union(Catalog.Lead lead) implements LeftoverMerger {
+        @Override
+        public boolean recognizes(PagedTable leftover) throws IOException {
+            Set<String> keys = leftover.fingerprints("").keySet();
+            return keys.isEmpty() || !Collections.disjoint(keys, lead.sizes("").keySet());
         }
-        lead.confirm().join();
-        return Optional.empty();
+
+        @Override
+        public Optional<String> merge(PagedTable leftover) throws IOException {
+            Set<String> held = lead.sizes("").keySet();
+            for (String key : leftover.fingerprints("").keySet()) {
+                if (!held.contains(key) && !NEVER_MERGED.matcher(key).matches()) {
+                    lead.write(leftover.read(List.of(key)), Set.of()).join();
+                }
+            }
+            lead.confirm().join();
+            return Optional.empty();
+        }
     }
 }

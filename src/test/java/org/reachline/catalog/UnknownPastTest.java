@@ -14,7 +14,6 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.reachline.catalog.protocol.Listing;
 import org.reachline.platform.transport.Peer;
-import org.reachline.testing.KnownIssue;
 
 /** A copy whose roster is damaged, or was never stored, knows neither its certificates nor all former members. */
 class UnknownPastTest {
@@ -241,9 +240,6 @@ class UnknownPastTest {
     }
 
     @Test
-    @KnownIssue(
-            because = "an earlier release did not store whose a copy is, so the newer list wins",
-            failsWith = "the members that serve")
     void oneForeignFolderDoesNotSupersedeTheCopiesOfAnEarlierRelease() throws IOException {
         try (TestGroup group = new TestGroup(root, 3)) {
             upgradeBesideAForeignFolder(group);

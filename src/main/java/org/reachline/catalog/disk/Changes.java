@@ -1,10 +1,14 @@
 package org.reachline.catalog.disk;
 
+import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -49,6 +53,17 @@ public final class Changes {
         }
     }
 
+    /** Returns the keys that some changes touch, unless the bytes are not whole changes. */
+    public static Optional<List<String>> keysIn(byte[] changes) {
+        List<String> keys = new ArrayList<>();
+        try {
+            read(new DataInputStream(new ByteArrayInputStream(changes)), (key, _) -> keys.add(key));
+            return Optional.of(keys);
+        } catch (IOException malformed) {
+            return Optional.empty();
+        }
+    }
+
     /** Reads all changes up to the end of the input. */
     static void read(DataInputStream input, Sink sink) throws IOException {
         for (int mark = input.read(); mark >= 0; mark = input.read()) {
@@ -56,8 +71,11 @@ public final class Changes {
             if (mark == DELETE) {
                 sink.accept(key, null);
             } else {
-                byte[] value = new byte[input.readInt()];
-                input.readFully(value);
+                int length = input.readInt();
+                byte[] value = input.readNBytes(Math.max(0, length));
+                if (mark != PUT || value.length != length) {
+                    throw new DamageException("a change of the catalog is malformed");
+                }
                 sink.accept(key, value);
             }
         }

@@ -2,11 +2,15 @@ package org.reachline.catalog.disk;
 
 import com.google.common.io.MoreFiles;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.Optional;
 import java.util.UUID;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.reachline.catalog.protocol.GroupId;
 import org.reachline.catalog.protocol.Listing;
 import org.reachline.platform.store.Cbor;
@@ -19,6 +23,8 @@ public record Copy(Path folder) {
     private static final int LABEL_VERSION = 3;
 
     static final String SPARE = "spare-snapshot";
+
+    private static final Pattern DATA_FILE = Pattern.compile("\\d{19}|.*\\.values|log_.*");
 
     public Snapshots snapshots() {
         return new Snapshots(folder.resolve("snapshots"));
@@ -41,10 +47,15 @@ public record Copy(Path folder) {
         Folders.deleteIfExists(arriving());
         for (Path entry : MoreFiles.listFiles(folder)) {
             if (entry.getFileName().toString().startsWith("snapshots.tmp")) {
-                if (Folders.exists(snapshots().folder())) {
+                if (snapshots().latestIndex().isPresent()) {
                     DurableFiles.sync(folder);
                     Folders.deleteIfExists(entry);
                 } else {
+                    if (Folders.exists(snapshots().folder())) {
+                        Files.move(
+                                snapshots().folder(),
+                                Files.createDirectories(damagedLog()).resolve(entry.getFileName()));
+                    }
                     Files.move(entry, snapshots().folder(), StandardCopyOption.ATOMIC_MOVE);
                 }
             }
@@ -115,10 +126,23 @@ public record Copy(Path folder) {
         ChecksummedFile.verify(labelFile());
     }
 
+    /** Tells whether any file of a snapshot or a log is left, be it of use or not. */
+    public boolean holdsData() throws IOException {
+        try (Stream<Path> files = Files.find(folder, Integer.MAX_VALUE, (_, kind) -> !kind.isDirectory())) {
+            return files.anyMatch(file -> !file.startsWith(arriving())
+                    && DATA_FILE.matcher(file.getFileName().toString()).matches());
+        } catch (NoSuchFileException _) {
+            return false;
+        } catch (UncheckedIOException e) {
+            throw new IOException(e.getMessage(), e);
+        }
+    }
+
     boolean exists() throws IOException {
         return Folders.exists(labelFile())
                 || Folders.exists(log())
-                || Folders.exists(snapshots().folder());
+                || Folders.exists(snapshots().folder())
+                || holdsData();
     }
 
     private Optional<Path> logOfGroup() throws IOException {

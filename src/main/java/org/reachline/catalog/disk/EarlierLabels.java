@@ -36,10 +36,8 @@ final class EarlierLabels {
     /** The members are dated by the last write that the copy knew of, since this version did not note their change. */
     static CopyLabel ofVersion1(byte[] body, Position written, Listing listing) {
         Members stored = Cbor.read(body, Members.class);
-        // Only a recovery made a catalog smaller, so without one a larger file is newer, and its nodes must be heard.
-        boolean fileIsNewer = stored.generation() == 1
-                && listing.members().size() > stored.members().size();
-        boolean fileIsKnown = !fileIsNewer && new Group(stored.members()).meets(listing.members());
+        // A recovery has left the file's other nodes out. Without one, they may have joined since, and must be heard.
+        boolean fileIsKnown = stored.generation() != 1 && new Group(stored.members()).meets(listing.members());
         return convert(
                 new Dated(Set.of(), true, stored, written, fileIsKnown ? Set.copyOf(listing.members()) : Set.of()));
     }

@@ -28,14 +28,11 @@ final class HeldLeftovers {
     synchronized LeftoverCall.Offer offer() throws IOException {
         List<Copy> present = copies.list();
         held.keySet().retainAll(present);
-        present.forEach(copy -> held.computeIfAbsent(
-                copy,
-                _ -> new Leftover(
-                        self.name(),
-                        copy.folder().toString(),
-                        UUID.randomUUID().toString(),
-                        Leftover.State.WAITING,
-                        "")));
+        // A certificate that the catalog has learnt of since may show whose a copy is.
+        held.entrySet()
+                .removeIf(entry ->
+                        entry.getValue().state() == Leftover.State.FOREIGN && copies.isSurelyOwn(entry.getKey()));
+        present.forEach(copy -> held.computeIfAbsent(copy, _ -> waiting(copy, copies.isSurelyOwn(copy))));
         return new LeftoverCall.Offer(self, List.copyOf(held.values()));
     }
 
@@ -52,6 +49,13 @@ final class HeldLeftovers {
         held.remove(copy);
     }
 
+    /** Has a copy merged on the operator's word. */
+    synchronized LeftoverCall.Offer accept(String handle) throws IOException {
+        Copy copy = copyOf(handle);
+        held.put(copy, waiting(copy, true));
+        return offer();
+    }
+
     synchronized LeftoverCall.Offer release(String handle) throws IOException {
         Copy copy = copyOf(handle);
         try {
@@ -60,7 +64,7 @@ final class HeldLeftovers {
             return retain(handle, Leftover.State.STUCK, "it is merged, but cannot be deleted: " + e);
         }
         if (copies.list().contains(copy)) {
-            return retain(handle, Leftover.State.KEPT, "it is merged, but may be damaged or another cluster's");
+            return retain(handle, Leftover.State.KEPT, "it is damaged, and all that can be read of it is merged");
         }
         held.remove(copy);
         LOG.info("Deleted {}: all that it held is in the catalog", copy.folder());
@@ -75,5 +79,10 @@ final class HeldLeftovers {
             LOG.warn("Keeping the copy of the catalog in {}: {}", copy.folder(), cause);
         }
         return offer();
+    }
+
+    private Leftover waiting(Copy copy, boolean own) {
+        return new Leftover(
+                self.name(), copy.folder().toString(), UUID.randomUUID().toString(), own, Leftover.State.WAITING, "");
     }
 }

@@ -6,9 +6,10 @@ import com.fasterxml.jackson.annotation.JsonProperty;
  * A copy of the catalog that lies unused on a node.
  *
  * @param handle names the copy in calls to its holder. It is random, since a folder's name may be used again.
+ * @param own whether its label or the operator says that it is this catalog's. Otherwise its contents must show that.
  * @param cause tells an operator why the copy is still there, and is empty while it is {@link State#WAITING}
  */
-public record Leftover(String node, String folder, String handle, State state, String cause) {
+public record Leftover(String node, String folder, String handle, boolean own, State state, String cause) {
     public enum State {
         /** No leader has come to an end with it yet. */
         @JsonProperty("waiting")
@@ -20,10 +21,14 @@ public record Leftover(String node, String folder, String handle, State state, S
 
         /** All that can be merged is in the catalog. It is merged again after its holder's next start. */
         @JsonProperty("kept")
-        KEPT
+        KEPT,
+
+        /** Nothing shows that it is this catalog's, so it is merged only if the operator accepts it. */
+        @JsonProperty("foreign")
+        FOREIGN
     }
 
     Leftover as(State newState, String newCause) {
-        return new Leftover(node, folder, handle, newState, newCause);
+        return new Leftover(node, folder, handle, own, newState, newCause);
     }
 }

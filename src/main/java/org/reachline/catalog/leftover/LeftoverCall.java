@@ -30,4 +30,7 @@ sealed interface LeftoverCall<R> extends NodeCall<R> {
 
     /** Tells why a leftover is not released. */
     record Retain(String handle, Leftover.State state, String cause) implements LeftoverCall<Offer> {}
+
+    /** The operator says that a leftover is to be merged, whoever's it is. */
+    record Accept(String handle) implements LeftoverCall<Offer> {}
 }

@@ -7,6 +7,7 @@ import com.google.common.cache.CacheBuilder;
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.reachline.platform.transport.Peer;
@@ -35,34 +36,37 @@ final class LeftoverCollector {
         this.leadEnded = leadEnded;
     }
 
-    /** Leaves out those that are stuck, so that one bad disk does not hold up every new leader. */
+    /**
+     * Is quick, since the leader serves only afterwards. It skims the copies, and so releases none. It leaves out those that
+     * are stuck, so that one bad disk does not hold up every new leader.
+     */
     void mergeWaiting() {
-        mergeAll(Set.of(Leftover.State.WAITING));
+        mergeAll(Set.of(Leftover.State.WAITING), true);
     }
 
     void mergeUntilLeadEnds() {
         while (stillLeadsAfterPause()) {
-            mergeAll(Set.of(Leftover.State.WAITING, Leftover.State.STUCK));
+            mergeAll(Set.of(Leftover.State.WAITING, Leftover.State.STUCK), false);
         }
     }
 
-    private void mergeAll(Set<Leftover.State> states) {
+    private void mergeAll(Set<Leftover.State> states, boolean skims) {
         for (LeftoverCall.Offer offer : offers.all()) {
             for (Leftover leftover : offer.leftovers()) {
                 if (states.contains(leftover.state())
                         && lately.getIfPresent(leftover.handle()) == null
                         && !leadEnded.isDone()) {
-                    merge(offer.holder(), leftover);
-                    lately.put(leftover.handle(), leftover);
+                    merge(offer.holder(), leftover, skims).ifPresent(outcome -> {
+                        tell(offer.holder(), outcome);
+                        lately.put(leftover.handle(), leftover);
+                    });
                 }
             }
         }
     }
 
-    private void merge(Peer holder, Leftover leftover) {
-        if (leftover.state() == Leftover.State.WAITING) {
-            LOG.info("Merging the copy of the catalog that {} has in {}", leftover.node(), leftover.folder());
-        }
+    /** Returns what the holder is to be told. */
+    private Optional<LeftoverCall<LeftoverCall.Offer>> merge(Peer holder, Leftover leftover, boolean skims) {
         String handle = leftover.handle();
         PagedTable remote = new RemotePagedTable(
                 transport,
@@ -70,12 +74,24 @@ final class LeftoverCollector {
                 (prefix, after) -> new LeftoverCall.ListKeys(handle, prefix, after),
                 keys -> new LeftoverCall.ReadValues(handle, keys));
         try {
-            tell(
-                    holder,
-                    merger.merge(remote)
-                            .<LeftoverCall<LeftoverCall.Offer>>map(
-                                    cause -> new LeftoverCall.Retain(handle, Leftover.State.KEPT, cause))
-                            .orElse(new LeftoverCall.Release(handle)));
+            if (!leftover.own() && !merger.recognizes(remote)) {
+                return Optional.of(new LeftoverCall.Retain(
+                        handle,
+                        Leftover.State.FOREIGN,
+                        "it may be another cluster's, since it shares no secret and no job with this one. To merge it, run 'reachline catalog accept %s %s'"
+                                .formatted(leftover.node(), leftover.folder())));
+            }
+            if (leftover.state() == Leftover.State.WAITING) {
+                LOG.info("Merging the copy of the catalog that {} has in {}", leftover.node(), leftover.folder());
+            }
+            Optional<String> obstacle = merger.merge(skims ? new SkimmedTable(remote) : remote);
+            if (skims) {
+                return Optional.empty();
+            }
+            return Optional.of(
+                    obstacle.isPresent()
+                            ? new LeftoverCall.Retain(handle, Leftover.State.KEPT, obstacle.get())
+                            : new LeftoverCall.Release(handle));
         } catch (IOException | RuntimeException e) {
             // A lead that ends fails the merge too. The copy then still waits, and the next leader starts with it.
             if (stillLeadsAfterPause()) {
@@ -83,8 +99,9 @@ final class LeftoverCollector {
                 if (!cause.equals(leftover.cause())) {
                     LOG.warn("Could not merge {} of {}: {}", leftover.folder(), leftover.node(), cause);
                 }
-                tell(holder, new LeftoverCall.Retain(handle, Leftover.State.STUCK, cause));
+                return Optional.of(new LeftoverCall.Retain(handle, Leftover.State.STUCK, cause));
             }
+            return Optional.empty();
         }
     }
 

@@ -9,10 +9,13 @@ import org.reachline.platform.transport.Peer;
 
 /** The copies on this node's disk that no Raft group uses, and never will. Thread-safe. */
 public interface LeftoverCopies {
-    /** Has every copy that was set aside before this node joined its present group, but for other clusters'. Is quick. */
+    /** Has every copy that was set aside before this node joined its present group, and other clusters' copies. Is quick. */
     List<Copy> list() throws IOException;
 
-    /** Returns the snapshot with all entries of the log that can be read, committed or not. Writes nothing. */
+    /** Tells whether a copy's label shows that it is this catalog's. Is quick. */
+    boolean isSurelyOwn(Copy copy);
+
+    /** Mends a copy's snapshot, and returns that with all entries of the log that can be read, committed or not. */
     Table open(Copy copy) throws IOException;
 
     /** Deletes a copy whose contents are all in the catalog, unless it must be kept for another reason. */

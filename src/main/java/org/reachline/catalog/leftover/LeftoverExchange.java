@@ -75,6 +75,18 @@ public final class LeftoverExchange implements Leftovers, AutoCloseable {
         return answers.leftovers();
     }
 
+    /** Asks one node for its leftovers. Blocks. */
+    public static List<Leftover> heldBy(Transport transport, Peer holder) throws IOException {
+        return new LeftoverCall.AskForOffer()
+                .call(transport, holder, MEMBER_PATIENCE)
+                .leftovers();
+    }
+
+    /** Has a node offer one of its leftovers as this catalog's. Blocks. */
+    public static void accept(Transport transport, Peer holder, Leftover leftover) throws IOException {
+        var _ = new LeftoverCall.Accept(leftover.handle()).call(transport, holder, MEMBER_PATIENCE);
+    }
+
     @Override
     public CompletableFuture<Void> collect(LeftoverMerger merger, List<Peer> members, CompletableFuture<?> leadEnded) {
         boolean failover = System.nanoTime() - followedAtNanos < FAILOVER.toNanos();
@@ -120,6 +132,7 @@ public final class LeftoverExchange implements Leftovers, AutoCloseable {
                 attempt(() -> reader.open(handle).fingerprintPage(prefix, after), reads);
             case LeftoverCall.ReadValues call ->
                 attempt(() -> reader.open(call.handle()).valuePage(call.keys()), reads);
+            case LeftoverCall.Accept(String handle) -> attempt(() -> held.accept(handle), Runnable::run);
             case LeftoverCall.Release(String handle) -> attempt(() -> reader.release(handle), reads);
             case LeftoverCall.Retain(String handle, Leftover.State state, String cause) -> {
                 // This does not wait for the reader, whose disk may hang.

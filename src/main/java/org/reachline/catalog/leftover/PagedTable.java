@@ -1,10 +1,14 @@
 package org.reachline.catalog.leftover;
 
+import com.google.common.collect.Iterables;
 import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -16,6 +20,7 @@ import org.reachline.catalog.protocol.ValuePage;
 
 /** A table that never changes, and is read in pages that each fit into a message. Calls block. */
 public interface PagedTable {
+    int KEYS_COMPARED_AT_ONCE = 256;
 
     /** Returns the next keys with a prefix that come after a key. */
     FingerprintPage fingerprintPage(String prefix, String after) throws IOException;
@@ -54,10 +59,34 @@ public interface PagedTable {
 
     /** Returns the keys with a prefix that another table lacks, or has with another value. */
     default List<String> differing(String prefix, Function<String, Optional<byte[]>> other) throws IOException {
-        return fingerprints(prefix).entrySet().stream()
-                .filter(entry ->
-                        !other.apply(entry.getKey()).map(Table::fingerprint).equals(Optional.of(entry.getValue())))
-                .map(Map.Entry::getKey)
-                .toList();
+        List<String> differing = new ArrayList<>();
+        SortedMap<String, Long> fingerprints = fingerprints(prefix);
+        for (List<String> keys : Iterables.partition(fingerprints.keySet(), KEYS_COMPARED_AT_ONCE)) {
+            Map<String, byte[]> values = valuesToCompare(keys);
+            for (String key : keys) {
+                byte[] value = values.get(key);
+                if (other.apply(key)
+                        .filter(own -> value == null
+                                ? Objects.equals(fingerprints.get(key), Table.fingerprint(own))
+                                : Arrays.equals(own, value))
+                        .isEmpty()) {
+                    differing.add(key);
+                }
+            }
+        }
+        return differing;
+    }
+
+    /** Returns the values that are whole. {@link #differing} goes by the fingerprints of the others. */
+    default Map<String, byte[]> valuesToCompare(List<String> keys) throws IOException {
+        try {
+            return read(keys);
+        } catch (DamageException _) {
+            Map<String, byte[]> whole = new HashMap<>();
+            for (String key : keys) {
+                readIfWhole(key).ifPresent(value -> whole.put(key, value));
+            }
+            return whole;
+        }
     }
 }

@@ -23,10 +23,10 @@ public sealed interface CatalogRequest<R> extends NodeCall<R> {
     /** The first round of a founding: stop any run, and wait for this group. */
     record Close(long group, Roster roster) implements CatalogRequest<Boolean> {}
 
-    /** Asks which copies a node has. This is the second round of a founding, once all members are closed. */
+    /** Asks which copies a node has of a list's catalog. This is the second round of a founding, once all members are closed. */
     record Read(@Nullable Roster roster) implements CatalogRequest<Read.Reply> {
         /** Tells the node's {@linkplain MemberStanding#pledge pledge} as it was after the reading. */
-        public record Reply(long pledge, List<CopySummary> copies) {}
+        public record Reply(long pledge, List<Holding> copies) {}
     }
 
     /** The last round of a founding: if still pledged, seed the group from a copy, and run from this term on. */

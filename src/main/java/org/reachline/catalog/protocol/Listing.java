@@ -33,7 +33,8 @@ public record Listing(String certificate, List<Peer> members) {
     /** Returns the list to go on with. Of one catalog's two, that is the newer, with all that both remember. */
     public Roster choose(Roster held, Roster heard) {
         int order = trustIn(heard).compareTo(trustIn(held));
-        if (held.sharesCertificateWith(heard) || (order == 0 && trustIn(held) != Trust.FOREIGN)) {
+        boolean agree = held.isAkinTo(heard) || held.showsNoPast() || heard.showsNoPast();
+        if (held.sharesCertificateWith(heard) || (order == 0 && agree && trustIn(held) != Trust.FOREIGN)) {
             return held.mergedWith(heard);
         }
         return order > 0 ? heard : held;

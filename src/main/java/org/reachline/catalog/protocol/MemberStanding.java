@@ -10,6 +10,7 @@ import org.reachline.platform.transport.Peer;
  * @param roster the newest list that it knows
  * @param stored whether that list is on its disk
  * @param holdsCopy whether it has a copy of this catalog that it has not set aside
+ * @param ofCopy the list under which its current copy was made, whichever catalog's that is
  * @param pledge the {@linkplain GroupId#random group} that it waits for, is joining or runs in, or else 0
  * @param busy whether it is closing, reading, seeding or opening a copy, which may take long
  */
@@ -20,6 +21,7 @@ public record MemberStanding(
         @Nullable Roster roster,
         boolean stored,
         boolean holdsCopy,
+        @Nullable Roster ofCopy,
         long pledge,
         boolean busy,
         @Nullable RunStanding run) {

@@ -69,6 +69,16 @@ public record Roster(
         return ofCopy.certificates.isEmpty() ? ofCopy.group.meets(seen) : sharesCertificateWith(ofCopy);
     }
 
+    /** Tells whether this was only taken from a connection file, and so says nothing of whose a disk is. */
+    public boolean showsNoPast() {
+        return certificates.isEmpty() && edition.equals(Edition.FIRST);
+    }
+
+    /** Tells whether two lists share a certificate, or both are of releases that stored none. */
+    public boolean isAkinTo(Roster other) {
+        return sharesCertificateWith(other) || (certificates.isEmpty() && other.certificates.isEmpty());
+    }
+
     boolean sharesCertificateWith(Roster other) {
         return !Collections.disjoint(certificates, other.certificates);
     }

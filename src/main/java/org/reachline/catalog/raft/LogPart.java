@@ -2,6 +2,8 @@ package org.reachline.catalog.raft;
 
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.Optional;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
 import org.apache.ratis.thirdparty.com.google.protobuf.UnsafeByteOperations;
 
@@ -16,6 +18,14 @@ record LogPart(long leadTerm, long madeAtMillis, boolean last, ByteString change
 
     private static final byte VERSION = 1;
     private static final int HEADER_BYTES = 2 + 2 * Long.BYTES;
+
+    /** Returns an entry's part, if it has one that takes effect. */
+    static Optional<LogPart> inEffect(LogEntryProto entry) throws IOException {
+        return entry.hasStateMachineLogEntry()
+                ? Optional.of(decode(entry.getStateMachineLogEntry().getLogData()))
+                        .filter(part -> part.leadTerm == entry.getTerm())
+                : Optional.empty();
+    }
 
     static LogPart decode(ByteString body) throws IOException {
         ByteBuffer header = body.asReadOnlyByteBuffer();

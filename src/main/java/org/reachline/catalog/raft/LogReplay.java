@@ -23,10 +23,8 @@ final class LogReplay {
     /** Applies the next entry, and tells whether it was a part that took effect. */
     boolean apply(LogEntryProto entry) throws IOException {
         Position position = new Position(entry.getTerm(), entry.getIndex());
-        LogPart part = entry.hasStateMachineLogEntry()
-                ? LogPart.decode(entry.getStateMachineLogEntry().getLogData())
-                : null;
-        if (part == null || part.leadTerm() != entry.getTerm()) {
+        LogPart part = LogPart.inEffect(entry).orElse(null);
+        if (part == null) {
             skip(position);
             return false;
         }

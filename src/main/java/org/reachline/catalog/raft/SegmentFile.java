@@ -7,6 +7,7 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -33,6 +34,9 @@ record SegmentFile(Path path, long first, long last, boolean skipsStart) {
     private static final long OPEN = Long.MAX_VALUE;
     private static final Pattern NAME = Pattern.compile("log_(?:inprogress_(\\d{1,18})|(\\d{1,18})-(\\d{1,18}))");
     private static final byte[] HEADER = "RaftLog1".getBytes(US_ASCII);
+    private static final int BLOCK_BYTES = 4096;
+    private static final int TERM_TAG = LogEntryProto.TERM_FIELD_NUMBER << 3;
+    private static final int INDEX_TAG = LogEntryProto.INDEX_FIELD_NUMBER << 3;
 
     /** An entry's length and its term come before its index. */
     private static final int MAX_BYTES_BEFORE_INDEX = 16;
@@ -78,15 +82,61 @@ record SegmentFile(Path path, long first, long last, boolean skipsStart) {
         return parse(bytes.toByteArray());
     }
 
-    /** Like {@link #read}, but takes a read that fails for the end of the file. */
+    /** Like {@link #read}, but takes the blocks that cannot be read for damage. */
     Contents salvage() throws IOException {
-        ByteArrayOutputStream bytes = new ByteArrayOutputStream();
-        try {
-            copyTo(bytes);
-        } catch (ReadFailure _) {
-            // What came before it is kept.
+        return parse(readableBytes());
+    }
+
+    /** Returns all sound entries, whatever damage lies between them. */
+    List<LogEntryProto> soundEntries() throws IOException {
+        byte[] bytes = readableBytes();
+        List<LogEntryProto> entries = new ArrayList<>();
+        ByteBuffer rest = ByteBuffer.wrap(bytes);
+        for (int at = HEADER.length; at < bytes.length; ) {
+            long least = entries.isEmpty() ? first : entries.getLast().getIndex() + 1;
+            Optional<LogEntryProto> entry =
+                    mayBeginEntry(bytes, at, least) ? nextEntry(rest.position(at)) : Optional.empty();
+            entry.ifPresent(entries::add);
+            at = entry.isPresent() ? rest.position() : at + 1;
         }
-        return parse(bytes.toByteArray());
+        return entries;
+    }
+
+    /** Tells whether a length, a term and an index that fits lie here, which spares a checksum at most other places. */
+    private boolean mayBeginEntry(byte[] bytes, int at, long leastIndex) {
+        if (bytes[at] == 0) {
+            return false;
+        }
+        try {
+            CodedInputStream input = CodedInputStream.newInstance(bytes, at, bytes.length - at);
+            if (input.readRawVarint32() <= 0
+                    || input.readRawByte() != TERM_TAG
+                    || input.readRawVarint64() <= 0
+                    || input.readRawByte() != INDEX_TAG) {
+                return false;
+            }
+            long index = input.readRawVarint64();
+            return index >= leastIndex && index <= Math.min(last, first + at);
+        } catch (IOException malformed) {
+            return false;
+        }
+    }
+
+    /** Has zeros in place of each block that cannot be read. */
+    private byte[] readableBytes() throws IOException {
+        try (FileChannel file = FileChannel.open(path)) {
+            byte[] bytes = new byte[Math.toIntExact(file.size())];
+            for (int at = 0; at < bytes.length; at += BLOCK_BYTES) {
+                try {
+                    file.read(ByteBuffer.wrap(bytes, at, Math.min(BLOCK_BYTES, bytes.length - at)), at);
+                } catch (IOException _) {
+                    // The entries' checksums show the hole.
+                }
+            }
+            return bytes;
+        } catch (NoSuchFileException _) {
+            return new byte[0];
+        }
     }
 
     private void copyTo(OutputStream output) throws IOException {

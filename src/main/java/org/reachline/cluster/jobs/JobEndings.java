@@ -84,7 +84,8 @@ public final class JobEndings {
     }
 
     /** Adds a leftover's ending to a write, as the job's own. */
-    EndRecord.Brief adopt(String id, LeftoverJob.Ending ending, Map<String, byte[]> puts) {
+    EndRecord.Brief adopt(String id, LeftoverJob.Ending ending, Map<String, byte[]> puts, Set<String> deletes) {
+        others.remove(id, ending.end(), deletes);
         long endedUptimeMillis = uptime.nowMillis() - ending.ageMillis();
         puts.put(JobKeys.END + id, ending.end());
         puts.put(JobKeys.RESULT + id, ending.result());
@@ -95,13 +96,24 @@ public final class JobEndings {
     /** Adds a leftover's ending to a write beside the job's own, unless the job has it already. */
     void adoptAsOther(String id, LeftoverJob.Ending ending, Map<String, byte[]> puts) {
         if (!Arrays.equals(ending.end(), lead.get(JobKeys.END + id).orElse(null))) {
-            others.add(id, ending, puts);
+            others.add(id, ending.end(), ending.result(), puts);
         }
     }
 
+    /** Adds to a write that a job gives up its ending, which stays as one of its others. */
+    void demote(JobRecord job, Map<String, byte[]> puts, Set<String> deletes) {
+        String id = job.id();
+        others.add(id, Records.get(lead, JobKeys.END + id), Records.get(lead, JobKeys.RESULT + id), puts);
+        forgetOwn(job, deletes);
+    }
+
     void forget(JobRecord job, Set<String> deletes) {
-        outdated.forget(job);
         others.forget(job.id(), deletes);
+        forgetOwn(job, deletes);
+    }
+
+    private void forgetOwn(JobRecord job, Set<String> deletes) {
+        outdated.forget(job);
         Stream.of(JobKeys.END, JobKeys.PLACED_END, JobKeys.RESULT).forEach(prefix -> deletes.add(prefix + job.id()));
     }
 

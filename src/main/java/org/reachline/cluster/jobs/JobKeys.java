@@ -15,7 +15,7 @@ final class JobKeys {
     /** A {@link LedgerPosition}, for a job that came from a leftover copy. */
     static final String PLACED_JOB = "placed-job/";
 
-    /** For an ending that came from a leftover copy, its time by this catalog's {@link UptimeClock}. */
+    /** For a job with endings from a leftover copy, the time of its newest by this catalog's {@link UptimeClock}. */
     static final String PLACED_END = "placed-end/";
 
     /** Like {@link #END}, for one of the {@link OtherEndings}. A slash and the record's digest follow the id. */

@@ -8,17 +8,13 @@ import static org.reachline.cluster.jobs.JobKeys.PLACED_JOB;
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.Multimap;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.PriorityQueue;
-import java.util.Queue;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -55,13 +51,13 @@ public final class JobLedger {
     private final JobAdmission admission;
     private final SourceParts parts;
     private final UptimeClock uptime;
-    private final LinkedHashMap<String, LedgerEntry> entries = new LinkedHashMap<>();
+    private final Map<String, LedgerEntry> entries = new HashMap<>();
+    private final JobOrder order = new JobOrder();
 
     /** A key has several jobs only if it was used in two copies of the catalog that have since been merged. */
     private final Multimap<OwnersKey, LedgerEntry> byKey = ArrayListMultimap.create(0, 1);
 
-    private final Queue<LedgerEntry> ended = new PriorityQueue<>(
-            Comparator.comparingLong(entry -> entry.ended().join().endedUptimeMillis()));
+    private final Expiries ended = new Expiries();
     private final JobEndings endings;
     private Consumer<String> onEnd = _ -> {};
     private Consumer<LedgerEntry> onAdoption = _ -> {};
@@ -74,10 +70,13 @@ public final class JobLedger {
         parts = new SourceParts(lead, footprint);
         uptime = new UptimeClock(lead, environment);
         endings = new JobEndings(lead, uptime, footprint, job -> spec(job).sources());
+        Set<String> merged = lead.sizes(PLACED_JOB).keySet();
         lead.sizes(JOB).keySet().stream()
                 .map(key -> inherit(Records.get(lead, key)))
                 .sorted(Comparator.comparingLong(JobRecord::sequence))
-                .forEach(job -> enter(job).accepted().complete(null));
+                .forEach(job -> enter(job, merged.contains(PLACED_JOB + job.id()))
+                        .accepted()
+                        .complete(null));
         for (String key : lead.sizes(END).keySet()) {
             String id = JobKeys.jobOf(key);
             close(requireNonNull(entries.get(id)), endings.inherit(id));
@@ -116,37 +115,51 @@ public final class JobLedger {
         byte[] record = Records.write(new StoredJob.Current(job, spec.sources().digests()));
         puts.put(JOB + job.id(), record);
         footprint.addJob(job, record.length);
-        LedgerEntry entry = enter(job);
+        LedgerEntry entry = enter(job, false);
         write(puts, Set.of(), () -> entry.accepted().complete(null));
         return entry;
     }
 
     /**
-     * Takes a job of a leftover copy, or the endings that it adds to a job here, in one write and past all limits. A job
-     * that is open takes the first ending. Throws {@link MissingPartsException}, or {@link ConflictException} if its id is
-     * another check's, and then changes nothing.
+     * Takes a job of a leftover copy, or the endings that it adds to a job here, in one write and past all limits. An
+     * open job takes only an ending of the same submission. Throws {@link MissingPartsException}, or {@link
+     * ConflictException} if its id is another check's, and then changes nothing.
+     *
+     * @return false if it must be called again once the writes so far are durable
      */
-    void adopt(LeftoverJob found) {
+    boolean adopt(LeftoverJob found) {
         String id = found.stored().job().id();
+        LedgerEntry known = entries.containsKey(id) ? requireSameCheck(found) : null;
+        if (known != null && known.isEnding()) {
+            return false;
+        }
         Map<String, byte[]> puts = new HashMap<>();
-        LedgerEntry entry = entries.containsKey(id) ? requireSameCheck(found) : enter(found, puts);
-        List<EndRecord.Brief> taken = new ArrayList<>();
-        for (LeftoverJob.Ending ending : found.endings()) {
-            if (entry.claimEnding()) {
-                taken.add(endings.adopt(id, ending, puts));
-            } else {
-                endings.adoptAsOther(id, ending, puts);
-            }
+        Set<String> deletes = new HashSet<>();
+        LedgerEntry entry = known == null || givesWay(known, found) ? enter(found, puts) : known;
+        if (known != null && !known.equals(entry)) {
+            endings.demote(known.job(), puts, deletes);
+            remove(known, deletes);
+        }
+        Optional<EndRecord.Brief> taken = found.ending()
+                .filter(_ -> found.isSameSubmissionAs(entry.job()) && entry.claimEnding())
+                .map(ending -> endings.adopt(id, ending, puts, deletes));
+        for (LeftoverJob.Ending other : taken.isPresent() ? found.otherEndings() : found.allEndings()) {
+            endings.adoptAsOther(id, other, puts);
+        }
+        if (entry.ended().isDone()
+                && (!puts.isEmpty() || (found.ending().isEmpty() && found.isLaterSubmissionThan(entry.job())))) {
+            keepAsLongAs(entry, found, puts);
         }
         if (!puts.isEmpty()) {
-            write(puts, Set.of(), () -> {
+            write(puts, deletes, () -> {
                 boolean isNew = entry.accepted().complete(null);
-                taken.forEach(end -> close(entry, end));
+                taken.ifPresent(end -> close(entry, end));
                 if (isNew) {
                     onAdoption.accept(entry);
                 }
             });
         }
+        return true;
     }
 
     /** Sets who is told of each job of a leftover copy that has become durable here. */
@@ -186,8 +199,7 @@ public final class JobLedger {
 
     /** Returns the durable jobs, newest first. */
     public Stream<LedgerEntry> newest() {
-        return entries.reversed().values().stream()
-                .filter(entry -> entry.accepted().isDone());
+        return order.newestFirst().filter(entry -> entry.accepted().isDone());
     }
 
     public int endedJobs() {
@@ -221,26 +233,37 @@ public final class JobLedger {
             uptime.store(ended.size() < entries.size(), retention);
         }
         Set<String> deletes = new HashSet<>();
-        for (int count = 0;
-                count < MOST_FORGOTTEN_AT_ONCE && !ended.isEmpty() && expired(ended.element(), retention);
-                count++) {
-            forget(ended.remove(), deletes);
+        for (LedgerEntry entry :
+                ended.keptFromBefore(uptime.nowMillis() - retention.toMillis(), MOST_FORGOTTEN_AT_ONCE)) {
+            endings.forget(entry.job(), deletes);
+            remove(entry, deletes);
         }
         if (!deletes.isEmpty()) {
             write(Map.of(), deletes, () -> {});
         }
     }
 
-    private boolean expired(LedgerEntry entry, Duration retention) {
-        return uptime.nowMillis() - entry.ended().join().endedUptimeMillis() > retention.toMillis();
+    private static boolean givesWay(LedgerEntry entry, LeftoverJob found) {
+        return entry.ended().isDone()
+                && found.supersedes(entry.job(), entry.ended().join().status());
     }
 
-    private void forget(LedgerEntry entry, Set<String> deletes) {
+    private void keepAsLongAs(LedgerEntry entry, LeftoverJob found, Map<String, byte[]> puts) {
+        long sinceMillis = uptime.nowMillis()
+                - found.ending().map(LeftoverJob.Ending::ageMillis).orElse(0L);
+        if (ended.keepFrom(entry, sinceMillis)) {
+            puts.put(JobKeys.PLACED_END + entry.job().id(), Records.write(sinceMillis));
+        }
+    }
+
+    private void remove(LedgerEntry entry, Set<String> deletes) {
         JobRecord job = entry.job();
         byte[] record = Records.get(lead, JOB + job.id());
-        entries.remove(job.id());
+        entries.remove(job.id(), entry);
+        order.remove(entry);
+        ended.remove(entry);
         byKey.remove(new OwnersKey(job.owner(), job.key()), entry);
-        endings.forget(job, deletes);
+
         footprint.removeJob(job, (long) record.length + entry.ended().join().bytes());
         parts.release(StoredJob.read(record).digests(), deletes);
         deletes.addAll(List.of(JOB + job.id(), PLACED_JOB + job.id()));
@@ -278,11 +301,11 @@ public final class JobLedger {
         puts.put(JOB + job.id(), found.record());
         puts.put(PLACED_JOB + job.id(), Records.write(place));
         footprint.addJob(job, found.record().length);
-        return enter(job);
+        return enter(job, true);
     }
 
-    private LedgerEntry enter(JobRecord job) {
-        LedgerEntry entry = new LedgerEntry(job);
+    private LedgerEntry enter(JobRecord job, boolean merged) {
+        LedgerEntry entry = order.enter(job, merged);
         entries.put(job.id(), entry);
         byKey.put(new OwnersKey(job.owner(), job.key()), entry);
         admission.opened(job);
@@ -295,7 +318,7 @@ public final class JobLedger {
         footprint.addResult(end.bytes());
         admission.closed(entry.job());
         entry.ended().complete(end);
-        ended.add(entry);
+        var _ = ended.keepFrom(entry, end.endedUptimeMillis());
         onEnd.accept(entry.job().id());
     }
 

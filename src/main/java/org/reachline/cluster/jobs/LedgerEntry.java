@@ -7,10 +7,21 @@ public final class LedgerEntry {
     private final JobRecord job;
     private final CompletableFuture<Void> accepted = new CompletableFuture<>();
     private final CompletableFuture<EndRecord.Brief> ended = new CompletableFuture<>();
+    private final long rank;
     private boolean ending;
 
     public LedgerEntry(JobRecord job) {
+        this(job, job.sequence());
+    }
+
+    LedgerEntry(JobRecord job, long rank) {
         this.job = job;
+        this.rank = rank;
+    }
+
+    /** Returns its place in the list of jobs. A newer job has a higher one. */
+    public long rank() {
+        return rank;
     }
 
     public JobRecord job() {
@@ -32,5 +43,10 @@ public final class LedgerEntry {
         boolean first = !ending;
         ending = true;
         return first;
+    }
+
+    /** Tells whether it has a result that is not durable yet. */
+    boolean isEnding() {
+        return ending && !ended.isDone();
     }
 }

@@ -6,6 +6,7 @@ import com.google.common.base.Throwables;
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -19,6 +20,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeoutException;
+import org.jspecify.annotations.Nullable;
 import org.reachline.catalog.Catalog;
 import org.reachline.catalog.disk.DamageException;
 import org.reachline.catalog.leftover.LeftoverMerger;
@@ -50,13 +52,31 @@ public final class LeftoverImporter implements LeftoverMerger {
         this.ledgersThread = ledgersThread;
     }
 
+    /** These records hold the time at which they were made, so no two clusters write the same. */
+    @Override
+    public boolean recognizes(PagedTable leftover) throws IOException {
+        boolean empty = true;
+        for (String prefix : List.of(JobKeys.JOB, TokenLedger.PREFIX)) {
+            for (String key : leftover.fingerprints(prefix).keySet()) {
+                empty = false;
+                Optional<byte[]> own = lead.get(key);
+                if (own.isPresent()
+                        && Arrays.equals(own.get(), leftover.readIfWhole(key).orElse(null))) {
+                    return true;
+                }
+            }
+        }
+        return empty;
+    }
+
     @Override
     public Optional<String> merge(PagedTable leftover) throws IOException {
         // The comparison sees only completed writes, and an earlier merge may have left some under way.
         await(lead.confirm());
         // This comes first, or else the jobs might expire as they arrive.
         Optional<Duration> retention = leftover.readIfWhole(RetentionLedger.KEY).map(RetentionLedger::keptIn);
-        onLedgersThread(() -> retention.ifPresent(ledgers.retention()::lengthenTo));
+        long shortenings = RetentionLedger.shorteningsIn(leftover.readIfWhole(RetentionLedger.SHORTENINGS_KEY));
+        onLedgersThread(() -> retention.ifPresent(kept -> ledgers.retention().lengthenTo(kept, shortenings)));
 
         Optional<String> lostTokens =
                 new TokenImporter(lead, ledgers.tokens(), this::onLedgersThread).takeFrom(leftover);
@@ -111,7 +131,9 @@ public final class LeftoverImporter implements LeftoverMerger {
             throw new IOException("the disks of the catalog's members are full; free some space there");
         }
         try {
-            onLedgersThread(() -> ledgers.jobs().adopt(found));
+            while (!await(CompletableFuture.supplyAsync(() -> ledgers.jobs().adopt(found), ledgersThread))) {
+                await(lead.confirm());
+            }
             return found.bytes();
         } catch (MissingPartsException missing) {
             return take(found.withParts(reader.readParts(missing.digests())), reader);
@@ -123,11 +145,10 @@ public final class LeftoverImporter implements LeftoverMerger {
     }
 
     /** Gives up when the lead ends, since the ledgers' thread may have ended too. */
-    private void await(CompletableFuture<Void> future) throws IOException {
+    private <T extends @Nullable Object> T await(CompletableFuture<T> future) throws IOException {
         while (!lead.ended().isDone()) {
             try {
-                Uninterruptibles.getUninterruptibly(future, Duration.ofSeconds(1));
-                return;
+                return Uninterruptibles.getUninterruptibly(future, Duration.ofSeconds(1));
             } catch (ExecutionException e) {
                 Throwables.throwIfUnchecked(requireNonNull(e.getCause()));
                 throw new IOException(e.getCause());

@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.Optional;
 import org.reachline.catalog.disk.DamageException;
 import org.reachline.catalog.leftover.PagedTable;
+import org.reachline.catalog.raft.Salvage;
 
 /** Reads the jobs of a leftover copy. Calls block, and throw {@link DamageException} for a job that is not whole. */
 final class LeftoverJobReader {
@@ -42,18 +43,27 @@ final class LeftoverJobReader {
             keys.add(prefix + id);
         }
         otherEndKeys.get(id).forEach(key -> keys.addAll(List.of(key, otherResultKey(key))));
+        List<String> doubts = List.of(Salvage.UNCONFIRMED + JobKeys.JOB + id, Salvage.UNCONFIRMED + JobKeys.END + id);
+        keys.addAll(doubts);
         Map<String, byte[]> values = leftover.read(keys);
 
+        Optional<LeftoverJob.Ending> own = values.containsKey(JobKeys.END + id)
+                ? Optional.of(ending(id, JobKeys.END + id, JobKeys.RESULT + id, values))
+                : Optional.empty();
         List<LeftoverJob.Ending> endings = new ArrayList<>();
-        if (values.containsKey(JobKeys.END + id)) {
-            endings.add(ending(id, JobKeys.END + id, JobKeys.RESULT + id, values));
-        }
         for (String key : otherEndKeys.get(id)) {
             endings.add(ending(id, key, otherResultKey(key), values));
         }
         byte[] record = required(JobKeys.JOB + id, values);
         long ageMillis = ageOf(placed(id, values).submittedUptimeMillis());
-        return new LeftoverJob(record, StoredJob.read(record), ageMillis, Map.of(), endings);
+        return new LeftoverJob(
+                record,
+                StoredJob.read(record),
+                ageMillis,
+                Map.of(),
+                own,
+                endings,
+                doubts.stream().noneMatch(values::containsKey));
     }
 
     /** Returns the stored values of parts, by digest. */

@@ -31,12 +31,12 @@ final class OtherEndings {
     }
 
     /** Adds an ending to a write, unless it is kept already. */
-    void add(String job, LeftoverJob.Ending ending, Map<String, byte[]> puts) {
-        String digest = Hashing.farmHashFingerprint64().hashBytes(ending.end()).toString();
+    void add(String job, byte[] end, byte[] result, Map<String, byte[]> puts) {
+        String digest = digestOf(end);
         if (!sizes.contains(job, digest)) {
-            note(job, digest, ending.result().length);
-            puts.put(keyOf(JobKeys.OTHER_END, job, digest), ending.end());
-            puts.put(keyOf(JobKeys.OTHER_RESULT, job, digest), ending.result());
+            note(job, digest, result.length);
+            puts.put(keyOf(JobKeys.OTHER_END, job, digest), end);
+            puts.put(keyOf(JobKeys.OTHER_RESULT, job, digest), result);
         }
     }
 
@@ -49,13 +49,25 @@ final class OtherEndings {
                 .toList();
     }
 
+    void remove(String job, byte[] end, Set<String> deletes) {
+        delete(job, digestOf(end), deletes);
+    }
+
     void forget(String job, Set<String> deletes) {
-        sizes.row(job).forEach((digest, bytes) -> {
+        List.copyOf(sizes.row(job).keySet()).forEach(digest -> delete(job, digest, deletes));
+    }
+
+    private void delete(String job, String digest, Set<String> deletes) {
+        Integer bytes = sizes.remove(job, digest);
+        if (bytes != null) {
             footprint.addResult(-bytes);
             deletes.add(keyOf(JobKeys.OTHER_END, job, digest));
             deletes.add(keyOf(JobKeys.OTHER_RESULT, job, digest));
-        });
-        sizes.row(job).clear();
+        }
+    }
+
+    private static String digestOf(byte[] end) {
+        return Hashing.farmHashFingerprint64().hashBytes(end).toString();
     }
 
     private void note(String job, String digest, int bytes) {

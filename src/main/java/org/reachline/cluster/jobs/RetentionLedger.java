@@ -7,6 +7,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import org.reachline.catalog.Catalog;
 import org.reachline.platform.transport.Peer;
@@ -26,6 +28,9 @@ public final class RetentionLedger {
 
     public static final String KEY = "clock/retention";
 
+    /** How often the operator has shortened the retention. A copy that counts fewer is from before the last time. */
+    static final String SHORTENINGS_KEY = "clock/shortenings";
+
     private static final Logger LOG = LoggerFactory.getLogger(RetentionLedger.class);
 
     /** What a member was last started with, and what it stands for. */
@@ -38,12 +43,14 @@ public final class RetentionLedger {
     private final long defaultMillis;
     private final Map<String, Long> givenMillis = new HashMap<>();
     private @Nullable Stored stored;
+    private long shortenings;
 
     public RetentionLedger(Catalog.Lead lead, Peer self, Duration byDefault) {
         this.lead = lead;
         this.self = self.name();
         defaultMillis = byDefault.toMillis();
         stored = lead.get(KEY).map(value -> Records.read(value, Stored.class)).orElse(null);
+        shortenings = shorteningsIn(lead.get(SHORTENINGS_KEY));
     }
 
     /** Returns the retention that the catalog's value under {@link #KEY} tells. */
@@ -69,8 +76,17 @@ public final class RetentionLedger {
         return Optional.of(Duration.ofMillis(next.keptMillis()));
     }
 
-    /** Has every member stand for at least the retention of a leftover copy, whose jobs were promised that. */
-    void lengthenTo(Duration promised) {
+    static long shorteningsIn(Optional<byte[]> value) {
+        return value.map(count -> Records.read(count, Long.class)).orElse(0L);
+    }
+
+    /** Has every member stand for at least the retention of a leftover copy, unless the operator has shortened it since. */
+    void lengthenTo(Duration promised, long itsShortenings) {
+        if (itsShortenings < shortenings) {
+            return;
+        }
+        boolean knowsMore = itsShortenings > shortenings;
+        shortenings = itsShortenings;
         long leastMillis = promised.toMillis();
         if (stored == null) {
             // Jobs without a stored retention are of an earlier release, and may have been promised the default.
@@ -81,13 +97,18 @@ public final class RetentionLedger {
                     leastMillis,
                     Map.copyOf(Maps.transformValues(
                             stored.members(), stand -> new Stand(stand.givenMillis(), leastMillis)))));
+        } else if (knowsMore) {
+            store(stored);
         }
     }
 
     private void store(Stored next) {
         report(next);
+        if (stored != null && next.keptMillis() < stored.keptMillis()) {
+            shortenings++;
+        }
         stored = next;
-        var _ = lead.write(Map.of(KEY, Records.write(next)), Set.of());
+        var _ = lead.write(Map.of(KEY, Records.write(next), SHORTENINGS_KEY, Records.write(shortenings)), Set.of());
     }
 
     private Stored first(List<String> names) {
@@ -138,10 +159,23 @@ public final class RetentionLedger {
             LOG.info("Ended jobs are kept for {} days", days);
         } else {
             LOG.warn(
-                    "Ended jobs are kept for {} days, which is more than the --retention-days of {}. To shorten that, restart every member with --retention-days {}, and then with the lower value",
+                    "Ended jobs are kept for {} days, which is more than the --retention-days of {}. {}",
                     days,
                     overruled,
-                    days);
+                    adviceToShorten(next));
         }
+    }
+
+    /** Names only the members that hold the retention up. One that already has the lower value must leave it out once. */
+    static String adviceToShorten(Stored stored) {
+        SortedMap<String, Stand> holding =
+                new TreeMap<>(Maps.filterValues(stored.members(), stand -> stand.keptMillis() == stored.keptMillis()));
+        Set<String> stuck = Maps.filterValues(
+                        holding, stand -> stand.givenMillis() != NOT_GIVEN && stand.givenMillis() < stand.keptMillis())
+                .keySet();
+        return stuck.isEmpty()
+                ? "It is shortened once every member has restarted with the lower value"
+                : "To shorten that, restart %s without --retention-days, and then every member with the lower value"
+                        .formatted(stuck);
     }
 }

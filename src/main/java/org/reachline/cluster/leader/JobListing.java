@@ -28,11 +28,11 @@ public record JobListing(List<JobView> views, @Nullable Long next) {
             BooleanSupplier readEnough) {
         List<JobView> views = new ArrayList<>();
         long bytes = 0;
-        long lastSequence = Objects.requireNonNullElse(query.after(), Long.MAX_VALUE);
+        long lastRank = Objects.requireNonNullElse(query.after(), Long.MAX_VALUE);
         for (Iterator<LedgerEntry> entries = newest.iterator(); entries.hasNext(); ) {
             LedgerEntry entry = entries.next();
             JobRecord job = entry.job();
-            if (!query.admits(job.owner(), job.submittedMillis(), job.sequence())
+            if (!query.admits(job.owner(), job.submittedMillis(), entry.rank())
                     || !query.search().finds(job.id(), job.owner(), job.model())) {
                 continue;
             }
@@ -44,11 +44,11 @@ public record JobListing(List<JobView> views, @Nullable Long next) {
                 if (views.size() == query.limit()
                         || bytes >= MOST_BYTES
                         || (!views.isEmpty() && readEnough.getAsBoolean())) {
-                    return new JobListing(views, lastSequence);
+                    return new JobListing(views, lastRank);
                 }
                 views.add(view);
                 bytes += view.roughBytes();
-                lastSequence = job.sequence();
+                lastRank = entry.rank();
             }
         }
         return new JobListing(views, null);

@@ -8,6 +8,7 @@ import com.google.common.primitives.Ints;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.HashMap;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -42,6 +43,14 @@ class LeftoverExchangeTest {
     private final LeftoverExchange holder = start(HOLDER, held, Set.of(LEADER));
     private final LeftoverExchange leader = start(LEADER, Map.of(), Set.of(LEADER, HOLDER));
 
+    /** All copies here are labelled as the catalog's own. */
+    private interface OwnMerger extends LeftoverMerger {
+        @Override
+        default boolean recognizes(PagedTable leftover) {
+            return false;
+        }
+    }
+
     @AfterEach
     void close() {
         leadEnded.complete(null);
@@ -57,7 +66,8 @@ class LeftoverExchangeTest {
         IntStream.range(0, 3).forEach(key -> contents.put("large/" + key, new byte[5 << 20]));
         held.put(COPY, tableOf(contents));
 
-        leader.collect(this::union, List.of(LEADER, HOLDER), leadEnded).join();
+        leader.collect((OwnMerger) this::union, List.of(LEADER, HOLDER), leadEnded)
+                .join();
 
         assertThat(tableOf(catalog).fingerprints(""))
                 .isEqualTo(tableOf(contents).fingerprints(""));
@@ -66,7 +76,7 @@ class LeftoverExchangeTest {
 
     @Test
     void aCopyThatTurnsUpLaterOnANodeThatTheLeaderDoesNotKnowIsMergedToo() throws IOException {
-        leader.collect(this::union, List.of(LEADER), leadEnded).join();
+        leader.collect((OwnMerger) this::union, List.of(LEADER), leadEnded).join();
         Map<Copy, Table> strangers = new ConcurrentHashMap<>(Map.of(COPY, tableOf(Map.of("key", new byte[1]))));
         try (LeftoverExchange _ = start(MemoryNetwork.peer("stranger"), strangers, Set.of(LEADER))) {
             awaitTrue(strangers::isEmpty);
@@ -81,7 +91,7 @@ class LeftoverExchangeTest {
         held.put(failing, tableOf(Map.of("large", new byte[1])));
 
         leader.collect(
-                        leftover -> Optional.of(leftover.readIfWhole("odd")
+                        (OwnMerger) leftover -> Optional.of(leftover.readIfWhole("odd")
                                 .map(_ -> "an odd job")
                                 .orElseThrow(() -> new IOException("no room"))),
                         List.of(LEADER, HOLDER),
@@ -102,7 +112,7 @@ class LeftoverExchangeTest {
         Table second = tableOf(Map.of("second", new byte[1]));
 
         leader.collect(
-                        leftover -> {
+                        (OwnMerger) leftover -> {
                             Optional<String> outcome = union(leftover);
                             held.put(COPY, second);
                             return outcome;
@@ -113,6 +123,21 @@ class LeftoverExchangeTest {
 
         awaitTrue(held::isEmpty);
         assertThat(catalog).containsOnlyKeys("first", "second");
+    }
+
+    @Test
+    void aValueWithTheFingerprintOfAnotherIsNotTakenForIt() throws IOException {
+        byte[] own = new byte[5];
+        byte[] twin = HexFormat.of().parseHex("f176ec0501"); // The checksum's polynomial
+        assertThat(Table.fingerprint(twin)).isEqualTo(Table.fingerprint(own));
+        catalog.put("key", own);
+        held.put(COPY, tableOf(Map.of("key", twin)));
+
+        leader.collect((OwnMerger) this::union, List.of(LEADER, HOLDER), leadEnded)
+                .join();
+
+        awaitTrue(held::isEmpty);
+        assertThat(catalog.get("key")).isEqualTo(twin);
     }
 
     private Optional<String> union(PagedTable leftover) throws IOException {
@@ -138,6 +163,11 @@ class LeftoverExchangeTest {
             @Override
             public List<Copy> list() {
                 return List.copyOf(tables.keySet());
+            }
+
+            @Override
+            public boolean isSurelyOwn(Copy copy) {
+                return true;
             }
 
             @Override

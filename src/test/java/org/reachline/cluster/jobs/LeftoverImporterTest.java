@@ -19,11 +19,14 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.reachline.catalog.leftover.PagedTable;
+import org.reachline.catalog.raft.Salvage;
 import org.reachline.check.Result;
 import org.reachline.check.Status;
 import org.reachline.cluster.ConflictException;
 import org.reachline.cluster.Submission;
+import org.reachline.cluster.protocol.JobEnding;
 import org.reachline.cluster.protocol.Packed;
 import org.reachline.model.language.Sources;
 import org.reachline.model.task.CheckOptions;
@@ -128,6 +131,7 @@ class LeftoverImporterTest {
     @Test
     void anOpenJobTakesTheLeftoversEndingEvenACancellation() throws IOException {
         LedgerEntry entry = catalog.open(submission("key", 1));
+        other.merge(catalog.asLeftover());
         other.end(other.open(submission("key", 1)), Status.CANCELLED, "there");
 
         catalog.merge(other.asLeftover());
@@ -160,6 +164,151 @@ class LeftoverImporterTest {
             assertThat(small.lead.sizes("notes/")).isEmpty();
             assertThat(small.lead.sizes("checkpoints/")).isEmpty();
         }
+    }
+
+    @Test
+    void anotherSubmissionsEndingNeitherEndsNorExpiresAnOpenJob() throws IOException {
+        other.end(other.open(submission("key", 1)), Status.CANCELLED, "there");
+        other.pass(Duration.ofMinutes(50));
+        LedgerEntry entry = catalog.open(submission("key", 1));
+
+        catalog.merge(other.asLeftover());
+        catalog.merge(catalog.asLeftover());
+
+        assertThat(entry.ended()).isNotDone();
+        assertThat(catalog.jobs.endings().otherEndRecords(entry.job())).hasSize(1);
+        try (TestLedger third = TestLedger.form(root.resolve("third"), LIMITS)) {
+            third.merge(catalog.asLeftover());
+            assertThat(third.jobs.find(entry.job().id()).orElseThrow().ended()).isNotDone();
+        }
+        catalog.end(entry, Status.FAILED, "here");
+        catalog.pass(Duration.ofMinutes(20));
+        assertThat(catalog.holds(entry.job().id())).isTrue();
+    }
+
+    @Test
+    void aLaterSubmissionThatIsOpenInTheLeftoverRunsThoughAnEarlierWasCancelled() throws IOException {
+        catalog.end(catalog.open(submission("key", 1)), Status.CANCELLED, "here");
+        JobRecord later = other.open(submission("key", 1)).job();
+        List<LedgerEntry> toRun = new ArrayList<>();
+        catalog.jobs.whenAnyIsAdopted(toRun::add);
+
+        catalog.merge(other.asLeftover());
+
+        assertThat(toRun).hasSize(1);
+        for (int leader = 0; leader < 2; leader++, catalog.takeOver()) {
+            assertThat(catalog.jobs.newest())
+                    .singleElement()
+                    .matches(entry -> !entry.ended().isDone());
+            assertThat(catalog.jobs.spec(later).unpack()).isEqualTo(submission("key", 1));
+            assertThat(catalog.jobs.endings().otherResult(later, 0).map(LeftoverImporterTest::errorOf))
+                    .hasValue("here");
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aJobExpiresByItsNewestEnding(boolean newLeader) throws IOException {
+        String id = catalog.finish(submission("key", 1));
+        catalog.pass(Duration.ofMinutes(50));
+        other.finish(submission("key", 1));
+        other.pass(Duration.ofMinutes(10));
+
+        catalog.merge(other.asLeftover());
+        if (newLeader) {
+            catalog.takeOver();
+        }
+
+        catalog.pass(Duration.ofMinutes(48));
+        assertThat(catalog.holds(id)).isTrue();
+        catalog.merge(other.asLeftover());
+        catalog.pass(Duration.ofMinutes(4));
+        assertThat(catalog.lead.sizes("")).containsOnlyKeys("clock/uptime");
+    }
+
+    /** A leader may have logged a result that no client saw, before the next one confirmed a cancellation. */
+    @ParameterizedTest
+    @CsvSource({"true, COMPLETE, CANCELLED", "false, CANCELLED, COMPLETE"})
+    void aCompleteResultTakesThePlaceOfACancellationIfItWasConfirmed(boolean confirmed, Status shown, Status kept)
+            throws IOException {
+        LedgerEntry own = catalog.open(submission("key", 1));
+        other.merge(catalog.asLeftover());
+        catalog.end(own, Status.CANCELLED, "here");
+        other.jobs.end(
+                other.open(submission("key", 1)),
+                new JobEnding(Status.COMPLETE, Packed.ofValue("verdicts"), Packed.ofValue("result")));
+        if (!confirmed) {
+            other.lead
+                    .write(Map.of(Salvage.UNCONFIRMED + JobKeys.END + own.job().id(), new byte[0]), Set.of())
+                    .join();
+        }
+
+        for (int leader = 0; leader < 2; leader++, catalog.takeOver()) {
+            catalog.merge(other.asLeftover());
+            assertThat(catalog.jobs
+                            .find(own.job().id())
+                            .orElseThrow()
+                            .ended()
+                            .join()
+                            .status())
+                    .isEqualTo(shown);
+            assertThat(catalog.jobs.endings().endRecord(own.job()).status()).isEqualTo(shown);
+            assertThat(catalog.jobs.endings().otherEndRecords(own.job()))
+                    .extracting(EndRecord::status)
+                    .containsExactly(kept);
+        }
+        catalog.pass(Duration.ofMinutes(62));
+        assertThat(catalog.lead.sizes("")).containsOnlyKeys("clock/uptime");
+    }
+
+    @Test
+    void mergedJobsAreListedByTheirDatesAndTheCatalogsOwnAsTheyCame() throws IOException {
+        String first = catalog.finish(submission("first", 1));
+        String second = other.finish(submission("second", 1));
+        catalog.wallMillis += 2_000;
+        String third = catalog.finish(submission("third", 1));
+        catalog.merge(other.asLeftover());
+        catalog.wallMillis -= 60_000;
+        String fourth = catalog.finish(submission("fourth", 1));
+
+        for (int leader = 0; leader < 2; leader++, catalog.takeOver()) {
+            assertThat(catalog.jobs.newest())
+                    .extracting(entry -> entry.job().id())
+                    .containsExactly(fourth, third, second, first);
+        }
+    }
+
+    @Test
+    void onlyARecordInCommonShowsThatACopyIsOfThisCatalog() throws IOException {
+        LeftoverImporter importer = new LeftoverImporter(
+                catalog.lead, new Ledgers(catalog.jobs, catalog.retention, catalog.tokens), catalog);
+        assertThat(importer.recognizes(other.asLeftover())).as("an empty copy").isTrue();
+        endInBoth();
+        assertThat(importer.recognizes(other.asLeftover()))
+                .as("the same check, submitted to both")
+                .isFalse();
+        catalog.finish(submission("shared", 1));
+        other.merge(catalog.asLeftover());
+        assertThat(importer.recognizes(other.asLeftover())).isTrue();
+    }
+
+    @Test
+    void aCopyFromBeforeTheRetentionWasShortenedDoesNotUndoThat() throws IOException {
+        review(catalog, 30);
+        other.merge(catalog.asLeftover());
+        other.finish(submission("expired here", 1));
+        review(catalog, 7);
+        catalog.takeOver();
+
+        catalog.merge(other.asLeftover());
+        assertThat(review(catalog, 7)).isEqualTo(Duration.ofDays(7));
+
+        other.merge(catalog.asLeftover());
+        review(other, 90);
+        catalog.merge(other.asLeftover());
+        assertThat(review(catalog, 7))
+                .as("after a copy that has lengthened it since")
+                .isEqualTo(Duration.ofDays(90));
     }
 
     @Test

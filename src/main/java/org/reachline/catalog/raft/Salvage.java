@@ -1,0 +1,84 @@
+package org.reachline.catalog.raft;
+
+import com.google.common.collect.Lists;
+import com.google.common.collect.Maps;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
+import org.reachline.catalog.disk.Changes;
+import org.reachline.catalog.disk.Copy;
+import org.reachline.catalog.disk.DamageException;
+import org.reachline.catalog.disk.ReadFailure;
+import org.reachline.catalog.disk.Table;
+import org.reachline.catalog.protocol.CopySummary;
+import org.reachline.catalog.protocol.GroupId;
+import org.reachline.catalog.protocol.Position;
+
+/**
+ * All that can be read of a copy, for a merge. It has the writes behind any damage too, and those of a log whose snapshot
+ * is lost, so no group may start from it. Reading writes nothing.
+ *
+ * @param whole whether nothing shows that the copy has held more
+ */
+public record Salvage(Table table, boolean whole) {
+    /** With this before it, a key is in the table if the copy does not show that its last change was committed. */
+    public static final String UNCONFIRMED = "catalog/unconfirmed/";
+
+    public static Salvage of(Copy copy, GroupId group) throws IOException {
+        StoredCopy stored;
+        try {
+            stored = StoredCopy.read(copy, group);
+        } catch (DamageException | ReadFailure lostIndex) {
+            return withRestOfLog(copy, copy.snapshots().newTable(Position.NONE, 0), Position.NONE, false);
+        }
+        CopySummary summary = stored.summary();
+        boolean whole =
+                summary.intact() && !(summary.condition() == CopySummary.Condition.UNUSABLE && copy.holdsData());
+        return withRestOfLog(copy, stored.table(), summary.last(), whole);
+    }
+
+    private static Salvage withRestOfLog(Copy copy, Table table, Position applied, boolean wholeSoFar)
+            throws IOException {
+        long committed = copy.readWatermark().position().index();
+        boolean whole = wholeSoFar;
+        List<LogPart> parts = new ArrayList<>();
+        Position previous = Position.NONE;
+        for (SegmentFile file : LogFiles.listPresent(copy.logFiles())) {
+            for (LogEntryProto entry : file.soundEntries()) {
+                if (!previous.equals(new Position(entry.getTerm(), entry.getIndex() - 1))) {
+                    parts.clear();
+                }
+                previous = new Position(entry.getTerm(), entry.getIndex());
+                boolean behindDamage = entry.getIndex() > applied.index();
+                whole &= !behindDamage;
+                LogPart.inEffect(entry).ifPresent(parts::add);
+                if (!parts.isEmpty() && parts.getLast().last()) {
+                    take(parts, behindDamage, entry.getIndex() > committed, table);
+                    parts.clear();
+                }
+            }
+        }
+        return new Salvage(table, whole);
+    }
+
+    /** Leaves out the rest of a write whose first parts are lost. */
+    private static void take(List<LogPart> parts, boolean isNew, boolean unconfirmed, Table table) throws IOException {
+        if (!isNew && !unconfirmed) {
+            return;
+        }
+        byte[] changes =
+                ByteString.copyFrom(Lists.transform(parts, LogPart::changes)).toByteArray();
+        List<String> keys = Changes.keysIn(changes).orElse(List.of());
+        if (isNew && !keys.isEmpty()) {
+            table.apply(changes, parts.getLast().madeAtMillis());
+        }
+        if (unconfirmed) {
+            table.apply(
+                    Changes.encode(Maps.toMap(Lists.transform(keys, UNCONFIRMED::concat), _ -> new byte[0]), Set.of()),
+                    table.changedAtMillis());
+        }
+    }
+}

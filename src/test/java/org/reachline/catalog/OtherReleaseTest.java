@@ -16,12 +16,15 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.reachline.catalog.leftover.Leftover;
+import org.reachline.catalog.leftover.LeftoverExchange;
 import org.reachline.catalog.protocol.Group;
 import org.reachline.catalog.protocol.Roster;
 import org.reachline.platform.store.Cbor;
 import org.reachline.platform.transport.Credentials;
 import org.reachline.platform.transport.NettyTransport;
 import org.reachline.platform.transport.Peer;
+import org.reachline.platform.transport.Transport;
 import org.reachline.testing.MemoryNetwork;
 
 class OtherReleaseTest {
@@ -69,9 +72,25 @@ class OtherReleaseTest {
             if (!startsFirst) {
                 group.start(node, rewritten);
             }
-            awaitTrue(() -> group.leads().size() == 1
+            Transport operator = group.network.join("operator");
+            awaitTrue(() -> acceptsAnyListedCopy(operator, MemoryNetwork.peer(node))
+                    && group.leads().size() == 1
                     && group.get("job/1").equals("kept")
                     && group.get("job/2").equals("kept"));
+        }
+    }
+
+    /** A copy without a certificate that shares no job with the catalog needs the operator's word. */
+    private static boolean acceptsAnyListedCopy(Transport operator, Peer holder) {
+        try {
+            for (Leftover leftover : LeftoverExchange.heldBy(operator, holder)) {
+                if (leftover.state() == Leftover.State.FOREIGN) {
+                    LeftoverExchange.accept(operator, holder, leftover);
+                }
+            }
+            return true;
+        } catch (IOException _) {
+            return false;
         }
     }
 

@@ -102,8 +102,9 @@ final class RequestServer {
         return inTime(call.apply(term().leader().desk()));
     }
 
-    private static <T> CompletableFuture<T> inTime(CompletableFuture<T> answer) {
-        return answer.orTimeout(TIME_LIMIT.toMillis(), TimeUnit.MILLISECONDS);
+    /** The limit is on a copy, since a stage that has timed out skips its work, such as starting a job that was stored late. */
+    static <T> CompletableFuture<T> inTime(CompletableFuture<T> answer) {
+        return answer.copy().orTimeout(TIME_LIMIT.toMillis(), TimeUnit.MILLISECONDS);
     }
 
     private Roles.Term term() {

@@ -1,0 +1,23 @@
+package org.reachline.cluster.node;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.junit.jupiter.api.Test;
+
+class RequestServerTest {
+    @Test
+    void whatFollowsASlowWriteIsDoneThoughItsRequestHasTimedOut() {
+        CompletableFuture<Void> write = new CompletableFuture<>();
+        AtomicBoolean admitted = new AtomicBoolean();
+
+        assertThatThrownBy(RequestServer.inTime(write.thenRun(() -> admitted.set(true)))::join)
+                .hasCauseInstanceOf(TimeoutException.class);
+        write.complete(null);
+
+        assertThat(admitted).isTrue();
+    }
+}

@@ -16,6 +16,7 @@ import java.nio.file.attribute.PosixFileAttributeView;
 import java.nio.file.attribute.PosixFileAttributes;
 import java.nio.file.attribute.PosixFilePermission;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.Set;
 
@@ -47,7 +48,7 @@ public final class DurableFiles {
     }
 
     /**
-     * Gives a replacement the owner, group and mode of the original, if there is one, as far as this user may. The
+     * Gives a replacement the owner, group, mode and access control list of the original, if there is one, as far as this user may. The
      * rights of one group never pass to another.
      */
     public static void copyAccess(Path original, Path replacement) throws IOException {
@@ -57,10 +58,16 @@ public final class DurableFiles {
         PosixFileAttributes access = Files.readAttributes(original, PosixFileAttributes.class);
         PosixFileAttributeView view = Files.getFileAttributeView(replacement, PosixFileAttributeView.class);
         Set<PosixFilePermission> mode = new HashSet<>(access.permissions());
+        Set<PosixFilePermission> ofGroup = PosixFilePermissions.fromString("---rwx---");
         try {
             view.setGroup(access.group());
+            // In a file with an access control list, these bits are the most that its entries grant, and not the
+            // group's rights.
+            if (!Collections.disjoint(mode, ofGroup) && !copyAccessList(original, replacement)) {
+                mode.removeAll(ofGroup);
+            }
         } catch (FileSystemException notAMember) {
-            mode.removeAll(PosixFilePermissions.fromString("---rwx---"));
+            mode.removeAll(ofGroup);
         }
         try {
             view.setPermissions(mode);
@@ -68,6 +75,11 @@ public final class DurableFiles {
         } catch (FileSystemException notAllowed) {
             // Only root gives files away, and some file systems have no modes.
         }
+    }
+
+    private static boolean copyAccessList(Path original, Path replacement) {
+        byte[] list = AccessLists.read(original);
+        return AccessLists.write(replacement, list) || list.length == 0;
     }
 
     private static void write(Path file, Content content, boolean keepAccess) throws IOException {

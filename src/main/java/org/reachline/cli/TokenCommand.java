@@ -37,6 +37,10 @@ final class TokenCommand {
         ClusterFile cluster = operatorsFile(connection);
         if (Files.exists(file)) {
             checkArgument(
+                    Files.isRegularFile(file),
+                    "%s is not a regular file; a token is written to one that only its owner can read",
+                    file);
+            checkArgument(
                     holdsToken(file), "%s exists, and may hold a cluster's only secret; choose another name", file);
         }
         try (ClusterClient client = new ClusterClient(cluster)) {

@@ -51,9 +51,8 @@ public record ClusterFile(int version, List<Peer> catalog, Credentials credentia
         try {
             return JSON.readValue(Files.readAllBytes(file), ClusterFile.class);
         } catch (JacksonException e) {
-            // The parser's own message may quote the secret.
-            String cause = e.getCause() instanceof IllegalArgumentException invalid ? ": " + invalid.getMessage() : "";
-            throw new IllegalArgumentException(file + " is not a Reachline connection file" + cause);
+            throw new IllegalArgumentException(
+                    file + " is not a Reachline connection file: " + ClusterFileErrors.describe(e));
         }
     }
 

@@ -11,6 +11,8 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.reachline.platform.transport.Peer;
 
 class ClusterFileTest {
@@ -44,7 +46,7 @@ class ClusterFileTest {
         String secret = CLUSTER.credentials().secret();
         Files.writeString(file, Files.readString(file).replace('"' + secret + '"', "x" + secret));
         assertThatThrownBy(() -> ClusterFile.read(file))
-                .hasMessage(file + " is not a Reachline connection file")
+                .hasMessage(file + " is not a Reachline connection file: its JSON is malformed at line 10")
                 .hasNoCause();
     }
 
@@ -62,5 +64,23 @@ class ClusterFileTest {
         assertThat(ClusterFile.read(file).catalog()).isEqualTo(changed.catalog());
         assertThat(Files.getAttribute(file, "unix:uid")).isEqualTo(4711);
         assertThat(Files.getAttribute(file, "unix:gid")).isEqualTo(4712);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            "host"            | "hots"              | catalog.0.host is missing
+            7000              | "700O"              | catalog.0.port is missing or has a wrong value at line 6
+            (?s)"certif.*     | "cer                | it is cut short at line 11
+            "here"            | "here", "other": 1  | an unknown field
+            (?s).+            | ''                  | it holds no JSON object
+            "localhost",      | "localhost"         | its JSON is malformed at line 6
+            """)
+    void aMistakeIsNamedWithItsPlace(String sound, String mistyped, String cause, @TempDir Path folder)
+            throws IOException {
+        Path file = folder.resolve("cluster.json");
+        CLUSTER.write(file);
+        Files.writeString(file, Files.readString(file).replaceFirst(sound, mistyped));
+
+        assertThatThrownBy(() -> ClusterFile.read(file)).hasMessageContaining(cause);
     }
 }

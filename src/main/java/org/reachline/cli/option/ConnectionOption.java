@@ -5,6 +5,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import org.jspecify.annotations.Nullable;
 import org.reachline.cluster.ClusterFile;
 import org.reachline.cluster.web.ClusterClient;
 import picocli.CommandLine.Option;
@@ -17,6 +18,8 @@ public final class ConnectionOption {
             defaultValue = "${env:REACHLINE_CLUSTER:-}",
             description = "The cluster's connection file. Default: the variable REACHLINE_CLUSTER.")
     private String file = "";
+
+    private @Nullable ClusterFile content;
 
     public boolean isGiven() {
         return !file.isEmpty();
@@ -36,8 +39,12 @@ public final class ConnectionOption {
         return Path.of(file);
     }
 
-    public ClusterFile read() throws IOException {
-        return ClusterFile.read(file());
+    /** Reads the file only once, since it may be a pipe. */
+    public synchronized ClusterFile read() throws IOException {
+        if (content == null) {
+            content = ClusterFile.read(file());
+        }
+        return content;
     }
 
     public ClusterClient open() throws IOException {

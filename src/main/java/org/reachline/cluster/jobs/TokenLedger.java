@@ -2,15 +2,17 @@ package org.reachline.cluster.jobs;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.google.common.collect.HashMultimap;
-import com.google.common.collect.SetMultimap;
-import com.google.common.collect.Sets;
+import com.google.common.collect.HashBasedTable;
+import com.google.common.collect.Maps;
+import com.google.common.collect.Table;
 import com.google.common.hash.Hashing;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.reachline.catalog.Catalog;
 import org.reachline.cluster.OwnerNames;
 import org.reachline.cluster.protocol.ClusterEnvironment;
@@ -18,8 +20,8 @@ import org.reachline.cluster.protocol.ClusterEnvironment;
 /**
  * The tokens in the catalog, during one lead. One thread uses it.
  *
- * <p>A token counts only if it was made after every revocation of its owner, and it shows that by naming them. So a revocation
- * that is merged from another copy wins over a token that was made without knowing of it, whatever the clocks said.
+ * <p>A token counts only if it was made after every revocation of its owner. Of a grant and a revocation, the later names the earlier,
+ * so clocks decide only between those of two catalogs that were merged.
  *
  * <p>No copy can show that a revocation never happened. So a grant never comes from a leftover copy, and lasts only while the
  * catalog has surely lost no write.
@@ -38,15 +40,24 @@ public final class TokenLedger {
     /** Is filed under the token's digest. It names by their keys the owner's revocations that came before it. */
     record Grant(String owner, long madeMillis, List<String> follows) {}
 
-    /** Is filed under the digest of its request. */
-    record Revocation(String owner, long madeMillis) {}
+    /**
+     * Is filed under the digest of its request.
+     *
+     * @param ends the keys of the owner's grants that came before it. If that is not known, any may have.
+     */
+    record Revocation(
+            String owner, long madeMillis, @Nullable List<String> ends) {
+        boolean mayFollow(String key, Grant grant) {
+            return ends == null || ends.contains(key) || grant.madeMillis() <= madeMillis;
+        }
+    }
 
     private final Catalog.Lead lead;
     private final ClusterEnvironment environment;
     private final Map<String, Grant> grants = new HashMap<>();
 
-    /** By the {@linkplain OwnerNames#comparable comparable} name. */
-    private final SetMultimap<String, String> revocationsByOwner = HashMultimap.create();
+    /** By the {@linkplain OwnerNames#comparable comparable} name, and then by the key. */
+    private final Table<String, String, Revocation> revocations = HashBasedTable.create();
 
     public TokenLedger(Catalog.Lead lead, ClusterEnvironment environment) {
         this.lead = lead;
@@ -57,30 +68,40 @@ public final class TokenLedger {
 
     /** Returns the record that stands in for a revocation whose name cannot be read. */
     static byte[] revocationOfEveryone() {
-        return Records.write(new Revocation(EVERYONE, 0));
+        return Records.write(new Revocation(EVERYONE, 0, null));
     }
 
     /** Nobody has the token until this completes, so it may count at once. */
     public CompletableFuture<Void> add(String owner, String digest) {
         Grant grant = grants.computeIfAbsent(
-                GRANT + digest, _ -> new Grant(owner, environment.wallMillis(), List.copyOf(revocationsOf(owner))));
+                GRANT + digest,
+                _ -> new Grant(
+                        owner,
+                        environment.wallMillis(),
+                        revocationsOf(owner).map(Map.Entry::getKey).toList()));
         return lead.write(Map.of(GRANT + digest, Records.write(grant)), Set.of());
     }
 
     /**
      * Is stored even for an owner without a token, who may have one in a catalog into which this one is yet to be merged. A repeated
-     * request has the same key, which later tokens follow.
+     * request changes nothing.
      */
     public CompletableFuture<Boolean> revoke(String owner, String request) {
-        boolean known = grants.values().stream().anyMatch(grant -> OwnerNames.areSame(grant.owner(), owner));
+        List<String> ends = List.copyOf(Maps.filterValues(grants, grant -> OwnerNames.areSame(grant.owner(), owner))
+                .keySet());
         String key = REVOCATION + Hashing.sha256().hashString(owner + "\n" + request, UTF_8);
-        return addRevocations(Map.of(key, Records.write(new Revocation(owner, environment.wallMillis()))))
-                .thenApply(_ -> known);
+        CompletableFuture<Void> durable = revocations.containsColumn(key)
+                ? lead.confirm()
+                : addRevocations(Map.of(key, Records.write(new Revocation(owner, environment.wallMillis(), ends))));
+        return durable.thenApply(_ -> !ends.isEmpty());
     }
 
     public boolean admits(String digest) {
         Grant grant = grants.get(GRANT + digest);
-        return grant != null && grant.follows().containsAll(revocationsOf(grant.owner()));
+        return grant != null
+                && revocationsOf(grant.owner())
+                        .filter(revocation -> !grant.follows().contains(revocation.getKey()))
+                        .noneMatch(revocation -> revocation.getValue().mayFollow(GRANT + digest, grant));
     }
 
     /** They may be those of a leftover copy, and count before they are durable. */
@@ -89,12 +110,14 @@ public final class TokenLedger {
         return lead.write(records, Set.of());
     }
 
-    private Set<String> revocationsOf(String owner) {
-        return Sets.union(revocationsByOwner.get(OwnerNames.comparable(owner)), revocationsByOwner.get(EVERYONE));
+    private Stream<Map.Entry<String, Revocation>> revocationsOf(String owner) {
+        return Stream.of(OwnerNames.comparable(owner), EVERYONE)
+                .flatMap(name -> revocations.row(name).entrySet().stream());
     }
 
     private void noteRevocation(String key, byte[] record) {
-        String owner = Records.read(record, Revocation.class).owner();
-        revocationsByOwner.put(owner.equals(EVERYONE) ? owner : OwnerNames.comparable(owner), key);
+        Revocation revocation = Records.read(record, Revocation.class);
+        String owner = revocation.owner();
+        revocations.put(owner.equals(EVERYONE) ? owner : OwnerNames.comparable(owner), key, revocation);
     }
 }

@@ -28,6 +28,7 @@ class TokenLedgerTest {
             catalog.tokens.add("ada", "first").join();
             catalog.tokens.add("ada", "second").join();
             catalog.tokens.add("bob", "bob's").join();
+            catalog.wallMillis -= 60_000;
             assertThat(catalog.tokens.revoke("ada", "1").join()).isTrue();
             assertThat(catalog.tokens.revoke("nobody", "1").join()).isFalse();
             catalog.tokens.add("ada", "later").join();
@@ -48,8 +49,9 @@ class TokenLedgerTest {
             unaware.tokens.add("ada", "common").join();
             revoking.tokens.revoke("ada", "1").join();
             revoking.tokens.add("ada", "after the revocation").join();
-            unaware.wallMillis += 1_000;
             unaware.tokens.add("ada", "beside the revocation").join();
+            unaware.wallMillis += 1_000;
+            unaware.tokens.add("ada", "made again later").join();
             unaware.tokens.add("bob", "bob's").join();
 
             PagedTable withoutRevocation = unaware.asLeftover();
@@ -57,9 +59,10 @@ class TokenLedgerTest {
             revoking.merge(withoutRevocation);
             revoking.takeOver();
 
-            List<String> all = List.of("common", "after the revocation", "beside the revocation", "bob's");
+            List<String> all =
+                    List.of("common", "after the revocation", "beside the revocation", "made again later", "bob's");
             assertThat(all).filteredOn(revoking.tokens::admits).containsExactly("after the revocation");
-            assertThat(all).filteredOn(unaware.tokens::admits).containsExactly("bob's");
+            assertThat(all).filteredOn(unaware.tokens::admits).containsExactly("made again later", "bob's");
         }
     }
 

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.hash.Hashing;
 import com.google.common.io.BaseEncoding;
+import java.security.MessageDigest;
 import java.security.SecureRandom;
 import java.util.HexFormat;
 import java.util.Optional;
@@ -18,16 +19,29 @@ import org.reachline.platform.transport.Credentials;
  */
 public record Token(String owner, String text) {
     private static final Pattern FORM = Pattern.compile("token\\.([\\w-]++)\\.\\p{XDigit}{64}");
-    private static final int RANDOM_BYTES = 32;
+    private static final int RANDOM_BYTES = 20;
+    private static final int SEAL_DIGITS = 24;
     private static final int LONGEST_NAME = 200;
 
-    public static Token generate(String spelling) {
+    public static Token generate(String spelling, Credentials cluster) {
         requireName(spelling);
         String owner = OwnerNames.composed(spelling);
         byte[] random = new byte[RANDOM_BYTES];
         new SecureRandom().nextBytes(random);
         String name = BaseEncoding.base64Url().omitPadding().encode(owner.getBytes(UTF_8));
-        return new Token(owner, "token." + name + "." + HexFormat.of().formatHex(random));
+        return new Token(owner, sealed("token." + name + "." + HexFormat.of().formatHex(random), cluster));
+    }
+
+    /** Tells without the catalog whether a cluster has made this token, though not whether it counts. Those of 0.5.0 have no seal. */
+    public boolean hasSealOf(Credentials cluster) {
+        String expected = sealed(text.substring(0, text.length() - SEAL_DIGITS), cluster);
+        return MessageDigest.isEqual(expected.getBytes(UTF_8), text.getBytes(UTF_8));
+    }
+
+    private static String sealed(String start, Credentials cluster) {
+        byte[] key = (cluster.secret() + cluster.privateKey()).getBytes(UTF_8);
+        return start
+                + Hashing.hmacSha256(key).hashString(start, UTF_8).toString().substring(0, SEAL_DIGITS);
     }
 
     /** Returns nothing for a text that is not shaped like a token. */

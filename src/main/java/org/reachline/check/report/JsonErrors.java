@@ -16,7 +16,7 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Says why JSON could not be read in terms of its fields. Jackson's own messages speak of Java classes. */
-final class JsonErrors {
+public final class JsonErrors {
     private JsonErrors() {}
 
     static String describe(IOException failure) {
@@ -52,7 +52,7 @@ final class JsonErrors {
         return "malformed JSON at line %s, column %s: %s".formatted(at.getLineNr(), at.getColumnNr(), cause);
     }
 
-    private static String path(JsonMappingException failure) {
+    public static String path(JsonMappingException failure) {
         return failure.getPath().stream()
                 .map(step -> Objects.requireNonNullElse(step.getFieldName(), String.valueOf(step.getIndex())))
                 .collect(Collectors.joining("."));

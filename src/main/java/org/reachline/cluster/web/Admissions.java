@@ -4,6 +4,7 @@ import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.time.Duration;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.reachline.cluster.EndedTokenException;
@@ -19,7 +20,6 @@ final class Admissions {
     /** Allows for members whose clocks run at different rates. */
     private static final Duration MARGIN = Duration.ofMillis(100);
 
-    private static final Duration LATELY = Duration.ofMinutes(2);
     private static final Duration GLANCE = Duration.ofMillis(500);
 
     private record Answer(long askedNanos, CompletableFuture<Boolean> admitted) {
@@ -32,8 +32,9 @@ final class Admissions {
     private final TokenService tokens;
     private final Cache<String, Answer> answers =
             CacheBuilder.newBuilder().expireAfterWrite(LEASE).build();
-    private final Cache<String, Boolean> admittedLately =
-            CacheBuilder.newBuilder().expireAfterWrite(LATELY).build();
+    /** The leader's last word on each token. */
+    private final Cache<String, Boolean> lastAnswers =
+            CacheBuilder.newBuilder().maximumSize(10_000).build();
 
     Admissions(TokenService tokens) {
         this.tokens = tokens;
@@ -49,14 +50,14 @@ final class Admissions {
         require(ask(digest));
     }
 
-    /** For the question whether this member lives, which must not wait for a leader. If none answers, a recent yes will do. */
-    void requireAsFarAsKnown(String digest) {
+    /** For requests that show nothing of the cluster, and must not need a leader. If none answers, its last word counts, or else the token's seal. */
+    void requireAsFarAsKnown(String digest, boolean sealed) {
         CompletableFuture<Boolean> answer = ask(digest);
         require(
-                admittedLately.getIfPresent(digest) == null
-                        ? answer
-                        : answer.exceptionally(_ -> true)
-                                .completeOnTimeout(true, GLANCE.toMillis(), TimeUnit.MILLISECONDS));
+                Objects.requireNonNullElse(lastAnswers.getIfPresent(digest), sealed)
+                        ? answer.exceptionally(_ -> true)
+                                .completeOnTimeout(true, GLANCE.toMillis(), TimeUnit.MILLISECONDS)
+                        : answer);
     }
 
     private static void require(CompletableFuture<Boolean> admitted) {
@@ -72,7 +73,7 @@ final class Admissions {
             return last.admitted();
         }
         CompletableFuture<Boolean> answer = tokens.admitsToken(digest).thenApply(admitted -> {
-            admittedLately.asMap().compute(digest, (_, _) -> admitted ? true : null);
+            lastAnswers.put(digest, admitted);
             return admitted;
         });
         answers.put(digest, new Answer(nowNanos, answer));

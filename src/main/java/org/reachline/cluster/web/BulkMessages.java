@@ -15,11 +15,12 @@ import org.reachline.cluster.protocol.PackedSources;
 /** What the command line and a member exchange about many jobs at once, as CBOR. The path holds their version. */
 final class BulkMessages {
     static final String TYPE = "application/cbor";
-    static final String JOBS = ApiRoutes.ROOT + "/bulk/1/jobs";
-    static final String UPDATES = ApiRoutes.ROOT + "/bulk/1/updates";
+    static final String ROOT = ApiRoutes.ROOT + "/bulk/";
+    static final String JOBS = ROOT + "1/jobs";
+    static final String UPDATES = ROOT + "1/updates";
 
     /** With a slash and an id, it names the {@link PackedSources} of a job. */
-    static final String SOURCES = ApiRoutes.ROOT + "/bulk/1/sources";
+    static final String SOURCES = ROOT + "1/sources";
 
     /** The most jobs in one upload. */
     static final int MAX_JOBS = 64;

@@ -105,7 +105,7 @@ final class BulkRoutes {
 
     static <T> T read(byte[] body, Class<T> type) {
         try {
-            return Cbor.read(body, type);
+            return Cbor.readMessage(body, type);
         } catch (UncheckedIOException e) {
             throw new IllegalArgumentException(
                     "the request is malformed, or from a later release than this cluster's", e);

@@ -12,7 +12,9 @@ import org.reachline.cluster.UnavailableException;
  */
 final class ClientPatience {
     private static final Duration UNHEARD = Duration.ofSeconds(8);
-    private static final Duration UNAVAILABLE = Duration.ofSeconds(30);
+    /** Outlasts the slowest change of leader: 30 s until one whose disk hangs gives up, and then several elections. */
+    private static final Duration UNAVAILABLE = Duration.ofSeconds(45);
+
     private static final Duration SERVED = Duration.ofMinutes(3);
 
     private final LongSupplier nanoClock;

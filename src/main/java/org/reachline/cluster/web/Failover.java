@@ -22,6 +22,7 @@ import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeoutException;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.reachline.cluster.ClusterFile;
 import org.reachline.cluster.UnavailableException;
@@ -40,6 +41,7 @@ final class Failover implements AutoCloseable {
     private static final int TIMED_OUT = 408;
     private static final int FIRST_SERVER_ERROR = 500;
     private static final int UNAVAILABLE = 503;
+    private static final Set<Integer> WITH_BODY = Set.of(200, 201);
 
     private final ClusterFile cluster;
     private final ClientPatience patience;
@@ -84,6 +86,16 @@ final class Failover implements AutoCloseable {
 
     /** Sends another body from the second try on, when the first may have taken effect. */
     HttpResponse<byte[]> send(String path, byte @Nullable [] firstBody, byte @Nullable [] laterBody, Duration wait) {
+        return send(path, firstBody, laterBody, wait, WholeReplies::isWhole);
+    }
+
+    /** Takes a reply with a body only if a test finds it whole. */
+    HttpResponse<byte[]> send(
+            String path,
+            byte @Nullable [] firstBody,
+            byte @Nullable [] laterBody,
+            Duration wait,
+            Predicate<HttpResponse<byte[]>> isWhole) {
         patience.requireHope();
         byte[] body = firstBody;
         String key = UUID.randomUUID().toString();
@@ -96,6 +108,9 @@ final class Failover implements AutoCloseable {
                     Duration timeout =
                             FIRST_TIMEOUT.multipliedBy(1L << Math.min(timeouts.count(member), MOST_DOUBLINGS));
                     HttpResponse<byte[]> response = sendTo(member, path, key, body, wait, timeout);
+                    if (WITH_BODY.contains(response.statusCode()) && !isWhole.test(response)) {
+                        throw new IOException("its reply is cut short");
+                    }
                     failed.remove(member);
                     patience.served();
                     return response;
@@ -135,7 +150,8 @@ final class Failover implements AutoCloseable {
             throws IOException, TimeoutException {
         HttpRequest.Builder request = HttpRequest.newBuilder(address(member).resolve(path))
                 .header("Authorization", Gate.BEARER + cluster.credentials().secret())
-                // Without it, the gate would take this for a command from before 0.4.0.
+                // Without these, the gate would take this for an earlier release's command.
+                .header("User-Agent", "reachline")
                 .header("Accept", "*/*");
         if (body != null) {
             request.header("Content-Type", BulkMessages.TYPE)

@@ -12,6 +12,7 @@ import io.javalin.security.BasicAuthCredentials;
 import java.net.InetAddress;
 import java.util.Objects;
 import java.util.function.Predicate;
+import java.util.regex.Pattern;
 import org.reachline.cluster.Token;
 import org.reachline.cluster.protocol.JobService;
 import org.reachline.platform.transport.Credentials;
@@ -27,6 +28,7 @@ final class Gate implements Handler {
 
     private static final String METHOD_OVERRIDE = "X-HTTP-Method-Override";
     private static final String PAGE_HEADER = "X-Reachline-Page";
+    private static final Pattern PAGE_FILE = Pattern.compile("/(\\w+\\.(js|css))?");
 
     private final Credentials credentials;
     private final JobService jobs;
@@ -55,8 +57,9 @@ final class Gate implements Handler {
         if (context.header(METHOD_OVERRIDE) != null) {
             throw new BadRequestResponse(METHOD_OVERRIDE + " is not supported; use the method itself");
         }
-        // The commands before 0.4.0 would print "ok" for what is undecided. They are the JDK's client as it comes.
-        if (context.header(Header.ACCEPT) == null
+        // Earlier commands misread today's results. They are the JDK's client as it comes, and from 0.4.0 on only their
+        // paths tell them from other programs.
+        if ((context.header(Header.ACCEPT) == null || context.path().startsWith(BulkMessages.ROOT))
                 && Objects.requireNonNullElse(context.userAgent(), "").startsWith("Java-http-client/")) {
             throw new NotAcceptableResponse(
                     "this reachline command is too old for the cluster; upgrade it. Any other program is served if it sends an Accept header");
@@ -74,8 +77,9 @@ final class Gate implements Handler {
         Token token = Token.parse(presented)
                 .orElseThrow(() -> new UnauthorizedResponse("the cluster's secret is missing or wrong"));
         String digest = token.digestUnder(credentials);
-        if (context.path().equals(ApiRoutes.ALIVE)) {
-            admissions.requireAsFarAsKnown(digest);
+        if (context.path().equals(ApiRoutes.ALIVE)
+                || PAGE_FILE.matcher(context.path()).matches()) {
+            admissions.requireAsFarAsKnown(digest, token.hasSealOf(credentials));
         } else {
             admissions.require(digest);
         }

@@ -2,6 +2,7 @@ package org.reachline.cluster.web;
 
 import io.javalin.config.RoutesConfig;
 import io.javalin.http.Context;
+import io.javalin.http.HttpStatus;
 import java.io.IOException;
 import java.util.Optional;
 import java.util.function.Function;
@@ -14,7 +15,7 @@ import org.reachline.states.part.PackedPart;
 import org.reachline.states.part.PartName;
 
 /**
- * Serves an export: the manifests and parts of kept graphs, and the files that nodes make of them. A reply without a body says that the store
+ * Serves an export: the manifests and parts of kept graphs, and the files that nodes make of them. The status 204 says that the store
  * lacks the value. Thread-safe.
  */
 final class GraphRoutes {
@@ -64,7 +65,12 @@ final class GraphRoutes {
     private void add(RoutesConfig routes, String path, Function<byte[], Optional<byte[]>> value) {
         routes.post(path, ApiErrors.guarded(context -> {
             try (TransferRoom.Share _ = room.reserve(context, PART_BYTES)) {
-                BulkRoutes.reply(context, uploads.receive(context, value).orElse(new byte[0]));
+                Optional<byte[]> found = uploads.receive(context, value);
+                if (found.isPresent()) {
+                    BulkRoutes.reply(context, found.get());
+                } else {
+                    context.status(HttpStatus.NO_CONTENT);
+                }
             }
         }));
     }

@@ -32,7 +32,7 @@ record TokenRoutes(Credentials credentials, Uploads uploads) {
     record Revoked(boolean known) {}
 
     void create(Context context, QueryParameters none) throws IOException {
-        Token token = Token.generate(nameIn(context));
+        Token token = Token.generate(nameIn(context), credentials);
         Caller.of(context)
                 .jobs()
                 .addToken(token.owner(), token.digestUnder(credentials))

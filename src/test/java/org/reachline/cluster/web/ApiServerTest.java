@@ -18,6 +18,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Base64;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -30,12 +31,14 @@ import org.reachline.check.Result;
 import org.reachline.check.Status;
 import org.reachline.check.report.Json;
 import org.reachline.cluster.ConflictException;
+import org.reachline.cluster.Token;
 import org.reachline.cluster.TooLargeException;
 import org.reachline.cluster.export.GraphService;
 import org.reachline.cluster.local.LocalChecker;
 import org.reachline.model.language.ModelReader;
 import org.reachline.model.task.CheckOptions;
 import org.reachline.model.task.Progress;
+import org.reachline.platform.store.Cbor;
 import org.reachline.platform.transport.Credentials;
 import org.reachline.testing.Models;
 
@@ -75,6 +78,32 @@ class ApiServerTest {
                 .isEqualTo(200);
         assertThat(send(request(path).header("Authorization", PASSWORD)).statusCode())
                 .isEqualTo(200);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"/api/v1/alive, 204", "/, 200", "/main.js, 200", "/api/v1/jobs, 503"})
+    void withoutALeaderThisClustersTokenGetsOnlyWhatShowsNothing(String path, int status) throws Exception {
+        jobs.hasLeader = false;
+        for (Credentials maker : List.of(CREDENTIALS, Credentials.generate())) {
+            assertThat(send(request(path)
+                                    .header(
+                                            "Authorization",
+                                            "Bearer "
+                                                    + Token.generate("ada", maker)
+                                                            .text()))
+                            .statusCode())
+                    .isEqualTo(maker.equals(CREDENTIALS) ? status : 503);
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {GraphRoutes.PART, GraphRoutes.STRETCH, BulkMessages.UPDATES, BulkMessages.JOBS})
+    void aBulkRequestWithoutFieldsIsMalformed(String path) throws Exception {
+        assertThat(send(request(path)
+                                .headers("Authorization", BEARER, "User-Agent", "test")
+                                .POST(BodyPublishers.ofByteArray(Cbor.write(Map.of()))))
+                        .statusCode())
+                .isEqualTo(400);
     }
 
     @Test

@@ -10,6 +10,10 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -194,6 +198,44 @@ class ClusterClientTest {
             assertThat(client.submit(JobSpec.of(SUBMISSION)).join()).isEqualTo("key");
         } finally {
             proxy.stop();
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(doubles = {0, 0.5, 0.999})
+    void passesOverAMemberWhoseProxyCutsItsReplies(double share) throws IOException {
+        int port = serve(new FakeJobs());
+        try (HttpClient http = HttpClient.newHttpClient()) {
+            Javalin proxy = proxy(context -> {
+                HttpRequest request = HttpRequest.newBuilder(URI.create("http://127.0.0.1:" + port + context.path()))
+                        .headers("Authorization", context.header("Authorization"), "User-Agent", "proxy")
+                        .method(context.method().name(), HttpRequest.BodyPublishers.ofByteArray(context.bodyAsBytes()))
+                        .build();
+                byte[] whole = http.send(request, HttpResponse.BodyHandlers.ofByteArray())
+                        .body();
+                context.result(Arrays.copyOf(whole, (int) (share * whole.length)));
+            });
+            try (ClusterClient bulk = client(CREDENTIALS, System::nanoTime, proxy.port(), port);
+                    ClusterClient plain = client(CREDENTIALS, System::nanoTime, proxy.port(), port)) {
+                assertThat(bulk.submit(JobSpec.of(SUBMISSION)).join()).isEqualTo("key");
+                assertThat(plain.status().leader()).isEqualTo(FakeJobs.NODE.name());
+            } finally {
+                proxy.stop();
+            }
+        }
+    }
+
+    @Test
+    void outwaitsTheChangeFromALeaderWhoseDiskHangs() throws IOException {
+        AtomicLong seconds = new AtomicLong();
+        FakeJobs jobs = new FakeJobs();
+        jobs.beforeStatus = () -> {
+            if (seconds.addAndGet(10) <= 40) {
+                throw new UnavailableException("no leader");
+            }
+        };
+        try (ClusterClient client = client(CREDENTIALS, () -> TimeUnit.SECONDS.toNanos(seconds.get()), serve(jobs))) {
+            assertThat(client.status().leader()).isEqualTo(FakeJobs.NODE.name());
         }
     }
 

@@ -55,7 +55,8 @@ class CredentialFilterTest {
                 json.writeValueAsString(other).getBytes(UTF_16),
                 json.writeValueAsBytes(
                         new Credentials("by hand", "", other.credentials().privateKey())),
-                json.writeValueAsBytes(other.forClient(Token.generate("ada").text())),
+                json.writeValueAsBytes(other.forClient(
+                        Token.generate("ada", other.credentials()).text())),
                 gzipped.toByteArray(),
                 ("Authorization: Bearer " + SECRET).getBytes(UTF_8));
     }

@@ -60,6 +60,7 @@ final class FakeJobs implements JobService {
     /** Decides the reply to a submission that has already been recorded. */
     volatile Function<String, CompletableFuture<String>> acknowledge = CompletableFuture::completedFuture;
 
+    volatile boolean hasLeader = true;
     volatile Runnable beforeSpec = () -> {};
     volatile Runnable beforeStatus = () -> {};
 
@@ -192,7 +193,9 @@ final class FakeJobs implements JobService {
 
     @Override
     public CompletableFuture<Boolean> admitsToken(String digest) {
-        return CompletableFuture.completedFuture(ownersByToken.containsKey(digest));
+        return hasLeader
+                ? CompletableFuture.completedFuture(ownersByToken.containsKey(digest))
+                : CompletableFuture.failedFuture(new UnavailableException("no leader"));
     }
 
     @Override

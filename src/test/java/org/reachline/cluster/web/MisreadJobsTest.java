@@ -94,6 +94,9 @@ class MisreadJobsTest {
 
         assertThat(reply.statusCode()).isEqualTo(406);
         assertThat(Replies.Problem.in(reply)).contains("too old", "upgrade");
+        assertThat(send(request(BulkMessages.SOURCES + "/clean").header("Accept", "*/*"))
+                        .statusCode())
+                .isEqualTo(406);
         assertThat(send(request("/api/v1/jobs/clean?wait=0").header("Accept", "*/*"))
                         .statusCode())
                 .isEqualTo(200);

@@ -211,7 +211,7 @@ class RepliesTest {
 
     private HttpRequest.Builder request(String path) {
         return HttpRequest.newBuilder(URI.create("http://127.0.0.1:" + server.port() + "/api/v1/" + path))
-                .header("Accept", "*/*")
+                .header("User-Agent", "test")
                 .header("Authorization", "Bearer " + CREDENTIALS.secret());
     }
 

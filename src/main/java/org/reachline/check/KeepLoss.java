@@ -80,7 +80,8 @@ public record KeepLoss(Switch change, List<Instance> restarted, Formula harmless
                 .collect(Collectors.toMap(Instance::path, Instance::module));
     }
 
-    private static Stream<Integer> placesOf(Instance instance) {
+    /** Returns the places of an instance and of all inside it. */
+    public static Stream<Integer> placesOf(Instance instance) {
         return Stream.concat(
                 instance.places().stream(), instance.children().stream().flatMap(KeepLoss::placesOf));
     }

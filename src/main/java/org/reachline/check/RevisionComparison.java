@@ -51,8 +51,18 @@ public record RevisionComparison(
         UNSURE
     }
 
-    /** The value of one property in the old model and in the revision. It is a remark, and no finding. */
-    public record Growth(String name, BigInteger from, BigInteger to) {}
+    /**
+     * The value of one property in the old model and in the revision. It is a remark, and no finding.
+     *
+     * @param configuration where a local property is judged
+     * @param to null if the value no longer has a bound
+     */
+    @JsonInclude(JsonInclude.Include.NON_NULL)
+    public record Growth(
+            String name,
+            @Nullable String configuration,
+            BigInteger from,
+            @Nullable BigInteger to) {}
 
     /** Results that an earlier release stored lack the last six lists. */
     public RevisionComparison {

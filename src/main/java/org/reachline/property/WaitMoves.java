@@ -1,9 +1,7 @@
 package org.reachline.property;
 
-import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.reachline.model.Claim;
 import org.reachline.model.Model;
@@ -26,7 +24,8 @@ record WaitMoves(
     static WaitMoves of(Model model, Claim.LeadsTo claim) {
         MoveFilter moves = claim.scope().isLocal()
                 ? MoveFilter.stepsAnd(
-                        model, index -> carries(model, model.switches().get(index), claim))
+                        model,
+                        index -> WaitCarrying.carries(model, model.switches().get(index), claim))
                 : MoveFilter.stepsAnd(
                         model, index -> model.switches().get(index).target() != Switch.OUTSIDE);
         MoveFilter beginning = claim.trigger() instanceof Fires trigger
@@ -47,31 +46,5 @@ record WaitMoves(
     /** Returns the formula of the states in which an open switch would end the wait. */
     StateFormula.Marking endingSwitchOpen(Model model) {
         return StateFormula.opening(model, index -> !moves.takesSwitch(index));
-    }
-
-    private static boolean carries(Model model, Switch change, Claim.LeadsTo claim) {
-        if (change.kept().isEmpty()
-                || !claim.scope().covers(change.source())
-                || !claim.scope().covers(change.target())) {
-            return false;
-        }
-        Set<Integer> lost = new HashSet<>();
-        addPlaces(claim.trigger(), model, change.source(), lost::add);
-        addPlaces(claim.response(), model, change.source(), lost::add);
-        change.kept().forEach(kept -> lost.remove(kept.source()));
-        return lost.isEmpty();
-    }
-
-    /** Gives the places of a configuration that a formula names, and those that its transitions take from or put into. */
-    private static void addPlaces(StateFormula formula, Model model, int configuration, Consumer<Integer> places) {
-        formula.parts().forEach(part -> {
-            if (part instanceof StateFormula.Marking marking) {
-                marking.formulas().get(configuration).places().forEach(places);
-            } else if (part instanceof Fires steps) {
-                steps.transitions().get(configuration).stream()
-                        .map(model.configurations().get(configuration).transitions()::get)
-                        .forEach(transition -> transition.touchedPlaces().forEach(places::accept));
-            }
-        });
     }
 }

@@ -312,7 +312,7 @@ final class ComparisonTest {
         String old = text.formatted(invariant, "");
         String cell = "instance cell : Cell";
 
-        check(old, text.formatted("", ""), "--new-only").expect(0);
+        check(old, text.formatted("", ""), "--new-only").expect(3);
         check(old, text.formatted(invariant, cell).replace("down", "low"), "--new-only")
                 .expect(0);
         check(old, text.formatted(invariant.replace("one", "single"), cell), "--new-only")
@@ -339,7 +339,7 @@ final class ComparisonTest {
         String mode = "configuration B extends Line { }  switch go : A -> B";
 
         check(inModule, inModule + mode, "--new-only").expect(0);
-        check(inModule, inLine, "--new-only").expect(0);
+        check(inModule, inLine, "--new-only").expect(3);
         check(inLine, split + mode, "--new-only").expect(0);
     }
 
@@ -377,7 +377,7 @@ final class ComparisonTest {
         String old = PRESS.formatted("Press", "invariant one : a == 1", "");
         String moved = "invariant one : m.a == 1  ";
 
-        check(old, PRESS.formatted("Stamp", "", moved), "--new-only").expect(0);
+        check(old, PRESS.formatted("Stamp", "", moved), "--new-only").expect(3);
         check(old, PRESS.formatted("Stamp", "invariant one : a == 1", "instance n : Stamp"), "--new-only")
                 .expect(3);
         assertThat(check(old, PRESS.formatted("Stamp", "", moved + "instance n : Stamp"), "--new-only")
@@ -500,7 +500,7 @@ final class ComparisonTest {
     @ParameterizedTest
     @CsvSource(delimiter = '|', textBlock = """
             ''                       | b[1, inf] -> a | b[2, inf] -> a        | true
-            ''                       | when m.a       | when m.b              | true
+            ''                       | when m.a       | when m.b              | false
             ''                       | initial A      | timing earliest initial A | false
             ''                       | when m.a       | when m.a switch back : B -> B when m.a | false
             property p : AG not in B | b[1, inf] -> a | b[2, inf] -> a        | false

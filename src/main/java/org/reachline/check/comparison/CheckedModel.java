@@ -2,13 +2,24 @@ package org.reachline.check.comparison;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.base.Suppliers;
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.ListMultimap;
+import com.google.common.collect.Streams;
+import com.google.common.graph.Traverser;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.reachline.check.Result;
 import org.reachline.model.Configuration;
+import org.reachline.model.Instance;
 import org.reachline.model.Model;
+import org.reachline.model.Switch;
 import org.reachline.model.language.ModelReader;
 import org.reachline.model.language.ParsedModel;
 import org.reachline.model.language.Sources;
@@ -20,13 +31,19 @@ final class CheckedModel {
     final ParsedModel parsed;
     final Definitions text;
     final Result result;
-    private final Map<String, Integer> indexes = new HashMap<>();
+    private final Map<String, Integer> indexes = new LinkedHashMap<>();
+    private final ListMultimap<Integer, Switch> switches = ArrayListMultimap.create();
+    private final Map<Integer, NetDigests> digests = new HashMap<>();
+    private final Supplier<ObligationSet> obligations = Suppliers.memoize(() -> Obligations.of(this));
 
     CheckedModel(Sources sources, Result result) {
         parsed = ModelReader.parse(sources);
         text = ModelReader.definitions(sources);
         this.result = result;
         nets().forEach(net -> indexes.put(net.name(), indexes.size()));
+        for (Switch change : model().switches()) {
+            IntStream.of(change.source(), change.target()).distinct().forEach(end -> switches.put(end, change));
+        }
     }
 
     Model model() {
@@ -35,6 +52,32 @@ final class CheckedModel {
 
     List<Configuration> nets() {
         return model().configurations();
+    }
+
+    /** Returns those of the configurations, in their order. */
+    Set<String> names() {
+        return indexes.keySet();
+    }
+
+    /** Returns the switches from and to a configuration. */
+    List<Switch> switchesAt(int configuration) {
+        return switches.get(configuration);
+    }
+
+    NetDigests digests(int configuration) {
+        return digests.computeIfAbsent(configuration, index -> new NetDigests(nets().get(index), index));
+    }
+
+    ObligationSet obligations() {
+        return obligations.get();
+    }
+
+    Set<String> usedModules() {
+        return nets().stream()
+                .flatMap(net ->
+                        Streams.stream(Traverser.forTree(Instance::children).breadthFirst(net.instances())))
+                .map(Instance::module)
+                .collect(Collectors.toSet());
     }
 
     boolean has(String configuration) {

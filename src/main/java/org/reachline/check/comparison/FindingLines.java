@@ -26,12 +26,13 @@ import org.reachline.model.language.text.Allowance;
 /**
  * The second rule of a comparison: a finding is known only if its line is unchanged. Its line is all of a model that
  * can cause it, which is mostly the {@code keep} group of its configuration. Equal lines have the same paths into the
- * finding, so the revision has no further cause of it. A line includes its switches, its entries and the rules of
+ * finding, so the revision has no further cause of it. A line includes its switches, the ways into it and the rules of
  * firing and timing. An instance holds the lines of one model. Not thread-safe.
  */
 final class FindingLines {
     private final CheckedModel side;
     private final KeepGroups groups;
+    private final Set<String> entered;
 
     /** The switches into each group from others. */
     private final ListMultimap<Integer, Switch> entrances = ArrayListMultimap.create();
@@ -40,6 +41,7 @@ final class FindingLines {
 
     private FindingLines(CheckedModel side) {
         this.side = side;
+        entered = side.surelyEntered();
         groups = new KeepGroups(side.model(), false);
         for (Switch change : side.model().switches()) {
             if (groups.of(change.source()) != groups.of(change.target())) {
@@ -123,8 +125,14 @@ final class FindingLines {
         NamelessForm form = new NamelessForm(side.model(), configurations);
         if (bothComplete || line.size() > 1) {
             // Whether a group is entered at all is decided outside the line. A lone one with a counterexample is.
-            side.surelyEntered().forEach(name -> form.label(side.indexOf(name), "entered"));
+            entered.forEach(name -> form.label(side.indexOf(name), "entered"));
         }
+        line.stream()
+                .flatMap(group -> entrances.get(group).stream())
+                .filter(way -> !line.contains(groups.of(way.source())))
+                .filter(way -> !bothComplete
+                        || entered.contains(side.nets().get(way.source()).name()))
+                .forEach(way -> form.label(way.target(), describe(way)));
         for (Finding finding : findings) {
             sitesOf(finding).forEach(site -> describe(finding, site, form));
             side.parsed.properties().stream()
@@ -135,6 +143,13 @@ final class FindingLines {
                     .forEach(form::add);
         }
         return form;
+    }
+
+    /** Its source is not in the line, so a way in is told by names. */
+    private String describe(Switch way) {
+        return (way.urgent() ? "urgent from " : "from ")
+                + side.nets().get(way.source()).name() + " when "
+                + side.digests(way.source()).of(way.guard());
     }
 
     /** Labels a configuration with a finding, and with what is broken there. */

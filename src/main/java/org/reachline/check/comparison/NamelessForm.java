@@ -55,6 +55,14 @@ final class NamelessForm {
         labels.put(configuration, new Invariant(text, new Formula.And(List.of(mark, formula)), Location.NONE));
     }
 
+    void labelPlaces(int configuration, String text, List<Integer> places) {
+        label(
+                configuration,
+                text,
+                new Formula.Comparison(
+                        new Formula.Sum(places, 0), Formula.Relation.AT_LEAST, new Formula.Sum(List.of(), 0)));
+    }
+
     void add(RequiredEvent event) {
         labelTransitions(event.configuration(), "required", List.of(event.drivers(), event.reactions()));
     }
@@ -64,13 +72,24 @@ final class NamelessForm {
         transitionLabels.put(configuration, new TransitionLabel(word, sets));
     }
 
+    /** A local {@code live} loses what it says of urgent switches, since the form has those of its own groups anyway. */
     void add(Property property) {
-        claims.add(property.claim().select(configurations));
+        Claim claim = property.claim();
+        claims.add(LiveSteps.in(claim)
+                .filter(_ -> claim.scope().isLocal())
+                .<Claim>map(steps -> new Claim.Holds(steps, claim.scope()))
+                .orElse(claim)
+                .select(configurations));
+    }
+
+    /** Is quick, and ignores the labels. */
+    boolean mayBeLike(NamelessForm other) {
+        return outline() == other.outline();
     }
 
     /** Large, very regular nets may be taken for different although they are alike, but never the other way. */
     boolean isLike(NamelessForm other) {
-        return outline() == other.outline() && Arrays.equals(bytes(), other.bytes());
+        return mayBeLike(other) && Arrays.equals(bytes(), other.bytes());
     }
 
     /** Tells most edits at a glance, which saves ordering the nets. It is equal for equal forms. */

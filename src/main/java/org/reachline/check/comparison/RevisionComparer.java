@@ -1,15 +1,13 @@
 package org.reachline.check.comparison;
 
-import static java.util.Objects.requireNonNull;
-
 import com.google.common.collect.HashMultiset;
-import com.google.common.collect.Maps;
 import com.google.common.collect.Multiset;
 import com.google.common.collect.Multisets;
 import com.google.common.collect.Sets;
 import java.math.BigInteger;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -24,6 +22,7 @@ import org.reachline.check.Result;
 import org.reachline.check.RevisionComparison;
 import org.reachline.check.Status;
 import org.reachline.model.language.Edits;
+import org.reachline.model.language.OldModel;
 import org.reachline.model.language.Sources;
 import org.reachline.semantics.warning.Rewording;
 import org.reachline.semantics.warning.Warning;
@@ -57,7 +56,7 @@ public final class RevisionComparer {
         RevisionComparer comparer = new RevisionComparer(new CheckedModel(sources, result), old);
         RevisionComparison comparison = old.status() == Status.INVALID
                 ? comparer.withNothing()
-                : comparer.with(new CheckedModel(requireNonNull(sources.against()), old));
+                : comparer.with(new CheckedModel(OldModel.of(sources), old));
         return (sources.asked().knownByName() ? comparison.knownByName() : comparison).addedTo(result);
     }
 
@@ -102,31 +101,31 @@ public final class RevisionComparer {
                 weakenings.lines(),
                 undecided(),
                 names(lineChanged),
-                grown(),
+                same ? List.of() : grown(weakenings.unasked()),
                 doubt(fresh));
     }
 
-    private List<RevisionComparison.Growth> grown() {
-        return Maps.difference(values(oldResult), values(revised.result)).entriesDiffering().entrySet().stream()
-                .map(both -> new RevisionComparison.Growth(
-                        both.getKey(),
-                        requireNonNull(both.getValue().leftValue()),
-                        requireNonNull(both.getValue().rightValue())))
-                .filter(growth -> growth.to().compareTo(growth.from()) > 0)
-                .toList();
-    }
-
-    /** A property that is judged in several configurations has the largest of its values. */
-    private static Map<String, BigInteger> values(Result result) {
-        Map<String, BigInteger> values = new LinkedHashMap<>();
-        if (result instanceof Result.Complete complete) {
-            for (PropertyResult property : complete.properties()) {
-                if (property.value() != null) {
-                    values.merge(property.name(), property.value(), BigInteger::max);
-                }
+    /** A value that is left out has no bound, unless the property now asks something else. */
+    private List<RevisionComparison.Growth> grown(Set<Finding> unasked) {
+        Map<String, BigInteger> earlier = new HashMap<>();
+        for (PropertyResult property : properties(oldResult)) {
+            if (property.value() != null) {
+                earlier.put(property.title(), property.value());
             }
         }
-        return values;
+        List<RevisionComparison.Growth> grown = new ArrayList<>();
+        for (PropertyResult property : properties(revised.result)) {
+            BigInteger from = earlier.get(property.title());
+            BigInteger to = property.value();
+            if (from != null && (to == null ? !unasked.contains(Finding.of(property)) : to.compareTo(from) > 0)) {
+                grown.add(new RevisionComparison.Growth(property.name(), property.configuration(), from, to));
+            }
+        }
+        return grown;
+    }
+
+    private static List<PropertyResult> properties(Result result) {
+        return result instanceof Result.Complete complete ? complete.properties() : List.of();
     }
 
     /**

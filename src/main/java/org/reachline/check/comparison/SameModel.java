@@ -1,47 +1,35 @@
 package org.reachline.check.comparison;
 
-import com.google.common.collect.Lists;
+import com.google.common.collect.Multimaps;
+import com.google.common.graph.Traverser;
 import java.util.List;
-import java.util.Set;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.reachline.check.KeepLoss;
 import org.reachline.model.Configuration;
-import org.reachline.model.Formula;
-import org.reachline.model.Place;
-import org.reachline.model.language.text.Allowance;
-import org.reachline.model.language.text.FindingRules;
+import org.reachline.model.Instance;
+import org.reachline.model.language.ParsedModel;
+import org.reachline.model.language.text.Assumption;
+import org.reachline.model.language.text.OpenInput;
 
 /**
- * Tells whether two flat models differ only in names and order, so that every verdict on one is a verdict on the other.
+ * Tells whether two flat models differ only in names and order, so that every verdict on one is a verdict on the other, and every
+ * obligation of one an obligation of the other.
  *
- * <p>A name that both have must stay with its configuration or place, unless everything has kept its position. So an
- * invariant that moves to a twin of the instance that it watched is an edit, while renumbering the stations is none.
+ * <p>The {@link SharedNames} must stay with their parts, unless everything has kept its position. So an invariant that moves to a
+ * twin of the instance that it watched is an edit, while renumbering the stations is none.
  */
 final class SameModel {
     private SameModel() {}
 
     static boolean test(CheckedModel old, CheckedModel revised) {
-        return withSharedNames(old, revised).isLike(withSharedNames(revised, old))
-                || withPositions(old).isLike(withPositions(revised));
+        return plant(old).mayBeLike(plant(revised))
+                && (withSharedNames(old, revised).isLike(withSharedNames(revised, old))
+                        || withPositions(old).isLike(withPositions(revised)));
     }
 
     private static NamelessForm withSharedNames(CheckedModel side, CheckedModel other) {
         NamelessForm form = whole(side);
-        for (Configuration net : side.nets()) {
-            if (other.has(net.name())) {
-                int index = side.indexOf(net.name());
-                form.label(index, "configuration " + net.name());
-                Set<String> shared =
-                        Set.copyOf(Lists.transform(other.net(net.name()).places(), Place::name));
-                for (int place = 0; place < net.places().size(); place++) {
-                    String name = net.places().get(place).name();
-                    if (shared.contains(name)) {
-                        form.label(index, "place " + name, reading(place));
-                    }
-                }
-            }
-        }
+        SharedNames.label(form, side, other);
         return form;
     }
 
@@ -50,34 +38,90 @@ final class SameModel {
         for (int index = 0; index < side.nets().size(); index++) {
             form.label(index, "configuration " + index);
             for (int place = 0; place < side.nets().get(index).places().size(); place++) {
-                form.label(index, "place " + place, reading(place));
+                form.labelPlaces(index, "place " + place, List.of(place));
             }
         }
         return form;
     }
 
-    /** Returns the model with all that it asks of itself. */
-    private static NamelessForm whole(CheckedModel side) {
-        NamelessForm form = new NamelessForm(
+    private static NamelessForm plant(CheckedModel side) {
+        return new NamelessForm(
                 side.model(), IntStream.range(0, side.nets().size()).boxed().toList());
-        side.parsed.properties().forEach(form::add);
-        side.parsed.requiredEvents().forEach(form::add);
-        KeepLoss.in(side.model())
-                .forEach(loss -> form.label(loss.change().source(), KeepLoss.PROPERTY, loss.harmless()));
-        FindingRules rules = side.parsed.findingRules();
-        for (Configuration net : side.nets()) {
-            int index = side.indexOf(net.name());
-            net.invariants().forEach(invariant -> form.label(index, "invariant", invariant.formula()));
-            rules.denied().forEach(what -> form.label(index, "deny " + what));
-            Stream.of(Allowance.values())
-                    .filter(what -> rules.allows(what, net.name()))
-                    .forEach(what -> form.label(index, "allow " + what));
+    }
+
+    /** Returns the model with all that it asks of itself, and all that its text shows. The pattern names every part. */
+    private static NamelessForm whole(CheckedModel side) {
+        NamelessForm form = plant(side);
+        switch (side.parsed) {
+            case ParsedModel(
+                    var model,
+                    var openInputs,
+                    var requiredEvents,
+                    var unkeptInstances,
+                    var droppedInvariants,
+                    /* bases: as gaps */ var _,
+                    var findingRules,
+                    var properties,
+                    /* output readings: in the claims */ var _,
+                    var assumptions,
+                    /* unread tool data: undecided */ var _) -> {
+                properties.forEach(form::add);
+                requiredEvents.forEach(form::add);
+                labelOpenInputs(openInputs, side, form);
+                KeepLoss.in(model)
+                        .forEach(loss -> form.label(loss.change().source(), KeepLoss.PROPERTY, loss.harmless()));
+                unkeptInstances.forEach(unkept -> form.label(
+                        unkept.change().source(),
+                        "unkept",
+                        KeepLoss.harmless(
+                                unkept.change(),
+                                side.nets().get(unkept.change().source()),
+                                IntStream.range(unkept.firstPlace(), unkept.endPlace())
+                                        .boxed())));
+                droppedInvariants.forEach(dropped -> form.label(side.indexOf(dropped.configuration()), "drops"));
+                for (Assumption assumption : assumptions) {
+                    String where = assumption.configuration();
+                    form.label(
+                            where == null ? model.initial() : side.indexOf(where),
+                            assumption.keyword() + (where == null));
+                }
+                InheritanceGaps.in(side, side.names())
+                        .forEach(gap -> form.label(
+                                side.indexOf(gap.where()),
+                                "lacks " + gap.lacked().kind()));
+                for (Configuration net : side.nets()) {
+                    int index = side.indexOf(net.name());
+                    net.invariants().forEach(invariant -> form.label(index, "invariant", invariant.formula()));
+                    form.label(
+                            index,
+                            Obligations.builtIn(findingRules, net.name())
+                                    .map(rule -> rule.kind() + rule.name())
+                                    .toList()
+                                    .toString());
+                }
+            }
         }
         return form;
     }
 
-    private static Formula reading(int place) {
-        return new Formula.Comparison(
-                new Formula.Sum(List.of(place), 0), Formula.Relation.AT_LEAST, new Formula.Sum(List.of(), 0));
+    /** A flat model has no inputs, so the places of their instance stand for them. */
+    private static void labelOpenInputs(List<OpenInput> inputs, CheckedModel side, NamelessForm form) {
+        var byInstance = Multimaps.index(
+                inputs,
+                input -> List.of(
+                        input.configuration(),
+                        input.path().substring(0, input.path().lastIndexOf('.'))));
+        for (int index = 0; index < side.nets().size(); index++) {
+            for (Instance instance : Traverser.forTree(Instance::children)
+                    .breadthFirst(side.nets().get(index).instances())) {
+                int open = byInstance.get(List.of(index, instance.path())).size();
+                if (open > 0) {
+                    form.labelPlaces(
+                            index,
+                            "open inputs " + open,
+                            KeepLoss.placesOf(instance).toList());
+                }
+            }
+        }
     }
 }

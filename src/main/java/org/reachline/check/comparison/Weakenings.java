@@ -1,106 +1,139 @@
 package org.reachline.check.comparison;
 
-import com.google.common.collect.HashMultimap;
 import com.google.common.collect.LinkedHashMultimap;
-import com.google.common.collect.Lists;
 import com.google.common.collect.SetMultimap;
-import java.util.HashSet;
+import com.google.common.hash.HashCode;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
-import java.util.function.Function;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.reachline.check.Finding;
-import org.reachline.model.Configuration;
+import org.reachline.check.comparison.InheritanceGaps.Gap;
+import org.reachline.check.comparison.Obligation.Kind;
 import org.reachline.model.language.Edits;
+import org.reachline.model.language.diagnostic.ModelException;
+import org.reachline.model.language.text.ModuleDemands;
 import org.reachline.semantics.warning.Phrases;
 
 /**
- * The first rule of a comparison: no obligation goes. Says in words where a revision asks less of itself than the old
- * model, since it may then have no new finding only because nothing looks for it.
+ * The first rule of a comparison: each of the old model's {@link Obligations} is shown to be still checked. Says in words where
+ * that fails, since the revision may then have no new finding only because nothing looks for it.
  */
 final class Weakenings {
     private static final int MOST_LINES = 40;
 
-    private static final Kind ENTERED = stays("%s", Obligations::entered);
-
-    /** A further kind of obligation is one more line here, and a method of {@link Obligations} that lists it. */
-    private static final List<Kind> KINDS = List.of(
-            stays("property %s is %s", Obligations::properties).inNamelessForm(),
-            stays("property %s", Obligations::placesOfProperties).inNamelessForm(),
-            stays("invariant %s is %s", Obligations::invariants).inNamelessForm(),
-            stays("required event %s is %s", Obligations::requiredEvents).inNamelessForm(),
-            stays("%s is %s", Obligations::ofModules).inNamelessForm(),
-            stays("%s is no longer denied", Obligations::denied).inNamelessForm(),
-            isNeverNew("%s is now allowed", Obligations::allowed).inNamelessForm(),
-            isNeverNew("%s is new", Obligations::assumptions).inNamelessForm(),
-            isNeverNew("invariant %s", Obligations::gaps).inNamelessForm());
+    private final CheckedModel old;
+    private final CheckedModel revised;
 
     /** The places of each statement. */
     private final SetMultimap<String, String> statements = LinkedHashMultimap.create();
 
-    private final Set<Finding> unasked = new HashSet<>();
+    /** With the first kind of obligation that each has lost. */
+    private final Map<Finding, Kind> unasked = new HashMap<>();
 
-    /**
-     * @param wording takes the obligation's name, and then "changed" or "gone"
-     * @param waives whether a model asks less by having one
-     * @param survivesRenaming whether {@link SameModel} compares all that it means
-     */
-    private record Kind(
-            String wording, Function<Obligations, Stream<Obligation>> list, boolean waives, boolean survivesRenaming) {
-        Kind inNamelessForm() {
-            return new Kind(wording, list, waives, true);
+    /** @param sameModel whether {@link SameModel} has paired all obligations of the configurations, whatever their names */
+    Weakenings(CheckedModel old, CheckedModel revised, Edits edits, boolean sameModel) {
+        this.old = old;
+        this.revised = revised;
+        if (!sameModel) {
+            compareConfigurations();
+            compareGaps();
+        }
+        ModuleDemands modules = old.text.demands();
+        Set<String> edited = modules.withUsers(edits.modules());
+        if (!edited.isEmpty() && !(sameModel && modules.areRenamedIn(revised.text.demands()))) {
+            Set<String> used = old.usedModules();
+            edited.stream().filter(modules::has).forEach(module -> compareModule(module, used.contains(module)));
         }
     }
 
-    Weakenings(CheckedModel old, CheckedModel revised, Edits edits, boolean sameModel) {
-        List<String> names = Lists.transform(revised.nets(), Configuration::name);
-        Obligations before = new Obligations(old, names, edits.modules());
-        Obligations after = new Obligations(revised, names, edits.modules());
-        if (!sameModel) {
-            compare(ENTERED, before, after, Set.of());
-        }
+    private void compareConfigurations() {
+        Set<String> wereEntered = old.perhapsEntered();
+        Set<String> areEntered = revised.perhapsEntered();
+        statements.putAll(
+                old.isComplete() ? "nothing is checked any more" : "nothing is checked, unlike perhaps before,",
+                old.names().stream()
+                        .filter(name -> wereEntered.contains(name) && !areEntered.contains(name))
+                        .toList());
         // Of a configuration that is no longer entered there is no more to tell.
         Set<String> told = Set.copyOf(statements.values());
-        for (Kind kind : KINDS) {
-            if (!(sameModel && kind.survivesRenaming())) {
-                compare(kind, kind.waives() ? after : before, kind.waives() ? before : after, told);
+        compare(old.obligations().all(), revised.obligations(), told);
+        // The old model's rules also bind the configurations that it did not have.
+        for (String name : revised.names()) {
+            compare(
+                    Obligations.builtIn(old.parsed.findingRules(), name).toList(),
+                    new ObligationSet(Obligations.builtIn(revised.parsed.findingRules(), name)),
+                    told);
+        }
+        NewAssumptions.between(old, revised)
+                .forEach(added -> statements.put(
+                        added.line() + " is new",
+                        Objects.requireNonNullElse(added.configuration(), Obligation.EVERYWHERE)));
+    }
+
+    private void compare(List<Obligation> before, ObligationSet after, Set<String> told) {
+        for (Obligation one : before) {
+            if (!after.covers(one, one.where())) {
+                Finding finding = one.finding();
+                boolean isFirstLoss =
+                        finding == null || unasked.computeIfAbsent(finding, _ -> one.kind()) == one.kind();
+                if (isFirstLoss && !told.contains(one.where())) {
+                    statements.put(after.lossOf(one, one.where()), one.where());
+                }
             }
         }
     }
 
-    private static Kind stays(String wording, Function<Obligations, Stream<Obligation>> list) {
-        return new Kind(wording, list, false, false);
+    /** Holds a configuration to its base's invariants, and to whatever else its base has from the old model. */
+    private void compareGaps() {
+        Set<String> wereEntered = old.surelyEntered();
+        Set<List<Object>> oldGaps = InheritanceGaps.in(old, wereEntered).stream()
+                .map(Weakenings::identity)
+                .collect(Collectors.toSet());
+        Set<HashCode> oldMeanings =
+                old.obligations().all().stream().map(Obligation::meaning).collect(Collectors.toSet());
+        for (Gap gap : InheritanceGaps.in(revised, revised.surelyEntered())) {
+            Obligation lacked = gap.lacked();
+            boolean binds = lacked.kind() == Kind.INVARIANT || oldMeanings.contains(lacked.meaning());
+            boolean isHeldToItsOwn = wereEntered.contains(gap.where())
+                    && !old.obligations().withMeaningOf(lacked, gap.where()).isEmpty();
+            boolean isToldAsGone = lacked.kind() == Kind.LIVE_STEPS
+                    && revised.obligations().withMeaningOf(lacked, gap.where()).isEmpty();
+            if (binds && !isHeldToItsOwn && !isToldAsGone && !oldGaps.contains(identity(gap))) {
+                statements.put(revised.obligations().lossOf(lacked, gap.where()), gap.where());
+            }
+        }
     }
 
-    private static Kind isNeverNew(String wording, Function<Obligations, Stream<Obligation>> list) {
-        return new Kind(wording, list, true, false);
+    private static List<Object> identity(Gap gap) {
+        return List.of(gap.lacked().kind(), gap.lacked().meaning(), gap.where());
     }
 
-    /** Notes those of one model that the other lacks. */
-    private void compare(Kind kind, Obligations one, Obligations other, Set<String> told) {
-        SetMultimap<String, String> meanings = HashMultimap.create();
-        SetMultimap<String, String> names = HashMultimap.create();
-        kind.list().apply(other).forEach(obligation -> {
-            meanings.put(obligation.where(), obligation.meaning());
-            names.put(obligation.where(), obligation.name());
-        });
-        Set<Finding> toldOf = Set.copyOf(unasked);
-        kind.list()
-                .apply(one)
-                .filter(obligation -> obligation.finding() == null || !toldOf.contains(obligation.finding()))
-                .filter(obligation -> !meanings.containsEntry(obligation.where(), obligation.meaning()))
-                .forEach(lost -> {
-                    Stream.ofNullable(lost.finding()).forEach(unasked::add);
-                    if (!told.contains(lost.where())) {
-                        String fate = names.containsEntry(lost.where(), lost.name()) ? "changed" : "gone";
-                        statements.put(kind.wording().formatted(lost.name(), fate), lost.where());
-                    }
-                });
+    /** What a module demands is all that a new instance is held to. The {@link LiveSteps} of a used one are compared there. */
+    private void compareModule(String module, boolean used) {
+        String where = "module " + module;
+        try {
+            compare(demands(old, module, used).toList(), new ObligationSet(demands(revised, module, used)), Set.of());
+        } catch (ModelException _) {
+            statements.put("there is too much to compare", where);
+        }
+        Set<String> assumed = Set.copyOf(old.text.demands().assumptions(module));
+        revised.text.demands().assumptions(module).stream()
+                .filter(line -> !used && !assumed.contains(line))
+                .forEach(line -> statements.put(line + " is new", where));
+    }
+
+    private static Stream<Obligation> demands(CheckedModel side, String module, boolean used) {
+        return side.text.demands().of(module, !used).stream()
+                .map(demand -> new Obligation(Kind.OF_MODULE, demand.title(), demand.meaning(), "module " + module));
     }
 
     /** Returns the failures of the old model's invariants and properties that the revision does not ask about. */
     Set<Finding> unasked() {
-        return unasked;
+        return unasked.keySet();
     }
 
     List<String> lines() {

@@ -120,14 +120,21 @@ public final class AgainstText {
             lines.add("Checks less:");
         }
         against.weakened().forEach(line -> lines.add("  " + line));
-        against.grown()
-                .forEach(growth -> lines.add("Grown: %s, from %s to %s"
-                        .formatted(growth.name(), Wording.number(growth.from()), Wording.number(growth.to()))));
+        against.grown().forEach(growth -> lines.add("Grown: " + describe(growth)));
         if (!against.newWarnings().isEmpty()) {
             lines.add("New warnings:");
         }
         Wording.someLines(against.newWarnings()).forEach(line -> lines.add("  " + line));
         return lines;
+    }
+
+    private static String describe(RevisionComparison.Growth growth) {
+        return "%s%s, from %s to %s"
+                .formatted(
+                        growth.name(),
+                        growth.configuration() == null ? "" : " in " + growth.configuration(),
+                        Wording.number(growth.from()),
+                        growth.to() == null ? "no bound" : Wording.number(growth.to()));
     }
 
     /** Returns the word that goes before a finding: is it new, in a changed line, or known? */

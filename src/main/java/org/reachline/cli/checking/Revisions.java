@@ -12,6 +12,7 @@ import org.reachline.cli.option.FormulaFile;
 import org.reachline.cli.option.IgnoredToolData;
 import org.reachline.cli.option.PathConverter;
 import org.reachline.model.language.ModelReader;
+import org.reachline.model.language.OldModel;
 import org.reachline.model.language.Sources;
 import org.reachline.model.language.diagnostic.ModelException;
 import picocli.CommandLine.Mixin;
@@ -66,7 +67,8 @@ public final class Revisions {
             checkArgument(!knownByName.isGiven(), "--known-by-name needs --against");
             return null;
         }
-        Sources old = constants.addToOld(knownByName.addTo(formulas.addTo(Sources.collect(against))));
+        Sources files = Sources.collect(against);
+        Sources old = OldModel.askedLike(complete(files), files);
         var _ = ModelReader.parse(old);
         return old;
     }

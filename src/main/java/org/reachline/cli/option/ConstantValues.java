@@ -2,14 +2,10 @@ package org.reachline.cli.option;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
-import com.google.common.collect.Maps;
 import com.google.common.primitives.Ints;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
-import org.reachline.model.language.ModelReader;
-import org.reachline.model.language.Questions;
 import org.reachline.model.language.Sources;
 import picocli.CommandLine.Option;
 
@@ -39,14 +35,5 @@ public final class ConstantValues {
 
     public Sources addTo(Sources model) {
         return model.withConstants(values());
-    }
-
-    /** Sets only the constants that the model has, since an old model may not know those of its revisions. */
-    public Sources addToOld(Sources model) {
-        if (settings.isEmpty()) {
-            return model;
-        }
-        Set<String> declared = ModelReader.constantNames(model);
-        return model.withConstants(Maps.filterKeys(values(), name -> declared.contains(Questions.normalized(name))));
     }
 }

@@ -1,7 +1,5 @@
 package org.reachline.cluster.engine;
 
-import static java.util.Objects.requireNonNull;
-
 import com.google.common.base.Suppliers;
 import java.time.Duration;
 import java.util.Optional;
@@ -18,6 +16,7 @@ import org.reachline.cluster.protocol.JobEnding;
 import org.reachline.cluster.protocol.JobSpec;
 import org.reachline.cluster.worker.Engine;
 import org.reachline.model.language.ModelReader;
+import org.reachline.model.language.OldModel;
 import org.reachline.model.language.Sources;
 import org.reachline.model.task.CheckOptions;
 
@@ -67,9 +66,7 @@ final class ClusterJob {
 
     private CompletableFuture<Result> checkOld() {
         return check(
-                () -> requireNonNull(sources.get().against()),
-                Duration.ZERO,
-                spec.options().withoutFailFast());
+                () -> OldModel.of(sources.get()), Duration.ZERO, spec.options().withoutFailFast());
     }
 
     /** Completes on the job's executor. A full heap fails the future, since another node may have room. */

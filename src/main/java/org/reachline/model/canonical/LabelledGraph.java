@@ -1,6 +1,11 @@
 package org.reachline.model.canonical;
 
+import com.google.common.hash.HashCode;
+import com.google.common.hash.Hashing;
 import java.util.Arrays;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** A directed multigraph with coloured vertices and labelled edges, to be put in canonical order. Not thread-safe. */
 public final class LabelledGraph {
@@ -41,6 +46,26 @@ public final class LabelledGraph {
         int[] ranks = search.ranks(Arrays.copyOf(colours, vertexCount));
         symmetric = search.hasFoundSymmetry();
         return ranks;
+    }
+
+    /** Returns a digest of the graph as its {@link #canonicalRanks} renumber it. */
+    public HashCode canonicalDigest() {
+        int[] ranks = vertexCount == 0 ? new int[0] : canonicalRanks();
+        Stream<HashCode> vertices =
+                IntStream.range(0, vertexCount).mapToObj(vertex -> digest(ranks[vertex], -1, colours[vertex]));
+        Stream<HashCode> edges = IntStream.range(0, edgeCount)
+                .mapToObj(edge -> digest(ranks[ends[2 * edge]], ranks[ends[2 * edge + 1]], labels[edge]));
+        return Stream.concat(vertices, edges)
+                .reduce(digest(-1, -1, 0), (sum, next) -> Hashing.combineUnordered(List.of(sum, next)));
+    }
+
+    private static HashCode digest(int from, int to, long label) {
+        return Hashing.murmur3_128()
+                .newHasher()
+                .putInt(from)
+                .putInt(to)
+                .putLong(label)
+                .hash();
     }
 
     /** Whether other ranks than the {@link #canonicalRanks} were seen to give the same graph. */

@@ -192,6 +192,7 @@ public final class ModelReader {
                 builder.bases(),
                 builder.findingRules(),
                 builder.properties(model, questions.query()),
+                builder.outputReadings(),
                 builder.assumptions(),
                 List.of());
     }

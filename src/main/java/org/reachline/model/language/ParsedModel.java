@@ -9,6 +9,7 @@ import org.reachline.model.language.text.Assumption;
 import org.reachline.model.language.text.DroppedInvariant;
 import org.reachline.model.language.text.FindingRules;
 import org.reachline.model.language.text.OpenInput;
+import org.reachline.model.language.text.OutputReading;
 import org.reachline.model.language.text.RequiredEvent;
 import org.reachline.model.language.text.UnkeptInstance;
 
@@ -27,6 +28,7 @@ public record ParsedModel(
         Map<String, String> bases,
         FindingRules findingRules,
         List<Property> properties,
+        List<OutputReading> outputReadings,
         List<Assumption> assumptions,
         List<UnreadToolData> unreadToolData) {
     public ParsedModel {
@@ -52,6 +54,7 @@ public record ParsedModel(
                 Map.of(),
                 FindingRules.DEFAULT,
                 properties,
+                List.of(),
                 List.of(),
                 unreadToolData);
     }

@@ -20,17 +20,13 @@ import org.reachline.check.Finding;
 import org.reachline.check.Findings;
 import org.reachline.check.Result;
 import org.reachline.check.RevisionComparison;
-import org.reachline.cluster.local.LocalChecker;
 import org.reachline.model.Configuration;
 import org.reachline.model.Model;
 import org.reachline.model.Move;
 import org.reachline.model.State;
-import org.reachline.model.language.ModelReader;
 import org.reachline.model.language.ParsedModel;
-import org.reachline.model.task.CheckOptions;
 import org.reachline.semantics.interpreter.Interpreter;
 import org.reachline.testing.Draft;
-import org.reachline.testing.Models;
 import org.reachline.testing.RandomModels;
 import org.reachline.testing.WholeGraph;
 
@@ -50,16 +46,16 @@ final class RandomRevisionsTest {
     @TempDir
     Path folder;
 
-    private LocalChecker checker;
+    private RevisionGate gate;
 
     @BeforeEach
     void open() {
-        checker = new LocalChecker(folder, 1, 1 << 28);
+        gate = new RevisionGate(folder);
     }
 
     @AfterEach
     void close() {
-        checker.close();
+        gate.close();
     }
 
     @Test
@@ -68,7 +64,7 @@ final class RandomRevisionsTest {
         for (int seed = 0; seed < SEEDS; seed++) {
             Draft old = draft(seed);
 
-            Result result = compare(old.text(), old.restyled(seed).text());
+            Result result = gate.compare(old.text(), old.restyled(seed).text());
 
             RevisionComparison against = result.against();
             assertThat(against.verdict(result.status()))
@@ -91,7 +87,7 @@ final class RandomRevisionsTest {
             Draft old = draft(seed / 4);
             Draft revised = old.changed(seed);
 
-            Result result = compare(old.text(), revised.text());
+            Result result = gate.compare(old.text(), revised.text());
 
             Map<String, Set<String>> before = edges(old.model());
             Map<String, Set<String>> after = edges(revised.model());
@@ -142,16 +138,5 @@ final class RandomRevisionsTest {
                         .filter(bit -> (((seed * 37) >> bit) & 1) == 1)
                         .mapToObj(DEMANDS::get)
                         .toList());
-    }
-
-    private Result compare(String old, String revised) {
-        return RevisionComparer.add(
-                check(revised), check(old), Models.sources(revised).withAgainst(Models.sources(old)));
-    }
-
-    private Result check(String text) {
-        return checker.check("model", () -> ModelReader.parse(Models.sources(text)), CheckOptions.DEFAULT)
-                .result()
-                .join();
     }
 }

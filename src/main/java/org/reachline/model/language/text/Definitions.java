@@ -3,7 +3,6 @@ package org.reachline.model.language.text;
 import static java.util.stream.Collectors.joining;
 
 import com.google.common.collect.Iterables;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -53,10 +52,10 @@ public record Definitions(Map<Title, Definition> blocks, Definition outside, Mod
                 case Declaration.Import _ -> {}
             }
         }
-        Map<String, List<Member>> modules = new HashMap<>();
-        Iterables.filter(declarations, Declaration.ModuleType.class)
-                .forEach(module -> modules.put(module.name().text(), module.members()));
-        return new Definitions(blocks, new Definition(List.of(), _ -> outside), new ModuleDemands(modules, constants));
+        return new Definitions(
+                blocks,
+                new Definition(List.of(), _ -> outside),
+                new ModuleDemands(Iterables.filter(declarations, Declaration.ModuleType.class), constants));
     }
 
     /** Takes a PNML net as one module. */
@@ -83,7 +82,7 @@ public record Definitions(Map<Title, Definition> blocks, Definition outside, Mod
         return new Definitions(
                 Map.of(title, new Definition(List.of(), _ -> statements)),
                 Definition.ABSENT,
-                new ModuleDemands(Map.of(), new Constants()));
+                new ModuleDemands(List.of(), new Constants()));
     }
 
     private static Definition block(List<Member> members, @Nullable Name base, Constants constants) {

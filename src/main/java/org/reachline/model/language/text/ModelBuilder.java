@@ -2,10 +2,13 @@ package org.reachline.model.language.text;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Iterables;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.reachline.model.ClaimScope;
@@ -20,6 +23,7 @@ import org.reachline.model.language.diagnostic.LimitedTotal;
 import org.reachline.model.language.diagnostic.ModelException;
 import org.reachline.model.language.syntax.Declaration;
 import org.reachline.model.language.syntax.Name;
+import org.reachline.model.language.syntax.Reference;
 
 /** Gathers the declarations of all files, then checks and flattens them. Use once. */
 public final class ModelBuilder {
@@ -119,6 +123,20 @@ public final class ModelBuilder {
     /** They are known once the {@link #properties} are. */
     public List<Assumption> assumptions() {
         return assumptions;
+    }
+
+    public List<OutputReading> outputReadings() {
+        Set<OutputReading> readings = new LinkedHashSet<>();
+        for (Declaration.Property property : properties.values()) {
+            for (Reference path : Iterables.filter(property.operands().toList(), Reference.class)) {
+                for (int index = 0; index < wirings.size(); index++) {
+                    wirings.get(index)
+                            .reading(property.name().text(), index, path)
+                            .ifPresent(readings::add);
+                }
+            }
+        }
+        return List.copyOf(readings);
     }
 
     public List<OpenInput> openInputs() {

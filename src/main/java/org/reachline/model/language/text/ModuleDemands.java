@@ -1,69 +1,83 @@
 package org.reachline.model.language.text;
 
-import com.google.common.collect.Iterables;
-import com.google.common.collect.Streams;
+import com.google.common.base.Suppliers;
+import com.google.common.collect.HashMultimap;
+import com.google.common.collect.ImmutableSortedSet;
+import com.google.common.collect.SetMultimap;
+import com.google.common.graph.Traverser;
+import com.google.common.hash.HashCode;
 import java.util.ArrayList;
-import java.util.HashMap;
+import java.util.Collection;
 import java.util.List;
-import java.util.Map;
-import org.reachline.model.language.diagnostic.Limit;
-import org.reachline.model.language.diagnostic.LimitedTotal;
-import org.reachline.model.language.syntax.Member;
-import org.reachline.model.language.syntax.Name;
+import java.util.Set;
+import java.util.function.Supplier;
+import org.reachline.model.language.syntax.Declaration;
 
 /** Tells from a valid model's text what a module demands of each of its instances, whether or not it has any. */
 public final class ModuleDemands {
-    private final Map<String, List<Member>> modules;
-    private final Constants constants;
+    private final Namespace<MemberBlock> modules = new Namespace<>("module");
+
+    /** For each module, those that have an instance of it. */
+    private final SetMultimap<String, String> users = HashMultimap.create();
+
+    private final Set<String> demanding;
+    private final Supplier<HashCode> namelessDigest = Suppliers.memoize(() -> ModuleGraph.digest(modules));
 
     /**
-     * One invariant or property of a module, or of an instance inside it.
+     * One invariant, property or required event of a module, or of an instance inside it.
      *
      * @param title such as {@code invariant press.safe}
-     * @param meaning is equal if the same is said of the same names, whatever the title
+     * @param meaning is equal if the same is said of the same names, and the outputs among them are defined alike
      */
-    public record Demand(String title, String meaning) {}
+    public record Demand(String title, HashCode meaning) {}
 
-    ModuleDemands(Map<String, List<Member>> modules, Constants constants) {
-        this.modules = modules;
-        this.constants = constants;
+    ModuleDemands(Iterable<Declaration.ModuleType> declared, Constants constants) {
+        for (Declaration.ModuleType module : declared) {
+            MemberBlock block = new MemberBlock(module.name(), module.members(), constants);
+            modules.declare(block.name, block);
+            block.instances.values().forEach(part -> users.put(part.module().text(), block.name.text()));
+        }
+        demanding = withUsers(modules.values().stream()
+                .filter(ModuleSite::demandsAnything)
+                .map(block -> block.name.text())
+                .toList());
     }
 
-    /** Returns a module's own demands and those of all instances inside it, or none if there is no such module. */
-    public List<Demand> of(String module) {
+    /**
+     * Returns a module's own demands and those of all instances inside it, or none if there is no such module. Throws {@link
+     * org.reachline.model.language.diagnostic.ModelException} if they are past the limits of a model, since nothing else has
+     * limited the size of a module that no configuration uses.
+     *
+     * @param withLiveSteps whether the meaning of a {@code live} has the transitions of its instance
+     */
+    public List<Demand> of(String module, boolean withLiveSteps) {
         List<Demand> demands = new ArrayList<>();
-        collect(module, "", List.of(), demands, new LimitedTotal(Limit.ELEMENTS));
+        modules.find(module)
+                .ifPresent(block -> Traverser.<ModuleSite>forTree(site -> site.children(demanding::contains))
+                        .depthFirstPreOrder(new ModuleSite(modules, block))
+                        .forEach(site -> demands.addAll(site.demands(withLiveSteps))));
         return demands;
     }
 
-    /** Nothing else has limited the size of a module that no configuration uses. */
-    private void collect(String module, String path, List<String> arguments, List<Demand> demands, LimitedTotal size) {
-        List<Member> members = modules.getOrDefault(module, List.of());
-        Map<String, String> values = new HashMap<>();
-        Streams.forEachPair(
-                Streams.stream(Iterables.filter(members, Member.Parameter.class)),
-                arguments.stream(),
-                (parameter, value) -> values.put(parameter.name().text(), value));
-        MemberText text = new MemberText(members, constants, values);
-        for (Member member : members) {
-            if (member instanceof Member.Invariant || member instanceof Member.LocalProperty) {
-                Name name = ((Member.Named) member).name();
-                String kind = member instanceof Member.Invariant ? "invariant " : "property ";
-                String meaning = kind + path + text.of(member).getValue();
-                size.spend(1 + MemberBlock.elementsIn(meaning), name.location());
-                demands.add(new Demand(kind + path + name.text(), meaning));
-            } else if (member instanceof Member.Input input && input.required()) {
-                String title = "required event " + path + input.name().text();
-                size.spend(1 + MemberBlock.elementsIn(title), input.name().location());
-                demands.add(new Demand(title, title));
-            } else if (member instanceof Member.Instance instance) {
-                List<String> given =
-                        instance.arguments().stream().map(text::number).toList();
-                size.spend(
-                        1 + MemberBlock.elementsIn(path + given),
-                        instance.name().location());
-                collect(instance.module().text(), path + instance.name().text() + ".", given, demands, size);
-            }
-        }
+    public boolean has(String module) {
+        return modules.names().contains(module);
+    }
+
+    /** Returns a module's own {@code fair} and {@code rare} lines. */
+    public List<String> assumptions(String module) {
+        return modules.find(module).stream()
+                .flatMap(block -> block.fairness.stream())
+                .map(line -> line.text(""))
+                .toList();
+    }
+
+    /** Returns some modules and all that contain one of them, at any depth. */
+    public Set<String> withUsers(Collection<String> some) {
+        return ImmutableSortedSet.copyOf(Traverser.<String>forGraph(users::get).breadthFirst(some));
+    }
+
+    /** Whether two models' modules differ only in names and order. */
+    public boolean areRenamedIn(ModuleDemands other) {
+        return namelessDigest.get().equals(other.namelessDigest.get());
     }
 }

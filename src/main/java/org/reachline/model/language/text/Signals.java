@@ -135,6 +135,21 @@ final class Signals {
                 : 0;
     }
 
+    /** Returns what a property reads by a full path, if that is an output here. */
+    Optional<OutputReading> reading(String property, int configuration, Reference path) {
+        return root.owner(path)
+                .filter(owner -> owner.block.outputs.has(path.last()) && !owner.block.places.has(path.last()))
+                .filter(owner ->
+                        owner.block.hasConditionOutput(path.last()) || !owner.block.transitions.has(path.last()))
+                .map(owner -> new Port(owner, path.last().text(), false))
+                .map(port -> new OutputReading(
+                        property,
+                        configuration,
+                        path.text(),
+                        conditions.get(port),
+                        drivers.getOrDefault(port, List.of())));
+    }
+
     List<OpenInput> openInputs(int configuration) {
         List<OpenInput> open = new ArrayList<>();
         definitions.forEach((port, definition) -> {

@@ -1,0 +1,146 @@
+package org.reachline.check.comparison;
+
+import static org.reachline.check.comparison.NetDigests.digest;
+
+import com.google.common.collect.ListMultimap;
+import com.google.common.collect.Multimaps;
+import com.google.common.hash.HashCode;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.reachline.check.Counterexample;
+import org.reachline.check.Finding;
+import org.reachline.check.comparison.Obligation.Extent;
+import org.reachline.check.comparison.Obligation.Kind;
+import org.reachline.model.Claim;
+import org.reachline.model.Property;
+import org.reachline.model.StateFormula;
+import org.reachline.model.TokenCondition;
+import org.reachline.model.language.text.Allowance;
+import org.reachline.model.language.text.OutputReading;
+import org.reachline.semantics.warning.PropertyPlaces;
+
+/** Lists what a model's own properties oblige it to. {@link NewAssumptions} sees to their fairness. Use once. */
+final class PropertyObligations {
+    private final CheckedModel side;
+    private final Stream.Builder<Obligation> obligations = Stream.builder();
+
+    /** By the name of a local {@code leads to}, and then by configuration. */
+    private final Map<String, Map<Integer, WaitRoutes>> routes = new HashMap<>();
+
+    private record Bounds(long least, long limit) implements Extent {
+        @Override
+        public boolean covers(Extent other) {
+            return other instanceof Bounds old && least >= old.least && limit <= old.limit;
+        }
+    }
+
+    private record Wait(Bounds bounds, WaitRoutes routes) implements Extent {
+        @Override
+        public boolean covers(Extent other) {
+            return other instanceof Wait old && bounds.covers(old.bounds) && routes.cutNoWaitOf(old.routes);
+        }
+    }
+
+    PropertyObligations(CheckedModel side) {
+        this.side = side;
+    }
+
+    Stream<Obligation> of(List<Property> properties, List<OutputReading> outputs) {
+        ListMultimap<String, OutputReading> outputsByReader = Multimaps.index(outputs, OutputReading::property);
+        for (Property property : properties) {
+            if (Allowance.named(property.name()).isPresent()) {
+                continue;
+            }
+            if (property.configuration() == null) {
+                addTopLevel(property, outputsByReader.get(property.name()));
+            } else {
+                addLocal(property, property.configuration());
+            }
+        }
+        return obligations.build();
+    }
+
+    /**
+     * Its text must stay, and each name in it must go on meaning what it meant in each configuration. A name that meant nothing
+     * there may gain a meaning, as when a mode gets a further station.
+     */
+    private void addTopLevel(Property property, List<OutputReading> outputs) {
+        HashCode text = digest(property.spelling());
+        add(Kind.PROPERTY, property, text, Extent.WHOLE, Obligation.EVERYWHERE, List.of());
+        PropertyPlaces places = new PropertyPlaces(side.model(), property);
+        Optional<StateFormula.Fires> live = LiveSteps.in(property.claim());
+        for (int index = 0; index < side.nets().size(); index++) {
+            String where = side.nets().get(index).name();
+            for (String path : places.in(index)) {
+                add(Kind.PLACE_READ, property, digest(path, text), Extent.WHOLE, where, List.of(path));
+            }
+            if (live.isPresent() && !live.get().transitions().get(index).isEmpty()) {
+                LiveSteps steps = new LiveSteps(side, index, live.get(), true);
+                add(Kind.LIVE_STEPS, property, text, steps, where, steps.names());
+            }
+        }
+        for (OutputReading output : outputs) {
+            NetDigests digests = side.digests(output.configuration());
+            TokenCondition value = output.value();
+            HashCode meaning = value == null ? digests.ofSteps(output.drivers()) : digests.of(value.formula());
+            String where = side.nets().get(output.configuration()).name();
+            add(
+                    Kind.OUTPUT_READ,
+                    property,
+                    digest(output.path(), text, meaning),
+                    Extent.WHOLE,
+                    where,
+                    List.of(output.path()));
+        }
+    }
+
+    private void addLocal(Property property, String where) {
+        int index = side.indexOf(where);
+        Optional<StateFormula.Fires> live = LiveSteps.in(property.claim());
+        if (live.isPresent()) {
+            LiveSteps steps = new LiveSteps(side, index, live.get(), false);
+            add(Kind.PROPERTY, property, digest(property.spelling()), Extent.WHOLE, where, steps.names());
+            add(Kind.LIVE_STEPS, property, digest(property.spelling()), steps, where, steps.names());
+            return;
+        }
+        NetDigests digests = side.digests(index);
+        Set<String> reads = new PropertyPlaces(side.model(), property).in(index);
+        switch (property.claim()) {
+            case Claim.Holds(StateFormula formula, StateFormula premise, var _) -> {
+                HashCode meaning = digest("holds", digests.of(formula), digests.of(premise));
+                add(Kind.PROPERTY, property, meaning, Extent.WHOLE, where, reads);
+            }
+            case Claim.LeadsTo(StateFormula trigger, StateFormula response, long least, long limit, var _) -> {
+                HashCode meaning = digest("leads to", digests.of(trigger), digests.of(response));
+                Bounds bounds = new Bounds(least, limit);
+                add(Kind.PROPERTY, property, meaning, bounds, where, reads);
+                add(Kind.WAIT, property, meaning, new Wait(bounds, routesOf(property, index)), where, reads);
+            }
+            case Claim.Count _, Claim.Free _, Claim.Bound _ ->
+                throw new IllegalStateException("no text has such a local property: " + property.title());
+        }
+    }
+
+    private WaitRoutes routesOf(Property property, int configuration) {
+        Map<Integer, WaitRoutes> known = routes.computeIfAbsent(property.name(), _ -> new HashMap<>());
+        WaitRoutes found = known.get(configuration);
+        if (found == null) {
+            found = new WaitRoutes(side, (Claim.LeadsTo) property.claim(), configuration);
+            for (int sharer : found.configurations()) {
+                known.put(sharer, found);
+            }
+        }
+        return found;
+    }
+
+    private void add(
+            Kind kind, Property property, HashCode meaning, Extent extent, String where, Collection<String> reads) {
+        Finding failure = new Finding(Counterexample.Kind.PROPERTY, property.name(), null, property.configuration());
+        obligations.add(new Obligation(kind, property.name(), meaning, extent, where, reads, failure));
+    }
+}

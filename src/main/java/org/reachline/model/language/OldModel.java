@@ -1,0 +1,50 @@
+package org.reachline.model.language;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.Maps;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Stream;
+
+/** Asks of an old model what is asked of its revision, so that their results can be compared. */
+public final class OldModel {
+    private OldModel() {}
+
+    /** Returns the old model of a revision that has one. */
+    public static Sources of(Sources revision) {
+        return askedLike(revision, requireNonNull(revision.against()));
+    }
+
+    /**
+     * Gives it the revision's formulas, ignored tools and those constants that it has. Its own questions come first. May throw
+     * {@link org.reachline.model.language.diagnostic.ModelException} if it is invalid.
+     */
+    public static Sources askedLike(Sources revision, Sources old) {
+        return withFormulas(revision, old)
+                .withConstants(constants(revision.asked().constants(), old))
+                .ignoringToolData(Stream.of(old, revision)
+                        .flatMap(model -> model.asked().ignoreToolData().stream())
+                        .distinct()
+                        .toList());
+    }
+
+    private static Sources withFormulas(Sources revision, Sources old) {
+        String name = revision.asked().formulas();
+        if (name == null || old.asked().formulas() != null) {
+            return old;
+        }
+        return old.withFormulas(new Sources(
+                name,
+                Maps.filterKeys(
+                        revision.files(),
+                        file -> name.equals(file) && !old.files().containsKey(file))));
+    }
+
+    private static Map<String, Integer> constants(Map<String, Integer> values, Sources old) {
+        Map<String, Integer> unset =
+                Maps.difference(values, old.asked().constants()).entriesOnlyOnLeft();
+        Set<String> declared = unset.isEmpty() ? Set.of() : ModelReader.constantNames(old);
+        return Maps.filterKeys(unset, declared::contains);
+    }
+}

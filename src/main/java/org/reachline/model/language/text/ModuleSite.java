@@ -1,0 +1,186 @@
+package org.reachline.model.language.text;
+
+import com.google.common.collect.ListMultimap;
+import com.google.common.collect.Multimaps;
+import com.google.common.collect.Streams;
+import com.google.common.graph.Traverser;
+import com.google.common.hash.HashCode;
+import com.google.common.hash.Hashing;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.reachline.model.language.diagnostic.Limit;
+import org.reachline.model.language.diagnostic.LimitedTotal;
+import org.reachline.model.language.syntax.Member;
+import org.reachline.model.language.syntax.Name;
+import org.reachline.model.language.syntax.Operand;
+import org.reachline.model.language.syntax.PropertyExpression;
+import org.reachline.model.language.syntax.Reference;
+import org.reachline.model.language.text.ModuleDemands.Demand;
+
+/**
+ * A module on its own, or an instance inside it. The module's parameters and inputs have no values, so it cannot be
+ * flattened. Its outputs are followed through the text instead. Not thread-safe.
+ */
+final class ModuleSite {
+    private final Namespace<MemberBlock> modules;
+    private final LimitedTotal size;
+    private final MemberBlock block;
+    private final @Nullable ModuleSite parent;
+    private final String prefix;
+    private final MemberText text;
+    private final ListMultimap<String, Member.Connection> connectionsByTarget;
+    private final Map<String, ModuleSite> children = new HashMap<>();
+
+    /** An output or a connection, where it stands. */
+    private record Link(ModuleSite site, Member member) {
+        List<Link> behind() {
+            Stream<Reference> sources = switch (member) {
+                case Member.EventOutput event -> event.sources().stream();
+                case Member.ConditionOutput condition ->
+                    condition.value().tests().map(Member.Test::subject);
+                case Member.Connection connection -> Stream.of(connection.source());
+                default -> throw new IllegalStateException("no link: " + member);
+            };
+            return sources.flatMap(site::linksTo).toList();
+        }
+    }
+
+    ModuleSite(Namespace<MemberBlock> modules, MemberBlock module) {
+        this(modules, module, null, "", Map.of());
+    }
+
+    private ModuleSite(
+            Namespace<MemberBlock> modules,
+            MemberBlock block,
+            @Nullable ModuleSite parent,
+            String prefix,
+            Map<String, String> arguments) {
+        this.modules = modules;
+        this.block = block;
+        this.parent = parent;
+        this.prefix = prefix;
+        size = parent == null ? new LimitedTotal(Limit.ELEMENTS) : parent.size;
+        size.spend(1 + block.connections.size() + MemberBlock.elementsIn(prefix + arguments), block.name.location());
+        text = block.text(arguments);
+        connectionsByTarget = Multimaps.index(
+                block.connections.values(), wire -> wire.target().text());
+    }
+
+    static boolean demandsAnything(MemberBlock module) {
+        return module.invariants.size() + module.properties.size() > 0
+                || module.inputs.values().stream().anyMatch(Member.Input::required);
+    }
+
+    List<ModuleSite> children(Predicate<String> ofModule) {
+        return block.instances.values().stream()
+                .filter(instance -> ofModule.test(instance.module().text()))
+                .map(instance -> child(instance.name()))
+                .toList();
+    }
+
+    /** Returns those that stand here, without those of its children. */
+    List<Demand> demands(boolean withLiveSteps) {
+        List<Demand> demands = new ArrayList<>();
+        for (Member.Invariant invariant : block.invariants.values()) {
+            demands.add(demand(
+                    "invariant ", invariant, outputsBehind(invariant.formula().operands())));
+        }
+        for (Member.LocalProperty property : block.properties.values()) {
+            Stream<HashCode> read = property.declared().formula() instanceof PropertyExpression.Live(Reference path)
+                    ? withLiveSteps ? transitionsInside(path) : Stream.empty()
+                    : outputsBehind(property.declared().operands());
+            demands.add(demand("property ", property, read));
+        }
+        for (Member.Input input : block.inputs.values()) {
+            if (input.required()) {
+                String name = input.name().text();
+                demands.add(new Demand("required event " + prefix + name, digest(name)));
+            }
+        }
+        return demands;
+    }
+
+    private Demand demand(String keyword, Member.Named member, Stream<HashCode> read) {
+        HashCode written = digest(keyword + text.of(member).getValue());
+        return new Demand(
+                keyword + prefix + member.name().text(),
+                Hashing.combineUnordered(Stream.concat(Stream.of(written), read).toList()));
+    }
+
+    /** Returns a digest of each output that a formula names, and of all outputs and connections that those read. */
+    private Stream<HashCode> outputsBehind(Stream<Operand> operands) {
+        List<Link> named = new ArrayList<>();
+        operands.forEach(operand -> {
+            if (operand instanceof Reference path) {
+                ownerOf(path)
+                        .filter(owner -> owner.block.outputs.has(path.last()) && !owner.block.places.has(path.last()))
+                        .ifPresent(owner -> named.add(owner.output(path.last())));
+            }
+        });
+        return Streams.stream(Traverser.forGraph(Link::behind).breadthFirst(named))
+                .map(link -> link.site.digest(link.site.text.of(link.member).toString()));
+    }
+
+    private Stream<HashCode> transitionsInside(Reference path) {
+        return at(path.parts()).stream()
+                .flatMap(instance -> Streams.stream(Traverser.<ModuleSite>forTree(site -> site.children(_ -> true))
+                        .breadthFirst(instance)))
+                .flatMap(site -> site.block.transitions.names().stream().map(site::digest));
+    }
+
+    /** A place, a transition and an input of the module itself have none. */
+    private Stream<Link> linksTo(Reference signal) {
+        if (!signal.isLocal()) {
+            return Stream.of(child(signal.first()).output(signal.last()));
+        }
+        ModuleSite outer = parent;
+        return outer == null
+                ? Stream.empty()
+                : outer.connectionsByTarget.get(prefix.substring(outer.prefix.length()) + signal.text()).stream()
+                        .map(connection -> new Link(outer, connection));
+    }
+
+    private Link output(Name name) {
+        return new Link(this, block.outputs.get(name));
+    }
+
+    private Optional<ModuleSite> ownerOf(Reference path) {
+        return at(path.parts().subList(0, path.parts().size() - 1));
+    }
+
+    private Optional<ModuleSite> at(List<Name> path) {
+        ModuleSite site = this;
+        for (Name name : path) {
+            if (!site.block.instances.has(name)) {
+                return Optional.empty();
+            }
+            site = site.child(name);
+        }
+        return Optional.of(site);
+    }
+
+    private ModuleSite child(Name name) {
+        return children.computeIfAbsent(name.text(), _ -> {
+            Member.Instance instance = block.instances.get(name);
+            MemberBlock module = modules.get(instance.module());
+            Map<String, String> arguments = new HashMap<>();
+            Streams.forEachPair(
+                    module.parameters.names().stream(),
+                    instance.arguments().stream().map(text::number),
+                    arguments::put);
+            return new ModuleSite(modules, module, this, prefix + name.text() + ".", arguments);
+        });
+    }
+
+    private HashCode digest(String statement) {
+        String placed = prefix + " " + statement;
+        size.spend(1 + MemberBlock.elementsIn(placed), block.name.location());
+        return Hashing.murmur3_128().hashUnencodedChars(placed);
+    }
+}

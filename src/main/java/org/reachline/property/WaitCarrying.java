@@ -1,0 +1,41 @@
+package org.reachline.property;
+
+import java.util.HashSet;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.reachline.model.Claim;
+import org.reachline.model.Model;
+import org.reachline.model.StateFormula;
+import org.reachline.model.StateFormula.Fires;
+import org.reachline.model.Switch;
+
+/** Tells which switches carry the wait of a local {@code leads to} over. Any other ends it. */
+public final class WaitCarrying {
+    private WaitCarrying() {}
+
+    public static boolean carries(Model model, Switch change, Claim.LeadsTo claim) {
+        if (change.kept().isEmpty()
+                || !claim.scope().covers(change.source())
+                || !claim.scope().covers(change.target())) {
+            return false;
+        }
+        Set<Integer> lost = new HashSet<>();
+        addPlaces(claim.trigger(), model, change.source(), lost::add);
+        addPlaces(claim.response(), model, change.source(), lost::add);
+        change.kept().forEach(kept -> lost.remove(kept.source()));
+        return lost.isEmpty();
+    }
+
+    /** Gives the places of a configuration that a formula names, and those that its transitions take from or put into. */
+    private static void addPlaces(StateFormula formula, Model model, int configuration, Consumer<Integer> places) {
+        formula.parts().forEach(part -> {
+            if (part instanceof StateFormula.Marking marking) {
+                marking.formulas().get(configuration).places().forEach(places);
+            } else if (part instanceof Fires steps) {
+                steps.transitions().get(configuration).stream()
+                        .map(model.configurations().get(configuration).transitions()::get)
+                        .forEach(transition -> transition.touchedPlaces().forEach(places::accept));
+            }
+        });
+    }
+}

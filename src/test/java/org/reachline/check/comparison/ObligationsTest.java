@@ -1,0 +1,208 @@
+package org.reachline.check.comparison;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.math.BigInteger;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.reachline.check.RevisionComparison;
+import org.reachline.check.RevisionComparison.Growth;
+import org.reachline.check.RevisionComparison.Verdict;
+
+/** A revision passes if each of the old model's claims is still checked in its context, and only then. */
+final class ObligationsTest {
+    private static final String PRESS = """
+            module Press(stroke) { place idle = 1, busy  output condition working = busy
+              transition start : idle[1, 1] -> busy  transition finish : busy[stroke, stroke] -> idle  %s }
+            """;
+
+    private static final String QUICK = PRESS.formatted("property quick : busy leads to idle within 5");
+
+    private static final String LINE = PRESS.formatted("") + """
+            configuration A { instance press : Press(3)  property quick : press.busy leads to press.idle within 5 }
+            initial A
+            """;
+
+    private RevisionGate gate;
+
+    @BeforeEach
+    void open(@TempDir Path folder) {
+        gate = new RevisionGate(folder);
+    }
+
+    @AfterEach
+    void close() {
+        gate.close();
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            remove property quick                                      | property quick is gone in B
+            property quick : press.busy leads to press.idle within 50  | property quick is changed in B
+            property quick : EF press.idle                             | property quick is changed in B
+            property quick : press.busy leads to press.idle within 4   |
+            instance press : Press(4)                                  |
+            remove press  instance other : Press(9)                    |
+            """)
+    void aNewModeIsHeldToThePropertiesOfItsBase(String members, String told) {
+        expect(LINE, LINE + "configuration B extends A { " + members + " } switch go : A -> B", told);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            required          | ''               | required event press.load is gone in B
+            property works : live start | ''     | property press.works is gone in B
+            working = busy    | working = busy and idle | output press.working, which property used reads, is changed or gone in B
+            live start        | live start fair finish | fair press.finish is new in B
+            stroke, stroke    | 1, stroke        |
+            """)
+    void aNewModeThatSwapsAModuleIsHeldToWhatTheFirstOneHad(String from, String to, String told) {
+        String module = PRESS.formatted("input required event load  property works : live start");
+        String old = module + module.replace("Press", "Spare").replace(from, to)
+                + "configuration A { instance press : Press(3) } initial A  property used : EF press.working ";
+
+        expect(old, old + "configuration B extends A { instance press : Spare(3) } switch go : A -> B", told);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            urgent switch go : A -> B when press.busy keep press | a switch may end the wait of property quick sooner in A
+            urgent switch go : A -> B when press.idle and press.busy == 0 |
+            switch go : A -> B when press.busy                   |
+            """)
+    void aNewSwitchCutsAWaitOnlyIfTheWaitHasToTakeIt(String change, String told) {
+        expect(LINE, LINE + "configuration B { instance press : Press(3) } " + change, told);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            place lit = 1  transition blink : lit[1, 1] -> lit | property works is met by other transitions in A
+            place late  transition lag : busy[1, 3] -> late  transition mend : late[1, 1] -> idle |
+            """)
+    void aLiveInstanceMayGainTransitionsThatCannotGoOnAlone(String members, String told) {
+        String line = "configuration A { instance press : Press(3)  property works : live press }";
+
+        expect(PRESS.formatted("") + line, PRESS.formatted(members) + line, told);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            invariant fits : not over | ''       | invariant fits is gone in module Store
+            parts >= most     | parts >= 9       | invariant fits is changed in module Store
+            required          | ''               | required event put is gone in module Store
+            connect enable -> store.armed | ''   | property safe is changed in module Cell
+            place parts       | place parts  transition lamp : -> | property works is changed in module Cell
+            place parts       | place parts  rare add | rare add is new in module Store
+            """)
+    void aModuleWithoutInstancesKeepsItsDemands(String from, String to, String told) {
+        String old = LINE + """
+                module Store(most) { input required event put  input condition armed  place parts
+                  output condition over = parts >= most and armed  transition add : -> parts on put  invariant fits : not over }
+                module Cell { input condition enable  instance store : Store(3)  connect enable -> store.armed
+                  property safe : AG not store.over  property works : live store }
+                """;
+
+        assertThat(against(old, old.replace(from, to)).weakened()).contains(told);
+        expect(old, old.replaceAll("\\b(Store|store|parts|over|put|most|Cell|fits|armed)\\b", "$1_2"), null);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            initial A | initial A  configuration B extends A { }  switch go : A -> B
+            initial A | initial A  configuration B { instance other : Press(1) }  switch go : A -> B
+            Press(3)  | Press(3)  instance second : Press(2)
+            """)
+    void aModulesOldFairLineIsNotNewWhereTheModuleIs(String from, String to) {
+        String old = PRESS.formatted("fair finish") + "configuration A { instance press : Press(3) } initial A";
+
+        expect(old, old.replace(from, to), null);
+    }
+
+    @Test
+    void aNewWayIntoAKnownDeadlockChangesItsLine() {
+        String old = LINE
+                + "module Brake { place held = 1 } configuration Halt { instance brake : Brake } switch trip : A -> Halt when press.idle ";
+
+        assertThat(against(old, old + "switch jam : A -> Halt when press.busy").lineChanged())
+                .contains("deadlock in Halt");
+    }
+
+    @Test
+    void anUrgentSwitchElsewhereChangesNoLine() {
+        String old = PRESS.formatted("place never  transition rest : never -> never  property works : live rest") + """
+                configuration A { instance press : Press(1) }  configuration B extends A { }  configuration C extends A { }
+                switch b : A -> B  switch c : B -> C when press.busy  initial A
+                """;
+
+        assertThat(against(old, old.replace("switch c", "urgent switch c")).known())
+                .containsExactly("press.works in A");
+    }
+
+    @Test
+    void aFindingOfTheTextThatMovesIsNew() {
+        String text = PRESS.formatted("input condition spare") + """
+                configuration A { instance left : Press(3)  instance right : Press(2)  invariant load : left.busy + right.busy <= 2 %s }
+                initial A
+                """;
+        String drops = text.formatted("")
+                + "configuration B extends A { remove right %s }  configuration C extends A { remove left %s }";
+        String open = text + "deny unconnected_input";
+
+        assertThat(against(drops.formatted("", "remove invariant load"), drops.formatted("remove invariant load", ""))
+                        .fresh())
+                .containsExactly("no_invariant_dropped in C");
+        assertThat(against(
+                                open.formatted("connect left.working -> right.spare"),
+                                open.formatted("connect right.working -> left.spare"))
+                        .fresh())
+                .containsExactly("unconnected_input right.spare in A");
+    }
+
+    @Test
+    void renumberedStationsMayChangePlacesButNotTheirFaults() {
+        String text = QUICK + "configuration %s { instance %s : Press(%d)  instance %s : Press(%d) }";
+        String old = text.formatted("A", "s1", 3, "s2", 9);
+
+        expect(old, text.formatted("A", "s3", 9, "s2", 3), null);
+        assertThat(against(old, text.formatted("A", "s0", 3, "s1", 9)).grown()).isEmpty();
+        assertThat(gate.verdict(old, text.formatted("A", "s1", 9, "s2", 3))).isEqualTo(Verdict.NEW);
+        assertThat(gate.verdict(old, text.formatted("B", "s1", 9, "s2", 3))).isEqualTo(Verdict.NEW);
+    }
+
+    @Test
+    void aValueGrowsInItsOwnConfiguration() {
+        String first = QUICK + "configuration A { instance press : Press(%d) } initial A ";
+        String both = first + "configuration B { instance press : Press(5) } switch go : A -> B";
+
+        assertThat(against(both.formatted(1), both.formatted(3)).grown())
+                .containsExactly(new Growth("press.quick", "A", BigInteger.ONE, BigInteger.valueOf(3)));
+        assertThat(against(first.formatted(1), both.formatted(1)).grown()).isEmpty();
+    }
+
+    @Test
+    void aValueThatLosesItsBoundHasGrown() {
+        String text = PRESS
+                + "configuration A { instance press : Press(2) } fair press.finish  property ends : press.busy leads to press.idle";
+
+        assertThat(against(text.formatted(""), text.formatted("anytime transition slip : busy[2, 2] -> busy"))
+                        .grown())
+                .containsExactly(new Growth("ends", null, BigInteger.TWO, null));
+    }
+
+    private void expect(String old, String revised, String told) {
+        List<String> lines = Stream.ofNullable(told).toList();
+        assertThat(against(old, revised).weakened()).isEqualTo(lines);
+        assertThat(gate.verdict(old, revised)).isEqualTo(told == null ? Verdict.NOTHING_NEW : Verdict.UNSURE);
+    }
+
+    private RevisionComparison against(String old, String revised) {
+        return gate.compare(old, revised).against();
+    }
+}

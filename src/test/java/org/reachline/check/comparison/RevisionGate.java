@@ -1,0 +1,44 @@
+package org.reachline.check.comparison;
+
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.Map;
+import org.reachline.check.Result;
+import org.reachline.check.RevisionComparison;
+import org.reachline.cluster.local.LocalChecker;
+import org.reachline.model.language.ModelReader;
+import org.reachline.model.task.CheckOptions;
+import org.reachline.testing.Models;
+
+/** Compares the texts of models as {@code --against} does. Checks each text once. */
+final class RevisionGate implements AutoCloseable {
+    private final LocalChecker checker;
+    private final Map<String, Result> results = new HashMap<>();
+
+    RevisionGate(Path folder) {
+        checker = new LocalChecker(folder, 1, 1 << 28);
+    }
+
+    Result compare(String old, String revised) {
+        return RevisionComparer.add(
+                check(revised), check(old), Models.sources(revised).withAgainst(Models.sources(old)));
+    }
+
+    RevisionComparison.Verdict verdict(String old, String revised) {
+        Result result = compare(old, revised);
+        return result.against().verdict(result.status());
+    }
+
+    Result check(String text) {
+        return results.computeIfAbsent(
+                text,
+                _ -> checker.check("model", () -> ModelReader.parse(Models.sources(text)), CheckOptions.DEFAULT)
+                        .result()
+                        .join());
+    }
+
+    @Override
+    public void close() {
+        checker.close();
+    }
+}

@@ -3,9 +3,11 @@ package org.reachline.check;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.annotation.JsonPropertyOrder;
+import com.fasterxml.jackson.annotation.JsonValue;
 import java.math.BigInteger;
 import java.util.Collections;
 import java.util.List;
+import java.util.Locale;
 import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Stream;
@@ -48,7 +50,12 @@ public record RevisionComparison(
         NOTHING_NEW,
         NEW,
         /** Its findings may be old ones, its check ended early or left something undecided, or it checks less than the old model. */
-        UNSURE
+        UNSURE;
+
+        @JsonValue
+        public String word() {
+            return name().toLowerCase(Locale.ROOT);
+        }
     }
 
     /**

@@ -1,6 +1,7 @@
 package org.reachline.cluster;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonProperty;
 import java.math.BigInteger;
 import java.util.List;
 import java.util.Objects;
@@ -8,6 +9,8 @@ import org.jspecify.annotations.Nullable;
 import org.reachline.check.RevisionComparison;
 import org.reachline.check.Status;
 import org.reachline.check.Undecided;
+import org.reachline.check.report.AgainstText;
+import org.reachline.check.report.Judgement;
 import org.reachline.model.task.Progress;
 
 /**
@@ -37,6 +40,12 @@ public record JobSummary(
     public JobSummary {
         undecided = Objects.requireNonNullElse(undecided, List.of());
         otherEndings = Objects.requireNonNullElse(otherEndings, List.of());
+    }
+
+    @JsonProperty(access = JsonProperty.Access.READ_ONLY)
+    @JsonInclude(JsonInclude.Include.NON_NULL)
+    public @Nullable Judgement judgement() {
+        return against == null ? null : AgainstText.judge(against, status);
     }
 
     /** Whether the job is a query, and so no check of its model. It need not have its answer. */

@@ -21,15 +21,26 @@ public final class AgainstText {
     /** Returns a line for the summary of many results, unless this one has nothing new at all. */
     public static Optional<String> news(Result result) {
         return Optional.ofNullable(result.against())
-                .filter(against -> against.verdict(result.status()) != RevisionComparison.Verdict.NOTHING_NEW
-                        || remarks(against).isPresent())
+                .filter(against -> judge(against, result.status()).reason() != null)
                 .map(against -> Printable.line(result.model() + ": " + verdict(against, result.status())));
     }
 
+    public static Judgement judge(RevisionComparison against, Status status) {
+        RevisionComparison.Verdict verdict = against.verdict(status);
+        return new Judgement(
+                verdict,
+                switch (verdict) {
+                    case NEW -> Wording.some(against.fresh());
+                    case UNSURE -> doubt(against, status);
+                    case NOTHING_NEW -> remarks(against).isPresent() ? withoutNewFindings(against) : null;
+                });
+    }
+
     public static String verdict(RevisionComparison against, Status status) {
-        return switch (against.verdict(status)) {
-            case NEW -> "NEW: " + Wording.some(against.fresh());
-            case UNSURE -> "UNSURE: " + doubt(against, status);
+        Judgement judgement = judge(against, status);
+        return switch (judgement.verdict()) {
+            case NEW -> "NEW: " + judgement.reason();
+            case UNSURE -> "UNSURE: " + judgement.reason();
             case NOTHING_NEW -> withoutNewFindings(against);
         };
     }

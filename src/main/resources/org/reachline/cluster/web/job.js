@@ -3,7 +3,7 @@ import { jobAddress } from "./address.js";
 import { cancel, get, jobPath } from "./api.js";
 import { counterexamples } from "./counterexamples.js";
 import { count, date, duration, element, list, number, numberCell, redraw, rowHeading, table, tile } from "./dom.js";
-import { doubt, notSought, standing } from "./standing.js";
+import { growth, notSought, standing } from "./standing.js";
 import { age, findingLinks, isPending, judge, needsALook, propertyFailures, undecidedName } from "./verdicts.js";
 
 const MOST_LINKS = 12;
@@ -29,7 +29,7 @@ export function jobView(root, job, choice) {
   let formula;
   return async () => {
     const result = await get(jobPath(job));
-    listed ??= (await get("jobs", { job })).jobs[0];
+    if (!listed || (result.against && !listed.against)) listed = (await get("jobs", { job })).jobs[0];
     const isQuery = listed && standing(listed) === "query";
     if (isQuery) formula ??= (await get(`${jobPath(job)}/sources`)).questions.query;
     redraw(
@@ -47,7 +47,7 @@ export function jobView(root, job, choice) {
       element("p", { className: "quiet", id: "status" }, `Job ${job}: ${result.status}`, totals(result)),
       isQuery ? query(formula, result) : "",
       result.error ? element("pre", { className: "violated" }, result.error) : "",
-      result.against ? comparison(job, result) : "",
+      result.against ? comparison(job, result.against, listed?.judgement) : "",
       result.progress ? progress(result.progress) : "",
     );
     pending.hidden = !isPending(result);
@@ -97,19 +97,15 @@ function progress({ states, frontier, judging }) {
   );
 }
 
-function comparison(job, result) {
-  const { against } = result;
-  const unsure = doubt(result);
-  const nothing = unsure ? "" : "no finding";
+function comparison(job, against, judgement) {
+  const unsure = judgement?.verdict === "unsure" && judgement.reason;
+  const nothing = judgement?.verdict === "nothing_new" ? "no finding" : "";
   const entries = [
     ["Unsure", unsure && element("span", { className: "doubt violated" }, unsure)],
     [against.error ? "Perhaps new" : "New", against.new.length ? findingLinks(job, against.new, MOST_LINKS) : nothing],
     ["Checks less", against.weakened?.length && list(against.weakened)],
     ["New warnings", against.new_warnings?.length && list(against.new_warnings.map(warning))],
-    [
-      "Grown",
-      against.grown?.length && list(against.grown.map(({ name, from, to }) => `${name}, from ${from} to ${to}`)),
-    ],
+    ["Grown", against.grown?.length && list(against.grown.map(growth))],
     ["Edited", against.edits.length ? list(against.edits) : !against.error && "nothing that changes the meaning"],
     ["Fixed", against.fixed.join(", ")],
     ["Unchecked", notSought(against).join(", ")],

@@ -79,7 +79,8 @@ function status(job) {
     case "unsure":
       return badge("violated", job.status === "stopped" ? "stopped, unsure" : "unsure");
     case "warned":
-      return badge("violated", job.against.error ? "no old verdict" : "new warnings");
+      if (job.against.error) return badge("violated", "no old verdict");
+      return badge("violated", job.against.new_warnings.length ? "new warnings" : "grown values");
     case "uncompared":
       return badge("deadlock", job.status === "stopped" ? "stopped" : "findings");
     case "fine":

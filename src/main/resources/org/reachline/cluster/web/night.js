@@ -4,7 +4,7 @@ import { get } from "./api.js";
 import { count, element, number, redraw, rowHeading, table, tile } from "./dom.js";
 import { filterControls, findJobs } from "./filters.js";
 import { legend, matrix, revisionLink } from "./matrix.js";
-import { doubt, remark, standing } from "./standing.js";
+import { reason, standing } from "./standing.js";
 import { findingLinks, isPending } from "./verdicts.js";
 
 const MOST_LINKS = 3;
@@ -65,7 +65,7 @@ export function nightView(root, filters) {
     errors.show(having("unanswered"), lacking);
     open.show(having("undecided"), lacking);
     unsure.show([...having("unsure"), ...having("warned")], (job) =>
-      element("a", { href: jobAddress(job.job) }, doubt(job) || remark(job.against)),
+      element("a", { href: jobAddress(job.job) }, reason(job)),
     );
     const empty = filtered ? "No revision matches." : "No jobs yet. Submit a model with reachline submit.";
     redraw(grid, jobs.length ? matrix(jobs) : element("p", {}, empty));
@@ -103,7 +103,7 @@ function progress(jobs, { nodes, lost }, hasNewer, hasOlder) {
       ifAny("undecided", "undecided", "violated"),
       ifAny("cancelled", "cancelled", "violated"),
       ifAny("unsure", "unsure", "violated"),
-      ifAny("warned", "with new warnings or no old verdict", "violated"),
+      ifAny("warned", "with new warnings, grown values or no old verdict", "violated"),
       compared ? ifAny("uncompared", "with findings, not compared", "known") : "",
       tile(number(total("fine")), compared ? "nothing new" : "ok", "ok"),
       ifAny("query", "from a query", ""),

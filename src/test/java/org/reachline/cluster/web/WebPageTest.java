@@ -256,10 +256,24 @@ class WebPageTest {
 
         open("/");
         assertThat(find(".tiles").getText()).contains("1\nunsure");
-        assertThat(find(".doubts").getText()).contains("checks less", "gone");
+        assertThat(find(".doubts").getText()).contains("CHECKS LESS", "gone");
 
         open("/#/jobs/night");
         assertThat(find("#against").getText()).contains("Unsure").doesNotContain("no finding");
+    }
+
+    @Test
+    void aGrownValueNeedsAttention() {
+        String text = """
+                module M { place a = 1, b  transition go : a[1, inf] -> b  transition back : b[%d, inf] -> a }
+                configuration Cell { instance m : M  property reply : m.go leads to m.back }
+                """;
+        addCompared(text.formatted(3), text.formatted(30));
+
+        open("/#/?model=job.tnces&attention=1");
+
+        assertThat(find(".doubts").getText()).contains("1 GROWN value", "reply in Cell, from 3 to 30");
+        assertThat(find(".matrix").getText()).contains("grown values");
     }
 
     @Test
@@ -267,7 +281,7 @@ class WebPageTest {
         addCompared("module M { place p  transition t : -> p } configuration Cell { instance m : M }", LAMP);
 
         open("/#/?model=job.tnces");
-        assertThat(find(".doubts").getText()).contains("the old model has no verdict");
+        assertThat(find(".doubts").getText()).contains("the old model has NO VERDICT");
 
         open("/#/jobs/job");
         assertThat(find("#against").getText()).contains("Old model\nno verdict, failed: ");

@@ -17,6 +17,7 @@ import org.reachline.check.report.Printable;
 import org.reachline.check.report.Wording;
 import org.reachline.cli.option.ConstantValues;
 import org.reachline.model.language.ModelReader;
+import org.reachline.model.language.OldModel;
 import org.reachline.model.language.Sources;
 import org.reachline.model.language.diagnostic.ModelException;
 
@@ -111,7 +112,8 @@ public final class ModelFiles {
     /** A file that only the command's constants make invalid is still a model, and gets a result that says so. */
     private static boolean isModel(Path file, ConstantValues constants) {
         return isValid(() -> Sources.collect(file))
-                || (!constants.values().isEmpty() && isValid(() -> constants.addToOld(Sources.collect(file))));
+                || (!constants.values().isEmpty()
+                        && isValid(() -> OldModel.withKnownConstants(Sources.collect(file), constants.values())));
     }
 
     private static boolean isValid(Supplier<Sources> sources) {

@@ -21,8 +21,7 @@ public final class OldModel {
      * {@link org.reachline.model.language.diagnostic.ModelException} if it is invalid.
      */
     public static Sources askedLike(Sources revision, Sources old) {
-        return withFormulas(revision, old)
-                .withConstants(constants(revision.asked().constants(), old))
+        return withKnownConstants(withFormulas(revision, old), revision.asked().constants())
                 .ignoringToolData(Stream.of(old, revision)
                         .flatMap(model -> model.asked().ignoreToolData().stream())
                         .distinct()
@@ -41,10 +40,11 @@ public final class OldModel {
                         file -> name.equals(file) && !old.files().containsKey(file))));
     }
 
-    private static Map<String, Integer> constants(Map<String, Integer> values, Sources old) {
+    /** Sets only the constants that a model has, and that are not set yet. */
+    public static Sources withKnownConstants(Sources old, Map<String, Integer> values) {
         Map<String, Integer> unset =
                 Maps.difference(values, old.asked().constants()).entriesOnlyOnLeft();
         Set<String> declared = unset.isEmpty() ? Set.of() : ModelReader.constantNames(old);
-        return Maps.filterKeys(unset, declared::contains);
+        return old.withConstants(Maps.filterKeys(unset, name -> declared.contains(Questions.normalized(name))));
     }
 }

@@ -3,14 +3,16 @@ package org.reachline.model.language;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Splitter;
+import com.google.common.collect.HashBasedTable;
+import com.google.common.collect.ImmutableTable;
 import com.google.common.collect.MapDifference;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
+import com.google.common.collect.Streams;
+import com.google.common.collect.Table;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
@@ -33,6 +35,10 @@ public record Edits(List<String> modules, List<String> descriptions) {
     private static final int LONGEST_DESCRIPTION = 400;
 
     public static Edits between(Definitions before, Definitions after) {
+        Table<String, String, String> renames = HashBasedTable.create();
+        before.blocks()
+                .forEach((title, was) -> renames.putAll(
+                        renames(title.name(), was, after.blocks().getOrDefault(title, Definition.ABSENT))));
         SortedSet<String> modules = new TreeSet<>();
         List<String> lines = new ArrayList<>();
         for (Definitions.Title title :
@@ -44,42 +50,41 @@ public record Edits(List<String> modules, List<String> descriptions) {
                 lines.add((was == null ? "added " : "removed ") + title.keyword() + " " + title.name());
                 continue;
             }
-            Map<String, String> renames = renames(was, is);
             List<String> changes = changes(was, renames, is);
             if (!changes.isEmpty()) {
                 modules.add(title.name());
-                // Names that were paired by their order are only a guess, which is kept if it explains more.
-                List<String> unrenamed = changes(was, Map.of(), is);
-                if (unrenamed.size() <= changes.size() + renames.size()) {
-                    renames = Map.of();
-                    changes = unrenamed;
-                }
             }
-            renames.forEach((from, to) -> lines.add(title.name() + ": renamed " + from + " to " + to));
+            was.localNames().stream()
+                    .filter(name -> renames.contains(title.name(), name))
+                    .forEach(name ->
+                            lines.add(title.name() + ": renamed " + name + " to " + renames.get(title.name(), name)));
             changes.forEach(change -> lines.add(title.name() + ": " + change));
         }
-        lines.addAll(changes(before.outside(), Map.of(), after.outside()));
+        lines.addAll(changes(before.outside(), renames, after.outside()));
         return new Edits(List.copyOf(modules), shortened(lines));
     }
 
-    /** Pairs the names that went with those that came, if they are as many. */
-    private static Map<String, String> renames(Definition was, Definition is) {
+    /** Pairs the names that went with those that came, if they are as many. That is a guess, which is kept if it explains more. */
+    private static Table<String, String, String> renames(String module, Definition was, Definition is) {
         List<String> went = without(was.localNames(), is.localNames());
         List<String> came = without(is.localNames(), was.localNames());
-        Map<String, String> renames = new LinkedHashMap<>();
-        for (int index = 0; went.size() == came.size() && index < went.size(); index++) {
-            renames.put(went.get(index), came.get(index));
+        Table<String, String, String> none = ImmutableTable.of();
+        if (went.isEmpty() || went.size() != came.size()) {
+            return none;
         }
-        return renames;
+        Table<String, String, String> renames = HashBasedTable.create();
+        Streams.forEachPair(went.stream(), came.stream(), renames.row(module)::put);
+        int left = changes(was, renames, is).size();
+        return left == 0 || left + renames.size() < changes(was, none, is).size() ? renames : none;
     }
 
     private static List<String> without(List<String> names, List<String> others) {
         return List.copyOf(Sets.difference(new LinkedHashSet<>(names), Set.copyOf(others)));
     }
 
-    private static List<String> changes(Definition was, Map<String, String> renames, Definition is) {
+    private static List<String> changes(Definition was, Table<String, String, String> renames, Definition is) {
         MapDifference<String, String> difference =
-                Maps.difference(was.statements().apply(renames), is.statements().apply(Map.of()));
+                Maps.difference(was.statements().apply(renames), is.statements().apply(ImmutableTable.of()));
         List<String> changes = new ArrayList<>();
         difference
                 .entriesDiffering()

@@ -7,7 +7,6 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.reachline.testing.KnownIssue;
 import org.reachline.testing.Models;
 
 class EditsTest {
@@ -73,14 +72,20 @@ class EditsTest {
     }
 
     @Test
-    @KnownIssue(because = "new names count only inside their module", failsWith = "Expecting empty but was: [\"C\"]")
     void aRenameIsNoChangeOfAConfigurationThatNamesThePlace() {
         String old = """
                 module M { place a = 1, b  transition t : a -> b }
-                configuration C { instance m : M  invariant i : not m.b }
+                module Cell { instance m : M  invariant i : not m.b }
+                configuration C { instance m : M  instance cell : Cell  invariant i : not m.b }
+                configuration D extends C { invariant j : not cell.m.b }
+                switch go : D -> C when m.b  property p : EF m.b  initial C
                 """;
+        String renamed = old.replaceAll("\\bb\\b", "c");
 
-        assertThat(between(old, old.replaceAll("\\bb\\b", "c")).modules()).isEmpty();
+        assertThat(between(old, renamed).modules()).isEmpty();
+        assertThat(between(old, renamed).descriptions()).containsExactly("M: renamed b to c");
+        assertThat(between(old, renamed.replace("cell.m.c", "cell.m.a")).modules())
+                .containsExactly("D");
     }
 
     @Test

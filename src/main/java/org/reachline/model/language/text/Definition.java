@@ -1,5 +1,6 @@
 package org.reachline.model.language.text;
 
+import com.google.common.collect.Table;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
@@ -8,9 +9,10 @@ import java.util.function.Function;
  * A module, a configuration, or all that stands outside them, as statements in a normal form.
  *
  * @param localNames its parameters, places and transitions, in the order of the text. Their spelling means nothing.
- * @param statements takes new spellings of local names, and gives the rest of each statement by its start
+ * @param statements takes new spellings of local names, by module and old name, and gives the rest of each statement by its start
  */
-public record Definition(List<String> localNames, Function<Map<String, String>, Map<String, String>> statements) {
+public record Definition(
+        List<String> localNames, Function<Table<String, String, String>, Map<String, String>> statements) {
     /** Stands for one that a model does not have. */
     public static final Definition ABSENT = new Definition(List.of(), _ -> Map.of());
 }

@@ -3,9 +3,11 @@ package org.reachline.model.language.text;
 import static java.util.stream.Collectors.joining;
 
 import com.google.common.collect.Iterables;
+import com.google.common.collect.Table;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -29,17 +31,56 @@ public record Definitions(Map<Title, Definition> blocks, Definition outside, Mod
         Constants constants = new Constants();
         Iterables.filter(declarations, Declaration.Constant.class).forEach(constants::declare);
         constants.resolve();
-        MemberText text = new MemberText(List.of(), constants, Map.of());
+        PathRenames paths = new PathRenames(declarations);
         Map<Title, Definition> blocks = new LinkedHashMap<>();
+        for (Declaration declaration : declarations) {
+            if (declaration instanceof Declaration.ModuleType(Name name, List<Member> members)) {
+                blocks.put(
+                        new Title("module", name.text()),
+                        block(
+                                members,
+                                null,
+                                renames -> new MemberText(
+                                        members,
+                                        constants,
+                                        renames.row(name.text()),
+                                        paths.inModule(name.text(), renames))));
+            } else if (declaration instanceof Declaration.Configuration(Name name, Name base, List<Member> members)) {
+                blocks.put(
+                        new Title("configuration", name.text()),
+                        block(
+                                members,
+                                base,
+                                renames -> new MemberText(
+                                        members, constants, Map.of(), paths.inConfiguration(name.text(), renames))));
+            }
+        }
+        return new Definitions(
+                blocks,
+                new Definition(List.of(), renames -> outside(declarations, constants, paths, renames)),
+                new ModuleDemands(Iterables.filter(declarations, Declaration.ModuleType.class), constants));
+    }
+
+    private static Map<String, String> outside(
+            List<Declaration> declarations,
+            Constants constants,
+            PathRenames paths,
+            Table<String, String, String> renames) {
+        MemberText text = new MemberText(List.of(), constants, Map.of(), paths.atTopLevel(renames));
         Map<String, String> outside = new LinkedHashMap<>();
         for (Declaration declaration : declarations) {
             switch (declaration) {
-                case Declaration.ModuleType(Name name, List<Member> members) ->
-                    blocks.put(new Title("module", name.text()), block(members, null, constants));
-                case Declaration.Configuration(Name name, Name base, List<Member> members) ->
-                    blocks.put(new Title("configuration", name.text()), block(members, base, constants));
                 case Declaration.Switch change ->
-                    outside.put("switch " + change.name().text(), describe(change, text));
+                    outside.put(
+                            "switch " + change.name().text(),
+                            describe(
+                                    change,
+                                    new MemberText(
+                                            List.of(),
+                                            constants,
+                                            Map.of(),
+                                            paths.inConfiguration(
+                                                    change.source().text(), renames))));
                 case Declaration.Setting(Name keyword, Name value) -> outside.put(keyword.text(), " " + value.text());
                 case Declaration.Constant constant ->
                     outside.put("constant " + constant.name().text(), " = " + constants.value(constant.name()));
@@ -48,14 +89,12 @@ public record Definitions(Map<Title, Definition> blocks, Definition outside, Mod
                 case Declaration.Deny(Name name) -> outside.put("deny " + name.text(), "");
                 case Declaration.Property property ->
                     outside.put("property " + property.name().text(), " : " + text.property(property));
-                case Declaration.Fairness line -> outside.put(line.text(""), "");
-                case Declaration.Import _ -> {}
+                case Declaration.Fairness line ->
+                    outside.put(text.of(new Member.LocalFairness(line)).getKey(), "");
+                case Declaration.Import _, Declaration.ModuleType _, Declaration.Configuration _ -> {}
             }
         }
-        return new Definitions(
-                blocks,
-                new Definition(List.of(), _ -> outside),
-                new ModuleDemands(Iterables.filter(declarations, Declaration.ModuleType.class), constants));
+        return outside;
     }
 
     /** Takes a PNML net as one module. */
@@ -85,7 +124,8 @@ public record Definitions(Map<Title, Definition> blocks, Definition outside, Mod
                 new ModuleDemands(List.of(), new Constants()));
     }
 
-    private static Definition block(List<Member> members, @Nullable Name base, Constants constants) {
+    private static Definition block(
+            List<Member> members, @Nullable Name base, Function<Table<String, String, String>, MemberText> writer) {
         List<String> localNames = members.stream()
                 .filter(member -> member instanceof Member.Parameter
                         || member instanceof Member.Place
@@ -93,7 +133,7 @@ public record Definitions(Map<Title, Definition> blocks, Definition outside, Mod
                 .map(member -> ((Member.Named) member).name().text())
                 .toList();
         return new Definition(localNames, renames -> {
-            MemberText text = new MemberText(members, constants, renames);
+            MemberText text = writer.apply(renames);
             Map<String, String> statements = new LinkedHashMap<>();
             if (base != null) {
                 statements.put("extends", " " + base.text());

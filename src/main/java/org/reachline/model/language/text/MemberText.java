@@ -25,11 +25,19 @@ import org.reachline.model.language.syntax.Reference;
 final class MemberText {
     private final Constants constants;
     private final Map<String, String> renames;
+    private final Function<Reference, String> paths;
     private final Set<String> parameters = new HashSet<>();
     private final Set<String> places = new HashSet<>();
 
     /** Writes each of the block's own names that is a key of {@code renames} as its value. */
     MemberText(List<Member> block, Constants constants, Map<String, String> renames) {
+        this(block, constants, renames, Reference::text);
+    }
+
+    /** Also has {@code paths} write each path into an instance. */
+    MemberText(
+            List<Member> block, Constants constants, Map<String, String> renames, Function<Reference, String> paths) {
+        this.paths = paths;
         this.constants = constants;
         this.renames = renames;
         for (Member member : block) {
@@ -194,7 +202,7 @@ final class MemberText {
     }
 
     private String path(Reference path) {
-        return path.isLocal() ? local(path.first()) : path.text();
+        return path.isLocal() ? local(path.first()) : paths.apply(path);
     }
 
     private String local(Name name) {

@@ -14,11 +14,14 @@ public final class WaitCarrying {
     private WaitCarrying() {}
 
     public static boolean carries(Model model, Switch change, Claim.LeadsTo claim) {
-        if (change.kept().isEmpty()
-                || !claim.scope().covers(change.source())
-                || !claim.scope().covers(change.target())) {
-            return false;
-        }
+        return !change.kept().isEmpty()
+                && claim.scope().covers(change.source())
+                && claim.scope().covers(change.target())
+                && keepsAllRead(model, change, claim);
+    }
+
+    /** Whether a switch keeps each place that a claim reads in its source. */
+    public static boolean keepsAllRead(Model model, Switch change, Claim.LeadsTo claim) {
         Set<Integer> lost = new HashSet<>();
         addPlaces(claim.trigger(), model, change.source(), lost::add);
         addPlaces(claim.response(), model, change.source(), lost::add);

@@ -119,7 +119,11 @@ final class PropertyObligations {
                 HashCode meaning = digest("leads to", digests.of(trigger), digests.of(response));
                 Bounds bounds = new Bounds(least, limit);
                 add(Kind.PROPERTY, property, meaning, bounds, where, reads);
-                add(Kind.WAIT, property, meaning, new Wait(bounds, routesOf(property, index)), where, reads);
+                WaitRoutes ways = routesOf(property, index);
+                add(Kind.WAIT, property, meaning, new Wait(bounds, ways), where, reads);
+                if (!ways.leaveUnwatched(index)) {
+                    add(Kind.WATCHED_WAIT, property, meaning, bounds, where, reads);
+                }
             }
             case Claim.Count _, Claim.Free _, Claim.Bound _ ->
                 throw new IllegalStateException("no text has such a local property: " + property.title());

@@ -25,6 +25,7 @@ import org.reachline.property.WaitCarrying;
 final class WaitRoutes {
     private final Set<Integer> configurations;
     private final Set<String> names = new HashSet<>();
+    private final Set<Integer> leftUnwatched = new HashSet<>();
     private final Set<HashCode> responses = new HashSet<>();
     private final SetMultimap<Ends, Route> carrying = HashMultimap.create();
     private final SetMultimap<Ends, Route> ending = HashMultimap.create();
@@ -63,8 +64,11 @@ final class WaitRoutes {
                         && guard.containsAll(digests.conjuncts(formulas.get(index)));
                 if (!opensAfterResponse) {
                     Ends ends = new Ends(name, side.nets().get(change.target()).name());
-                    (WaitCarrying.carries(side.model(), change, claim) ? carrying : ending)
-                            .put(ends, new Route(ends, guard, change.urgent()));
+                    boolean carries = WaitCarrying.carries(side.model(), change, claim);
+                    (carries ? carrying : ending).put(ends, new Route(ends, guard, change.urgent()));
+                    if (!carries && change.urgent() && WaitCarrying.keepsAllRead(side.model(), change, claim)) {
+                        leftUnwatched.add(index);
+                    }
                 }
             }
         }
@@ -72,6 +76,11 @@ final class WaitRoutes {
 
     Set<Integer> configurations() {
         return configurations;
+    }
+
+    /** Whether an urgent switch from a configuration ends the wait, although all that waits goes on in its target. */
+    boolean leaveUnwatched(int configuration) {
+        return leftUnwatched.contains(configuration);
     }
 
     boolean cutNoWaitOf(WaitRoutes old) {

@@ -3,6 +3,7 @@ package org.reachline.check.comparison;
 import com.google.common.collect.LinkedHashMultimap;
 import com.google.common.collect.SetMultimap;
 import com.google.common.hash.HashCode;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -95,14 +96,17 @@ final class Weakenings {
                 .collect(Collectors.toSet());
         Set<HashCode> oldMeanings =
                 old.obligations().all().stream().map(Obligation::meaning).collect(Collectors.toSet());
+        Map<List<?>, Kind> firstKinds = new HashMap<>();
         for (Gap gap : InheritanceGaps.in(revised, revised.surelyEntered())) {
             Obligation lacked = gap.lacked();
             boolean binds = lacked.kind() == Kind.INVARIANT || oldMeanings.contains(lacked.meaning());
             boolean isHeldToItsOwn = wereEntered.contains(gap.where())
                     && !old.obligations().withMeaningOf(lacked, gap.where()).isEmpty();
-            boolean isToldAsGone = lacked.kind() == Kind.LIVE_STEPS
-                    && revised.obligations().withMeaningOf(lacked, gap.where()).isEmpty();
-            if (binds && !isHeldToItsOwn && !isToldAsGone && !oldGaps.contains(identity(gap))) {
+            if (binds
+                    && !isHeldToItsOwn
+                    && !oldGaps.contains(identity(gap))
+                    && firstKinds.computeIfAbsent(Arrays.asList(lacked.finding(), gap.where()), _ -> lacked.kind())
+                            == lacked.kind()) {
                 statements.put(revised.obligations().lossOf(lacked, gap.where()), gap.where());
             }
         }

@@ -126,6 +126,17 @@ final class ObligationsTest {
     }
 
     @Test
+    void aNewModeMayRestartAWaitingInstanceButNotHandItToAModeWithoutTheProperty() {
+        String revised = LINE + """
+                configuration B extends A { instance press : Press(9) }  configuration C { instance press : Press(9) }
+                switch go : A -> B  urgent switch away : B -> C when press.busy
+                """;
+
+        expect(LINE, revised, null);
+        expect(LINE, revised + "keep press", "an urgent switch ends the wait of property quick in B");
+    }
+
+    @Test
     void aNewWayIntoAKnownDeadlockChangesItsLine() {
         String old = LINE
                 + "module Brake { place held = 1 } configuration Halt { instance brake : Brake } switch trip : A -> Halt when press.idle ";

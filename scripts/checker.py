@@ -16,6 +16,8 @@ def check(models, options):
         results = [json.loads(line) for line in run.stdout.splitlines()]
         if len(results) != len(batch):
             raise SystemExit(f"{len(results)} results for {len(batch)} models, exit {run.returncode}:\n{run.stderr}")
+        if "Internal error" in run.stderr:
+            raise SystemExit(f"a fallback has covered for a defect:\n{run.stderr}")
         yield from results
 
 

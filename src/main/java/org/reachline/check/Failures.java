@@ -4,8 +4,8 @@ import java.util.List;
 import org.reachline.model.task.FailureWithWitnesses;
 import org.reachline.model.task.Witness;
 import org.reachline.platform.concurrent.Completions;
+import org.reachline.platform.failure.Defects;
 import org.reachline.platform.failure.NoVerdictException;
-import org.slf4j.LoggerFactory;
 
 /** The ways in which a run fails. */
 public final class Failures {
@@ -49,7 +49,7 @@ public final class Failures {
         if (cause instanceof NoVerdictException) {
             return String.valueOf(cause.getMessage());
         }
-        LoggerFactory.getLogger(Failures.class).error("Internal error", cause);
+        Defects.note("a check", cause);
         return "internal error: " + cause;
     }
 }

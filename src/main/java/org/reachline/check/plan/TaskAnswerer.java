@@ -23,6 +23,7 @@ import org.reachline.model.task.FailureWithWitnesses;
 import org.reachline.model.task.Outcome;
 import org.reachline.model.task.Task;
 import org.reachline.model.task.Work;
+import org.reachline.platform.failure.Defects;
 import org.reachline.platform.failure.NoVerdictException;
 import org.reachline.platform.failure.OptionalWork;
 import org.reachline.semantics.warning.TimeLockProof;
@@ -89,6 +90,7 @@ final class TaskAnswerer {
                 return answer;
             });
         } catch (RuntimeException failure) {
+            noteIfDefect("a task", failure);
             run.stopExploring();
             // A search that fails after its count does so to be tried again with more room, and so does any run with
             // claims left.
@@ -98,6 +100,12 @@ final class TaskAnswerer {
                             .filter(known -> known.source() != Source.EXPLORED
                                     && known.outcome().undecidedClaims() == 0))
                     .orElseThrow(() -> failure);
+        }
+    }
+
+    private static void noteIfDefect(String what, Throwable failure) {
+        if (!(Failures.cause(failure) instanceof InterruptedAttemptException)) {
+            Defects.note(what, failure);
         }
     }
 
@@ -203,6 +211,7 @@ final class TaskAnswerer {
             if (Failures.cause(gaveUp) instanceof InterruptedAttemptException) {
                 throw gaveUp;
             }
+            Defects.note("the search for paths", gaveUp);
             run.lackedRoomForPaths = true;
             return known;
         }
@@ -233,6 +242,7 @@ final class TaskAnswerer {
             if (known.isEmpty() || (failure instanceof NoVerdictException && !Failures.isOutOfMemory(failure))) {
                 throw failure;
             }
+            Defects.note("a composition from stored states", failure);
             return compose(task, Map.of(), run, budget);
         }
     }

@@ -14,9 +14,8 @@ import org.jspecify.annotations.Nullable;
 import org.reachline.explore.message.SearchMessage;
 import org.reachline.platform.concurrent.Completions;
 import org.reachline.platform.concurrent.Interruption;
+import org.reachline.platform.failure.Defects;
 import org.reachline.platform.failure.NoVerdictException;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * A party of an attempt. Any thread may post to it; one thread, or a simulation, drives it by {@link #doWork}.
@@ -26,8 +25,6 @@ import org.slf4j.LoggerFactory;
 public abstract class Actor {
     /** Returned by {@link #doWork} once the actor has ended. */
     public static final long ENDED = -1;
-
-    private static final Logger LOG = LoggerFactory.getLogger(Actor.class);
 
     private final Queue<Runnable> mailbox = new ConcurrentLinkedQueue<>();
     private volatile Runnable wake = () -> {};
@@ -131,7 +128,7 @@ public abstract class Actor {
     private void failBecause(Throwable cause) {
         SearchMessage.Failure failure = SearchMessage.Failure.of(cause);
         if (failure.defect()) {
-            LOG.error("an exploration failed", cause);
+            Defects.note("an exploration", cause);
         }
         fail(failure);
     }

@@ -10,6 +10,7 @@ import org.reachline.explore.shard.Sighting;
 import org.reachline.model.task.Goal;
 import org.reachline.model.task.Task;
 import org.reachline.model.task.Witness;
+import org.reachline.platform.failure.Defects;
 import org.reachline.platform.failure.NoVerdictException;
 import org.reachline.platform.memory.MemoryPool;
 
@@ -50,7 +51,8 @@ public final class Tracer implements PathSearch {
                 throw failure;
             }
             finished = true;
-        } catch (OutOfMemoryError | StackOverflowError _) {
+        } catch (OutOfMemoryError | StackOverflowError failure) {
+            Defects.note("the search for a trace", failure);
             finished = true;
         }
         return !finished;

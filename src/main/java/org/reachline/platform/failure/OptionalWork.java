@@ -32,7 +32,10 @@ public final class OptionalWork {
             case CancellationException interrupted -> throw interrupted;
             case NoVerdictException limit when limit.reason() == NoVerdictException.Reason.CANCELLED -> throw limit;
             case NoVerdictException limit -> LOG.debug("Going on without {}: {}", what, limit.getMessage());
-            case Throwable fault -> LOG.warn("Going on without {}: {}", what, fault.toString());
+            case Throwable fault -> {
+                Defects.note(what, fault);
+                LOG.warn("Going on without {}: {}", what, fault.toString());
+            }
         }
     }
 

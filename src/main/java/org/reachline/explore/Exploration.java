@@ -72,6 +72,9 @@ public interface Exploration {
     /** Says whether the first member has an idle core besides its workers', on which paths may be sought during the search. */
     default void offerSpareCore(boolean offered) {}
 
+    /** Changes the time between checkpoints that its options ask for. */
+    default void checkpointEvery(long millis) {}
+
     /** Commits a checkpoint and then ends the attempt as interrupted, so that another group can take over. */
     void suspend();
 

@@ -66,6 +66,16 @@ public final class CheckingEngine implements Engine, AutoCloseable {
         return new PartStore(store);
     }
 
+    /** See {@link NodeExplorer#beginToLeave}. */
+    public void beginToLeave() {
+        explorer.beginToLeave();
+    }
+
+    /** Tells whether it is leaving with checkpoints that other nodes may yet want to read. */
+    public boolean holdsWantedFiles() {
+        return explorer.shouldLinger() && storeNodes.size() > 1 && !storedRuns().isEmpty();
+    }
+
     @Override
     public Driver drive(JobSpec spec, Duration age, Duration spent, TaskRequests requests) {
         JobThreads.OfJob threads = jobThreads.forJob(spec.sources().areSmall(), age);

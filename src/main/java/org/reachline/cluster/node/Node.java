@@ -56,6 +56,7 @@ public final class Node implements AutoCloseable {
 
     private final Closer parts;
     private final CatalogMember catalog;
+    private final CheckingEngine engine;
     private final EventLoop loop;
     private final NodeWorker worker;
     private final JobService jobs;
@@ -74,8 +75,7 @@ public final class Node implements AutoCloseable {
                 transport,
                 config.data().resolve(CATALOG_FOLDER),
                 config.cluster().listing()));
-        CheckingEngine engine =
-                own(new CheckingEngine(transport, config.data(), config.threads(), config.memoryBytes()));
+        engine = own(new CheckingEngine(transport, config.data(), config.threads(), config.memoryBytes()));
         own(new StretchServer(
                 transport, engine.graphs(), new NumberedGraph.Means(config.data(), config.threads(), engine.memory())));
         loop = own(new EventLoop(transport));
@@ -157,17 +157,18 @@ public final class Node implements AutoCloseable {
     }
 
     /**
-     * Tells the leader that this process was told to end, and waits while the leader moves its work to other nodes. It gives up
+     * Tells the leader that this process was told to end, and waits while the leader moves its work to other nodes and those read its checkpoints. It gives up
      * after {@link #HANDOVER}, or when no leader is heard. The rest is then taken from checkpoints.
      */
     public void handOver() {
         Stopwatch watch = Stopwatch.createStarted();
+        engine.beginToLeave();
         do {
             // A new leader must hear it too.
             sayFarewell(false);
             Uninterruptibles.sleepUninterruptibly(HANDOVER_POLL);
         } while (!closed
-                && !worker.idle()
+                && (!worker.idle() || engine.holdsWantedFiles())
                 && worker.hearsLeader()
                 && watch.elapsed().compareTo(HANDOVER) < 0);
     }

@@ -99,6 +99,7 @@ final class CheckpointChooser {
                     if (manifest.files().stream().anyMatch(file -> lostFiles.contains(file.name()))) {
                         tryOlder.run();
                     } else {
+                        checkpoints.resume(pointer, manifest);
                         then.accept(manifest);
                     }
                 },

@@ -1,5 +1,7 @@
 package org.reachline.explore.coordinator;
 
+import java.util.function.LongSupplier;
+
 /**
  * Says when a search's next checkpoint is due. A timed one holds every state, so large ones are further apart than the user asked.
  * A search on several nodes is the likeliest to lose one, so its cheap ones are closer. The first never is, since most searches end before it.
@@ -21,7 +23,7 @@ final class CheckpointSpacing {
     /** A search whose frontier has shrunk by this factor is probably about to end, so its checkpoint may wait twice as long. */
     private static final int EBB = 2;
 
-    private final long askedNanos;
+    private final LongSupplier asked;
     private final long startNanos;
     private long widestFrontier;
     private boolean ebbing;
@@ -29,8 +31,9 @@ final class CheckpointSpacing {
     private long costNanos;
     private long earlierCostNanos;
 
-    CheckpointSpacing(long askedNanos, long nowNanos) {
-        this.askedNanos = askedNanos;
+    /** The nanoseconds that are {@code asked} for change as jobs join the search and leave it. */
+    CheckpointSpacing(LongSupplier asked, long nowNanos) {
+        this.asked = asked;
         startNanos = nowNanos;
         savedNanos = nowNanos;
     }
@@ -66,6 +69,7 @@ final class CheckpointSpacing {
 
     /** One slow member must not leave a group without a checkpoint for long, so the quicker of the last two counts. */
     private long intervalNanos(boolean alone, boolean spread) {
+        long askedNanos = asked.getAsLong();
         if (alone || costNanos == 0) {
             return Math.max(askedNanos, SEARCHING_PER_SAVING_ALONE * costNanos);
         }
@@ -83,6 +87,6 @@ final class CheckpointSpacing {
 
     /** Claims may take as long again as the search, and a fault meanwhile should cost no more than they do. */
     boolean isDueBeforeClaims(long nowNanos) {
-        return sinceSavedNanos(nowNanos) >= Math.max(askedNanos, SEARCHING_PER_SAVING * costNanos);
+        return sinceSavedNanos(nowNanos) >= Math.max(asked.getAsLong(), SEARCHING_PER_SAVING * costNanos);
     }
 }

@@ -10,6 +10,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
@@ -55,9 +56,15 @@ final class Checkpoints {
     /** A commit that failed may yet have taken effect, and a later attempt may be reading it. */
     private @Nullable CheckpointId inDoubt;
 
+    /** The one that the search has last saved or resumed. */
+    private @Nullable Saved basis;
+
     private @Nullable Draft draft;
     private boolean committing;
     private int lastNumber;
+
+    /** A committed checkpoint. */
+    record Saved(Pointer pointer, Manifest manifest) {}
 
     /** A checkpoint whose files are on their way, and the lists of those that each owner has saved so far. */
     private record Draft(
@@ -85,6 +92,23 @@ final class Checkpoints {
         filesOf.put(pointer, manifest.files());
     }
 
+    /** Notes that the search goes on from a checkpoint. Its files stay until a newer one is committed, however old it is. */
+    void resume(Pointer pointer, Manifest manifest) {
+        basis = new Saved(pointer, manifest);
+    }
+
+    /** Returns the newest checkpoint, if the search stands on it. */
+    Optional<Saved> newest() {
+        return Optional.ofNullable(basis).filter(saved -> saved.pointer().equals(committed.peekFirst()));
+    }
+
+    /** Commits the newest checkpoint again, with a manifest that names other holders. */
+    void recommit(Saved newest, Manifest mended, List<Peer> targets) {
+        checkState(!busy(), "a checkpoint is under way");
+        CheckpointId id = newest.pointer().id();
+        write(id, id.manifestBy(new CheckpointId(session.attempt(), ++lastNumber)), mended, targets);
+    }
+
     /** Whether a checkpoint is begun, and neither committed nor given up. */
     boolean busy() {
         return draft != null || committing;
@@ -107,7 +131,8 @@ final class Checkpoints {
     private Sweep collectGarbage(CheckpointId next, List<Peer> ownersNodes) {
         Set<StoredFile> superseded = new LinkedHashSet<>(idleLogs);
         idleLogs.clear();
-        while (committed.size() >= CheckpointLog.KEPT) {
+        while (committed.size() >= CheckpointLog.KEPT
+                && (basis == null || !basis.pointer().equals(committed.getLast()))) {
             Pointer old = committed.removeLast();
             superseded.add(old.manifest());
             superseded.addAll(Objects.requireNonNullElse(filesOf.remove(old), List.of()));
@@ -172,15 +197,22 @@ final class Checkpoints {
     }
 
     private void write(Draft whole) {
-        committing = true;
         Manifest manifest = whole.manifest()
                 .withFiles(whole.parts().stream().flatMap(List::stream).toList(), whole.weights());
-        String name = whole.id().manifest();
+        write(
+                whole.id(),
+                whole.id().manifest(),
+                manifest,
+                CopyTargets.of(session.environment().self(), whole.owners(), session.plan()));
+    }
+
+    private void write(CheckpointId id, String name, Manifest manifest, List<Peer> targets) {
+        committing = true;
         RunFiles files = session.files();
-        List<Peer> targets = CopyTargets.of(session.environment().self(), whole.owners(), session.plan());
         CompletableFuture<Pointer> saved = files.write(name, manifest.toBytes())
                 .thenCompose(_ -> files.secure(name, targets))
-                .thenApply(holders -> new Pointer(Release.version(), whole.id(), holders, manifest.busyNanos()));
+                .thenApply(holders ->
+                        new Pointer(Release.version(), id, new StoredFile(name, holders), manifest.busyNanos()));
         coordinator.await(saved, pointer -> commit(pointer, manifest), this::giveUp);
     }
 
@@ -189,11 +221,12 @@ final class Checkpoints {
         coordinator.await(
                 log.commit(Cbor.write(pointer)),
                 _ -> {
-                    LOG.debug("committed {}", pointer.id().manifest());
+                    LOG.debug("committed {}", pointer.manifest().name());
                     committing = false;
                     inDoubt = null;
                     learn(pointer, manifest);
                     committed.push(pointer);
+                    resume(pointer, manifest);
                 },
                 this::giveUp);
     }

@@ -54,6 +54,7 @@ public final class Coordinator extends Actor {
     private final WorkerRoster roster;
     private final Checkpoints checkpoints;
     private final CheckpointChooser recovery;
+    private final CheckpointMender mender;
     private final SpillPolicy spill;
     private final SearchTotals ledger = new SearchTotals();
     private final SearchControl handle;
@@ -115,9 +116,11 @@ public final class Coordinator extends Actor {
         this.session = session;
         options = assignment.options();
         handle = new SearchControl(this, assignment.members(), freed);
+        handle.checkpointEvery(options.checkpointMillis());
         waves = new Waves(session, this, this::record);
         roster = new WorkerRoster(session, waves);
         checkpoints = new Checkpoints(session, this, log, roster);
+        mender = new CheckpointMender(session, this, checkpoints, roster);
         spill = new SpillPolicy(session, assignment.maySpill());
         recovery = new CheckpointChooser(session, this, checkpoints, handle::members);
         scouting = new Scouting(session, ledger, handle);
@@ -237,6 +240,7 @@ public final class Coordinator extends Actor {
         if (judged != null && session.nanoTime() - interimNanos >= INTERIM_NANOS) {
             showInterim(judged);
         }
+        mender.advance();
         if (tracing != null) {
             traceSome(tracing);
             return 0;

@@ -7,20 +7,16 @@ import org.reachline.explore.message.CheckpointId;
 import org.reachline.explore.message.StoredFile;
 import org.reachline.platform.store.Cbor;
 import org.reachline.platform.store.Release;
-import org.reachline.platform.transport.Peer;
 
 /**
  * An entry of the checkpoint log: where a manifest is.
  *
  * @param release the build that wrote it. No other may read its files: how markings are packed follows from the code, and a
  *     checkpoint that is misread could still have the right number of states.
- * @param holders the nodes that hold the manifest
+ * @param manifest of the checkpoint. One that is mended gets a further one.
  * @param busyNanos the work that the checkpoint saves
  */
-record Pointer(String release, CheckpointId id, List<Peer> holders, long busyNanos) {
-    StoredFile manifest() {
-        return new StoredFile(id.manifest(), holders);
-    }
+record Pointer(String release, CheckpointId id, StoredFile manifest, long busyNanos) {
 
     /** Reads the entries of a log, and passes over those of another build. */
     static List<Pointer> readAll(List<byte[]> entries) {

@@ -3,6 +3,7 @@ package org.reachline.explore.coordinator;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 import org.reachline.explore.Assignment;
@@ -31,6 +32,7 @@ final class SearchControl implements Exploration {
     private volatile List<Sighting> sightings = List.of();
     private volatile Optional<Outcome> interim = Optional.empty();
     private volatile boolean suspending;
+    private volatile long checkpointMillis;
     private volatile ClaimSharing sharing = ClaimSharing.ALONE;
     private volatile boolean spareCore;
     private volatile boolean markingsWanted;
@@ -106,6 +108,11 @@ final class SearchControl implements Exploration {
     }
 
     @Override
+    public void checkpointEvery(long millis) {
+        checkpointMillis = millis;
+    }
+
+    @Override
     public void suspend() {
         suspending = true;
     }
@@ -129,6 +136,10 @@ final class SearchControl implements Exploration {
 
     boolean wantsMarkings() {
         return markingsWanted;
+    }
+
+    long checkpointNanos() {
+        return TimeUnit.MILLISECONDS.toNanos(checkpointMillis);
     }
 
     boolean suspending() {

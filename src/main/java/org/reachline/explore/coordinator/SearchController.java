@@ -100,7 +100,7 @@ final class SearchController {
         poller = new Poller(
                 session, parts.waves(), parts.roster(), parts.ledger(), () -> team.threads(phase), this::observe);
         startNanos = session.nanoTime();
-        spacing = new CheckpointSpacing(TimeUnit.MILLISECONDS.toNanos(options.checkpointMillis()), startNanos);
+        spacing = new CheckpointSpacing(parts.handle()::checkpointNanos, startNanos);
     }
 
     /** States of unknown weight are spread evenly, since whole groups of them might not fit their owners. */

@@ -4,6 +4,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import org.reachline.explore.message.Inventory;
 import org.reachline.explore.message.Sweep;
 import org.reachline.explore.shard.SpillFiles;
 import org.reachline.platform.transport.Peer;
@@ -15,7 +16,7 @@ public interface RunFiles {
 
     /**
      * Syncs a written file, and a copy on the first of the candidates that takes it, or else on another node. Gives the nodes that hold it, and
-     * fails if none does, unless the cluster has no other node.
+     * fails if none does, unless the cluster has no other node. A copy on a node that is being stopped is followed by a further one.
      */
     CompletableFuture<List<Peer>> secure(String name, List<Peer> candidates);
 
@@ -27,6 +28,9 @@ public interface RunFiles {
 
     /** Gives the numbers of those of another node's files that are named by a prefix and a number. Fails if it does not say. */
     CompletableFuture<BitSet> list(String prefix, Peer holder);
+
+    /** Gives what a node holds. Fails if it does not say. */
+    CompletableFuture<Inventory> inventory(Peer holder);
 
     /** Returns files on this node whose names have a prefix. Unlike all others, their calls block. */
     SpillFiles spillFiles(String prefix);

@@ -13,6 +13,11 @@ public record CheckpointId(long attempt, int number) {
         return "manifest-" + attempt + "-" + number;
     }
 
+    /** Names a further manifest of this checkpoint, which some attempt writes under a number of its own. */
+    public String manifestBy(CheckpointId mending) {
+        return manifest() + "-" + mending.attempt + "-" + mending.number;
+    }
+
     public String snapshotPrefix(int worker) {
         return "states-" + attempt + "-" + number + "-" + worker + "-";
     }

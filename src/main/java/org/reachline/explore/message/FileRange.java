@@ -1,6 +1,7 @@
 package org.reachline.explore.message;
 
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.reachline.platform.transport.Peer;
@@ -16,6 +17,15 @@ public record FileRange(String prefix, int first, int end, List<Peer> holders) {
 
     public static int countOf(List<FileRange> series) {
         return series.isEmpty() ? 0 : series.getLast().end;
+    }
+
+    /** Returns the same files, some of which have other holders, given by their names. */
+    public Stream<FileRange> movedTo(Map<String, List<Peer>> moved) {
+        return files().noneMatch(file -> moved.containsKey(file.name()))
+                ? Stream.of(this)
+                : IntStream.range(first, end)
+                        .mapToObj(number -> new FileRange(
+                                prefix, number, number + 1, moved.getOrDefault(prefix + number, holders)));
     }
 
     public Stream<StoredFile> files() {

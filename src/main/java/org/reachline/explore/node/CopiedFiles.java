@@ -1,13 +1,18 @@
 package org.reachline.explore.node;
 
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
 import org.reachline.explore.group.RunFiles;
+import org.reachline.explore.message.Inventory;
 import org.reachline.explore.message.Sweep;
 import org.reachline.explore.shard.SpillFiles;
 import org.reachline.platform.store.Cbor;
@@ -24,12 +29,20 @@ final class CopiedFiles implements RunFiles {
     private final RunFolders folders;
     private final Transport transport;
     private final CopyChoice keepers;
+    private final Departure departure;
     private final Executor disk;
     private final Executor syncs;
 
     /** Syncs run apart, so that the reads and writes that workers wait for do not queue behind them. */
     CopiedFiles(
-            String run, RunFolders folders, Transport transport, CopyChoice keepers, Executor disk, Executor syncs) {
+            String run,
+            RunFolders folders,
+            Transport transport,
+            CopyChoice keepers,
+            Departure departure,
+            Executor disk,
+            Executor syncs) {
+        this.departure = departure;
         this.syncs = syncs;
         this.run = run;
         this.folders = folders;
@@ -50,14 +63,12 @@ final class CopiedFiles implements RunFiles {
         if (targets.stream().allMatch(this::isSelf)) {
             return synced.thenApply(_ -> List.of(transport.self()));
         }
-        return synced.thenApplyAsync(_ -> folders.read(run, name).orElseThrow(), disk)
-                .thenCompose(content -> firstOf(
-                        targets,
-                        peer -> isSelf(peer)
-                                ? CompletableFuture.completedFuture(List.of(peer))
-                                : call(peer, Operation.KEEP, name, content)
-                                        .whenComplete((_, failure) -> keepers.note(peer, failure == null))
-                                        .thenApply(_ -> List.of(transport.self(), peer))));
+        return synced.thenApplyAsync(
+                        _ -> folders.read(run, name)
+                                .orElseThrow(() -> new UncheckedIOException(new IOException(
+                                        name + " was lost or damaged on this node's disk before it was copied"))),
+                        disk)
+                .thenCompose(content -> new Copying(name, content, targets.iterator()).next());
     }
 
     @Override
@@ -76,6 +87,13 @@ final class CopiedFiles implements RunFiles {
     @Override
     public CompletableFuture<BitSet> list(String prefix, Peer holder) {
         return call(holder, Operation.LIST, prefix, NOTHING).thenApply(BitSet::valueOf);
+    }
+
+    @Override
+    public CompletableFuture<Inventory> inventory(Peer holder) {
+        return isSelf(holder)
+                ? CompletableFuture.supplyAsync(() -> new Inventory(folders.names(run), departure.hasBegun()), disk)
+                : call(holder, Operation.INVENTORY, "", NOTHING).thenApply(reply -> Cbor.read(reply, Inventory.class));
     }
 
     @Override
@@ -109,22 +127,59 @@ final class CopiedFiles implements RunFiles {
         return peer.name().equals(transport.self().name());
     }
 
-    private static <T> CompletableFuture<T> firstOf(List<Peer> peers, Function<Peer, CompletableFuture<T>> attempt) {
-        CompletableFuture<T> first = attempt.apply(peers.getFirst());
-        return peers.size() == 1
-                ? first
-                : first.exceptionallyCompose(_ -> firstOf(peers.subList(1, peers.size()), attempt));
-    }
-
     private CompletableFuture<byte[]> call(Peer peer, Operation operation, String name, byte[] content) {
-        return transport.call(peer, Topic.SEGMENTS, Cbor.write(new Request(operation, run, name, content)), TIMEOUT);
+        return transport.call(
+                keepers.present(peer), Topic.SEGMENTS, Cbor.write(new Request(operation, run, name, content)), TIMEOUT);
     }
 
-    /** No file is empty, so an empty answer to {@code READ} says that there is no intact copy. */
+    /** Offers one file to one node after another, until two that stay have it. */
+    private final class Copying {
+        private static final int MOST_HOLDERS = 3;
+
+        private final String name;
+        private final byte[] content;
+        private final Iterator<Peer> targets;
+        private final List<Peer> holders = new ArrayList<>(List.of(transport.self()));
+        private int staying = departure.hasBegun() ? 0 : 1;
+
+        Copying(String name, byte[] content, Iterator<Peer> targets) {
+            this.name = name;
+            this.content = content;
+            this.targets = targets;
+        }
+
+        CompletableFuture<List<Peer>> next() {
+            Peer peer = targets.next();
+            if (isSelf(peer)) {
+                return held();
+            }
+            return call(peer, Operation.KEEP, name, content)
+                    .handle((leaving, failure) -> {
+                        boolean stays = failure == null && !Cbor.read(leaving, Boolean.class);
+                        keepers.note(peer, stays);
+                        staying += stays ? 1 : 0;
+                        if (failure == null) {
+                            holders.add(peer);
+                        }
+                        if (staying < 2 && holders.size() < MOST_HOLDERS && targets.hasNext()) {
+                            return next();
+                        }
+                        return holders.size() > 1 ? held() : CompletableFuture.<List<Peer>>failedFuture(failure);
+                    })
+                    .thenCompose(Function.identity());
+        }
+
+        private CompletableFuture<List<Peer>> held() {
+            return CompletableFuture.completedFuture(List.copyOf(holders));
+        }
+    }
+
+    /** No file is empty, so an empty answer to {@code READ} says that there is no intact copy. That to {@code KEEP} says whether the node is leaving. */
     enum Operation {
         KEEP,
         READ,
         LIST,
+        INVENTORY,
         DELETE,
         SWEEP
     }

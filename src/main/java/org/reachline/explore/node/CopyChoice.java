@@ -10,7 +10,7 @@ import org.reachline.platform.transport.Peer;
 
 /**
  * Orders the nodes that are asked to keep a copy of a file. An attempt's own candidates are fixed when it starts, and may
- * all be lost, so other nodes of the cluster stand behind them. Those that have failed come last. A cluster that is left with one
+ * all be lost, so other nodes of the cluster stand behind them. Those that have failed or are leaving come last. A cluster that is left with one
  * machine makes do with that. Thread-safe.
  */
 final class CopyChoice {
@@ -35,6 +35,14 @@ final class CopyChoice {
         failed.removeIf(peer -> nodes.contains(peer) && !before.contains(peer));
     }
 
+    /** Returns a node at the address that it has now, which need not be the one under which it took a copy. */
+    synchronized Peer present(Peer node) {
+        return standIns.stream()
+                .filter(peer -> peer.name().equals(node.name()))
+                .findFirst()
+                .orElse(node);
+    }
+
     /** This node comes last if its own disk is all that the cluster has left. */
     synchronized List<Peer> order(List<Peer> candidates) {
         Set<Peer> all = new LinkedHashSet<>(candidates);
@@ -55,9 +63,9 @@ final class CopyChoice {
         return keepers.stream().distinct().toList();
     }
 
-    synchronized void note(Peer keeper, boolean tookCopy) {
+    synchronized void note(Peer keeper, boolean keepsCopy) {
         failed.remove(keeper);
-        if (!tookCopy) {
+        if (!keepsCopy) {
             failed.add(keeper);
         }
     }

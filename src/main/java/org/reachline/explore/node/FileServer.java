@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Semaphore;
+import org.reachline.explore.message.Inventory;
 import org.reachline.explore.message.Sweep;
 import org.reachline.platform.store.Cbor;
 
@@ -21,12 +22,14 @@ final class FileServer {
     private static final byte[] NOTHING = {};
 
     private final RunFolders folders;
+    private final Departure departure;
     private final Executor disk;
     private final Executor syncs;
     private final Semaphore room = new Semaphore(MOST_WAITING_BYTES);
 
     /** Reads run on {@code disk}, so that they do not queue behind syncs. */
-    FileServer(RunFolders folders, Executor disk, Executor syncs) {
+    FileServer(RunFolders folders, Departure departure, Executor disk, Executor syncs) {
+        this.departure = departure;
         this.folders = folders;
         this.disk = disk;
         this.syncs = syncs;
@@ -45,7 +48,11 @@ final class FileServer {
 
     private byte[] answer(CopiedFiles.Request request) {
         switch (request.operation()) {
+            case INVENTORY -> {
+                return Cbor.write(new Inventory(folders.names(request.run()), departure.hasBegun()));
+            }
             case READ -> {
+                departure.noteWanted();
                 return folders.read(request.run(), request.name()).orElse(NOTHING);
             }
             case LIST -> {
@@ -54,6 +61,8 @@ final class FileServer {
             case KEEP -> {
                 folders.write(request.run(), request.name(), request.content());
                 folders.sync(request.run(), request.name());
+                departure.noteWanted();
+                return Cbor.write(departure.hasBegun());
             }
             case DELETE -> folders.delete(request.run(), request.name());
             case SWEEP -> folders.deleteAll(request.run(), Cbor.read(request.content(), Sweep.class)::removes);

@@ -215,6 +215,11 @@ public final class LocalExplorer implements AutoCloseable {
         }
 
         @Override
+        public void checkpointEvery(long millis) {
+            exploration.checkpointEvery(millis);
+        }
+
+        @Override
         public void suspend() {
             exploration.suspend();
         }

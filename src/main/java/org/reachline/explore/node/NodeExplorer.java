@@ -42,6 +42,7 @@ public final class NodeExplorer implements AutoCloseable {
     private final Transport transport;
     private final RunFolders folders;
     private final CopyChoice keepers;
+    private final Departure departure = new Departure();
     private final MemoryPool memory;
     private final StateSpaces spaces;
     private final GraphShelf shelf;
@@ -73,12 +74,22 @@ public final class NodeExplorer implements AutoCloseable {
         this.folders = folders;
         keepers = new CopyChoice(transport.self());
         transport.listen(Topic.EXPLORE, payload -> host.deliver(Cbor.read(payload, Envelope.class)));
-        transport.serve(Topic.SEGMENTS, new FileServer(folders, disk, syncs)::serve);
+        transport.serve(Topic.SEGMENTS, new FileServer(folders, departure, disk, syncs)::serve);
     }
 
     /** Names nodes of the cluster that may keep copies of checkpoints when those of an attempt do not. */
     public void useStandIns(List<Peer> nodes) {
         keepers.useStandIns(nodes);
+    }
+
+    /** Notes that this node is being stopped, so that its copies of checkpoints no longer count. */
+    public void beginToLeave() {
+        departure.begin();
+    }
+
+    /** Tells whether others may yet come for the files of a node that is leaving. */
+    public boolean shouldLinger() {
+        return departure.shouldLinger();
     }
 
     /** Starts an attempt whose first member is this node, from the newest checkpoint in the log that is still whole. */
@@ -145,7 +156,7 @@ public final class NodeExplorer implements AutoCloseable {
 
         @Override
         public RunFiles files(String run) {
-            return new CopiedFiles(run, folders, transport, keepers, queue.of(run), syncs);
+            return new CopiedFiles(run, folders, transport, keepers, departure, queue.of(run), syncs);
         }
 
         @Override

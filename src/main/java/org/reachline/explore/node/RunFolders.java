@@ -40,7 +40,7 @@ import org.slf4j.LoggerFactory;
  * <p>A file is a format version, a CRC-32C of its run, name and content, and the content.
  */
 final class RunFolders {
-    private static final int VERSION = 2;
+    private static final int VERSION = 3;
     private static final int HEADER_BYTES = 2 * Integer.BYTES;
     private static final long FULL_BELOW_BYTES = 16 << 20;
     private static final Pattern NAME = Pattern.compile("[\\w-]{1,200}");
@@ -157,8 +157,12 @@ final class RunFolders {
         }
     }
 
+    Set<String> names(String run) {
+        return namesIn(folderOf(run), Files::isRegularFile);
+    }
+
     void deleteAll(String run, Predicate<String> garbage) {
-        namesIn(folderOf(run), Files::isRegularFile).stream().filter(garbage).forEach(name -> delete(run, name));
+        names(run).stream().filter(garbage).forEach(name -> delete(run, name));
     }
 
     /** Returns the numbers of the files that are named by a prefix and a number. */

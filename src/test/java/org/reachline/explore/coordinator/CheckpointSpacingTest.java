@@ -26,7 +26,7 @@ class CheckpointSpacingTest {
     }
 
     private static List<Long> savedSeconds(boolean spread, int lastSecond, LongUnaryOperator costAtAge) {
-        CheckpointSpacing spacing = new CheckpointSpacing(4 * SECOND, 0);
+        CheckpointSpacing spacing = new CheckpointSpacing(() -> 4 * SECOND, 0);
         List<Long> saved = new ArrayList<>();
         for (long now = 0; now <= lastSecond * SECOND; now += SECOND) {
             if (spacing.isDue(false, spread, now)) {

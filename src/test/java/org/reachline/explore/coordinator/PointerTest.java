@@ -5,23 +5,25 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.reachline.explore.message.CheckpointId;
+import org.reachline.explore.message.StoredFile;
 import org.reachline.platform.store.Cbor;
 import org.reachline.platform.store.Release;
 import org.reachline.platform.transport.Peer;
 
 class PointerTest {
     private static final CheckpointId ID = new CheckpointId(3, 1);
-    private static final List<Peer> HOLDERS = List.of(new Peer("a", "127.0.0.1", 7400, "m"));
+    private static final StoredFile MANIFEST =
+            new StoredFile(ID.manifest(), List.of(new Peer("a", "127.0.0.1", 7400, "m")));
 
     /** As earlier releases wrote it. */
     record NumberedPointer(int version, CheckpointId id, List<Peer> holders, long busyNanos) {}
 
     @Test
     void onlyTheBuildThatWroteACheckpointResumesIt() {
-        Pointer own = new Pointer(Release.version(), ID, HOLDERS, 9);
+        Pointer own = new Pointer(Release.version(), ID, MANIFEST, 9);
         List<byte[]> entries = List.of(
-                Cbor.write(new NumberedPointer(5, ID, HOLDERS, 9)),
-                Cbor.write(new Pointer(Release.version() + "0", ID, HOLDERS, 9)),
+                Cbor.write(new NumberedPointer(5, ID, MANIFEST.holders(), 9)),
+                Cbor.write(new Pointer(Release.version() + "0", ID, MANIFEST, 9)),
                 Cbor.write(own));
         assertThat(Pointer.readAll(entries)).containsExactly(own);
     }

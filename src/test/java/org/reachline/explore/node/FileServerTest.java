@@ -28,7 +28,7 @@ class FileServerTest {
 
     @Test
     void aStalledDiskHoldsOnlySoManyCopiesAndThenRecovers() {
-        FileServer server = new FileServer(new RunFolders(folder), Runnable::run, stalled::add);
+        FileServer server = new FileServer(new RunFolders(folder), new Departure(), Runnable::run, stalled::add);
         for (int copy = 0; copy < 100; copy++) {
             var _ = server.serve(request(CopiedFiles.Operation.KEEP, "copy" + copy, 1 << 20));
         }
@@ -43,7 +43,7 @@ class FileServerTest {
 
     @Test
     void aNodeTellsWhichFilesOfASeriesItHolds() {
-        FileServer server = new FileServer(new RunFolders(folder), Runnable::run, Runnable::run);
+        FileServer server = new FileServer(new RunFolders(folder), new Departure(), Runnable::run, Runnable::run);
         for (String name : List.of("log-1-0", "log-1-2", "log-11-1", "other")) {
             server.serve(request(CopiedFiles.Operation.KEEP, name, 1)).join();
         }

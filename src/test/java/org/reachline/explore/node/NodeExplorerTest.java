@@ -56,15 +56,12 @@ class NodeExplorerTest {
     }
 
     private NodeExplorer node(Peer peer) {
-        return nodes.computeIfAbsent(
-                peer.name(),
-                name -> new NodeExplorer(
-                        network.join(peer),
-                        folder.resolve(name),
-                        new MemoryPool(1 << 28),
-                        Grids.TASKS,
-                        GraphShelf.NONE,
-                        1));
+        return nodes.computeIfAbsent(peer.name(), _ -> explorer(network.join(peer)));
+    }
+
+    private NodeExplorer explorer(Transport links) {
+        return new NodeExplorer(
+                links, folder.resolve(links.self().name()), new MemoryPool(1 << 28), Grids.TASKS, GraphShelf.NONE, 1);
     }
 
     private Exploration start(long attempt, String... names) {
@@ -133,6 +130,42 @@ class NodeExplorerTest {
     }
 
     @Test
+    void holdersAreFoundAtTheirNewAddresses() {
+        suspendPartWay();
+        Transport links = network.join("d");
+        Transport onlyToNewPorts = Reflection.newProxy(
+                Transport.class,
+                (_, method, arguments) -> method.getName().equals("call") && ((Peer) arguments[0]).port() != 4711
+                        ? CompletableFuture.failedFuture(new IOException("connection refused"))
+                        : method.invoke(links, arguments));
+        nodes.put("d", explorer(onlyToNewPorts));
+        node("d")
+                .useStandIns(Stream.of("a", "b", "c")
+                        .map(MemoryNetwork::peer)
+                        .map(old -> new Peer(old.name(), old.host(), 4711, old.machine()))
+                        .toList());
+
+        assertResumes(start(2, "d"));
+    }
+
+    @Test
+    void aHandoverOutlastsTheNodeThatLeavesAndOneMore() {
+        node("a").beginToLeave();
+        suspendPartWay();
+        network.leave("a");
+        network.leave("c");
+
+        assertResumes(start(2, "d"));
+    }
+
+    /** One node sends nothing, so any bytes are those of the group whose checkpoint it has resumed. */
+    private static void assertResumes(Exploration alone) {
+        Outcome outcome = alone.outcome().join();
+        Grids.assertExplored(outcome, 6, 12);
+        assertThat(outcome.work().bytesSent()).isPositive();
+    }
+
+    @Test
     void anotherNodeKeepsTheCopiesOnceAllSparesAreLost() {
         List<Peer> lost = Stream.of("b", "c", "d").map(MemoryNetwork::peer).toList();
         node("e");
@@ -161,15 +194,7 @@ class NodeExplorerTest {
             }
             return method.invoke(links, arguments);
         });
-        nodes.put(
-                "a",
-                new NodeExplorer(
-                        losingDismissed,
-                        folder.resolve("a"),
-                        new MemoryPool(1 << 28),
-                        Grids.TASKS,
-                        GraphShelf.NONE,
-                        1));
+        nodes.put("a", explorer(losingDismissed));
         Exploration exploration = start(1, "a", "b");
         awaitSomeStates(exploration);
         exploration.resize(List.of(new Assignment.Member(MemoryNetwork.peer("a"), 1)));

@@ -88,6 +88,37 @@ class RecoveryTest {
     }
 
     @Test
+    void aLostCopyIsMadeAgainThoughNoCheckpointFollows() {
+        saveAndLosePower(2);
+        world.checkpointMillis = FOR_EVER.toMillis();
+        for (Peer lost : holders) {
+            world.node(lost).disk.wipe();
+            int commits = world.catalog.commits();
+            Exploration exploration = world.startCalmly(List.of(world.peers.getLast()), holders);
+            world.timeline.runUntil(
+                    () -> world.catalog.commits() > commits
+                            || exploration.outcome().isDone(),
+                    Duration.ofMinutes(1));
+            world.restart(world.node(world.peers.getLast()));
+        }
+
+        assertThat(resumedStates(world.startCalmly(holders, List.of(world.peers.getLast()))))
+                .isPositive()
+                .isEqualTo(world.catalog.savedStates());
+    }
+
+    @Test
+    void theOldestCheckpointStaysWhileItIsTheOnlyWholeOne() {
+        saveAndLosePower(3);
+        holders.forEach(peer -> List.of("manifest-1-2", "manifest-1-3").forEach(world.node(peer).disk::delete));
+        world.catalog.refusing = true;
+        Exploration unsaved = world.startCalmly(holders, List.of());
+        assertThat(resumedStates(unsaved)).isPositive();
+
+        assertThat(resumedStates(world.startCalmly(holders, List.of()))).isPositive();
+    }
+
+    @Test
     void anAttemptThatWaitsForHoldersCanBeSuspended() {
         Exploration exploration = resumeWithout(holders, FOR_EVER);
         exploration.suspend();

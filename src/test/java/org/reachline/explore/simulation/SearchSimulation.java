@@ -37,6 +37,9 @@ final class SearchSimulation {
     /** With more than one, a search may have a team of real threads, whose timing the seed does not fix. */
     int threadsOfNodes = 1;
 
+    /** The time between the checkpoints of an attempt that is started calmly. */
+    long checkpointMillis;
+
     final SearchLimits limits;
     final List<Peer> peers;
     final SimulatedCheckpointLog catalog = new SimulatedCheckpointLog(this);
@@ -94,8 +97,8 @@ final class SearchSimulation {
     /** Starts an attempt on some nodes, and leaves all faults and further attempts to the caller. */
     Exploration startCalmly(List<Peer> group, List<Peer> spares) {
         faultsLeft = 0;
-        CheckOptions options =
-                new CheckOptions(false, CheckOptions.Method.EXPLORE, group.size(), Long.MAX_VALUE, false, 0);
+        CheckOptions options = new CheckOptions(
+                false, CheckOptions.Method.EXPLORE, group.size(), Long.MAX_VALUE, false, checkpointMillis);
         List<Assignment.Member> members =
                 group.stream().map(peer -> new Assignment.Member(peer, 1)).toList();
         attempt++;

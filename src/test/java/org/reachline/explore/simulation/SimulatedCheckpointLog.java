@@ -12,7 +12,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.reachline.explore.CheckpointLog;
-import org.reachline.explore.message.CheckpointId;
 import org.reachline.platform.store.Cbor;
 import org.reachline.platform.transport.Peer;
 
@@ -27,6 +26,8 @@ final class SimulatedCheckpointLog {
 
     private long lastAttempt;
     private long savedStates;
+
+    boolean refusing;
 
     SimulatedCheckpointLog(SearchSimulation world) {
         this.world = world;
@@ -69,7 +70,7 @@ final class SimulatedCheckpointLog {
                 Map<String, List<String>> files = filesOf(entry);
                 return CompletableFuture.runAsync(
                         () -> {
-                            checkState(attempt == lastAttempt, "fenced");
+                            checkState(attempt == lastAttempt && !refusing, "fenced");
                             committed.push(entry);
                             checkState(!world.dropsMessage(), "the answer was lost");
                             newest = files;
@@ -81,12 +82,9 @@ final class SimulatedCheckpointLog {
 
     private Map<String, List<String>> filesOf(byte[] entry) {
         JsonNode pointer = Cbor.read(entry, JsonNode.class);
-        String manifest = new CheckpointId(
-                        pointer.at("/id/attempt").asLong(),
-                        pointer.at("/id/number").asInt())
-                .manifest();
+        String manifest = pointer.at("/manifest/name").asText();
         Map<String, List<String>> files = new HashMap<>();
-        files.put(manifest, pointer.get("holders").findValuesAsText("name"));
+        files.put(manifest, pointer.at("/manifest/holders").findValuesAsText("name"));
         JsonNode content = Cbor.read(Zstd.decompress(everWritten.get(manifest)), JsonNode.class);
         savedStates = content.get("states").asLong();
         if (savedStates > 0 && content.get("ranges").isEmpty()) {

@@ -6,12 +6,14 @@ import java.io.IOException;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.reachline.explore.InterruptedAttemptException;
 import org.reachline.explore.group.RunFiles;
+import org.reachline.explore.message.Inventory;
 import org.reachline.explore.message.Sweep;
 import org.reachline.explore.shard.SpillFiles;
 import org.reachline.platform.transport.Peer;
@@ -85,6 +87,12 @@ final class SimulatedFiles implements RunFiles {
                         .filter(name -> name.startsWith(prefix))
                         .mapToInt(name -> Integer.parseInt(name.substring(prefix.length())))
                         .collect(BitSet::new, BitSet::set, BitSet::or));
+    }
+
+    @Override
+    public CompletableFuture<Inventory> inventory(Peer holder) {
+        return ask(
+                holder, () -> new Inventory(Set.copyOf(world.node(holder).disk.names()), false));
     }
 
     private <T> CompletableFuture<T> ask(Peer holder, Supplier<T> answer) {

@@ -106,7 +106,7 @@ final class JobDriver implements Job {
         steps = MoreExecutors.newSequentialExecutor(executor);
         properties = new BuiltInProperties(parsed);
         failFast = options.failFast();
-        this.options = options.forTasks();
+        this.options = options;
         agenda = new TaskPlan(properties, Lists.transform(parsed.properties(), Property::claim), traces);
     }
 

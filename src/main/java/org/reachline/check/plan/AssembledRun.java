@@ -88,7 +88,11 @@ public final class AssembledRun implements TaskRun {
     private void askBeyond(List<Verdict> stored, SplitTask task) {
         settle(stored.isEmpty() ? Collections.nCopies(task.bytes().claims().size(), Verdict.UNDECIDED) : stored);
         // A run that stops early has no verdicts, and another's may keep no graph.
-        proceed(task, !task.options().failFast() && !task.options().keepGraph());
+        proceed(
+                task,
+                !task.options().failFast()
+                        && !task.options().keepGraph()
+                        && new BorrowersPatience(task.options()).canLast(REVIEW_MILLIS));
         missedStore.complete(null);
     }
 
@@ -139,7 +143,7 @@ public final class AssembledRun implements TaskRun {
     private void borrow(SplitTask task, byte[] other, Set<Integer> wanted) {
         Optional<Contribution> part = Contribution.borrowed(task, other, runs);
         part.ifPresent(joined -> await(task, joined));
-        review(task, new BorrowersPatience(), REVIEW_MILLIS);
+        review(task, new BorrowersPatience(task.options()), REVIEW_MILLIS);
         proceed(
                 task,
                 part.filter(joined -> !Collections.disjoint(joined.claims().keySet(), wanted))
@@ -148,7 +152,7 @@ public final class AssembledRun implements TaskRun {
 
     private void review(SplitTask task, BorrowersPatience patience, long waitedMillis) {
         reviews.execute(() -> step(() -> {
-            if (patience.isOver(interim(), waitedMillis)) {
+            if (patience.isOver(interim(), waitedMillis) || !patience.canLast(waitedMillis + REVIEW_MILLIS)) {
                 trusting = false;
                 proceed(task, false);
             } else if (waitsForOthers()) {

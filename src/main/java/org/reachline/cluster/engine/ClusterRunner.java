@@ -141,6 +141,8 @@ public final class ClusterRunner implements TaskRunner {
         private final CompletableFuture<Answer> answer = new CompletableFuture<>();
         private Optional<String> asked = Optional.empty();
         private boolean confirmed;
+        /** The answer of a run that kept no graph. It stands, whatever becomes of the run that is to keep one. */
+        private volatile Optional<Answer> withoutGraph = Optional.empty();
 
         void ask(RunRequest request, String scope) {
             byte[] task = request.task();
@@ -157,6 +159,7 @@ public final class ClusterRunner implements TaskRunner {
                     race.orElseThrow().history().accept(answered.took());
                 }
                 if (options.keepGraph() && !wasAskedForGraph(reply) && scope.isEmpty() && !planner.hasKeptGraph(task)) {
+                    withoutGraph = Optional.of(given);
                     ask(request, KEEPING_GRAPH);
                 } else {
                     answer.complete(given);
@@ -170,7 +173,7 @@ public final class ClusterRunner implements TaskRunner {
                 var _ = open.join(task, confirmed, this)
                         .thenAcceptAsync(onReply, lookups)
                         .exceptionally(failure -> {
-                            answer.completeExceptionally(failure);
+                            withoutGraph.ifPresentOrElse(answer::complete, () -> answer.completeExceptionally(failure));
                             return null;
                         });
             }
@@ -188,7 +191,7 @@ public final class ClusterRunner implements TaskRunner {
 
         @Override
         public synchronized Optional<Answer> interim() {
-            return asked.flatMap(requests::interim);
+            return withoutGraph.filter(given -> given.outcome().complete()).or(() -> asked.flatMap(requests::interim));
         }
 
         @Override

@@ -43,14 +43,14 @@ final class DiskWatch implements AutoCloseable {
         var _ = thread.scheduleWithFixedDelay(this::look, PERIOD_MILLIS, PERIOD_MILLIS, TimeUnit.MILLISECONDS);
     }
 
-    /** Returns 0 for a disk that cannot be written or does not answer, and {@link Vitals#DISK_HANGS} if its silence lasts. */
+    /** Returns 0 for a disk that cannot be written, {@link Vitals#DISK_IS_LATE} if it does not answer, and {@link Vitals#DISK_HANGS} if its silence lasts. */
     long freeBytes() {
         long nowNanos = ticker.read();
         long silentNanos = nowNanos - lookingSinceNanos.orElse(nowNanos);
         if (silentNanos >= HUNG.toNanos()) {
             return Vitals.DISK_HANGS;
         }
-        return silentNanos >= STALE.toNanos() ? 0 : freeBytes;
+        return silentNanos >= STALE.toNanos() ? Vitals.DISK_IS_LATE : freeBytes;
     }
 
     Set<String> storedRuns() {

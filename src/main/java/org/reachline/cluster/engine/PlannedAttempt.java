@@ -41,6 +41,8 @@ public final class PlannedAttempt implements Engine.Coordinator {
     private final TaskRun run;
     private final boolean local;
     private volatile boolean maySpill;
+    /** The latest order, since those that wait for the exploration reach it in any order. */
+    private volatile long checkpointMillis;
 
     public PlannedAttempt(AttemptSpec attempt, TaskStarter planner, Function<Assignment, Exploration> explorer) {
         this.attempt = attempt;
@@ -104,6 +106,12 @@ public final class PlannedAttempt implements Engine.Coordinator {
     @Override
     public void allowSpilling(boolean allowed) {
         maySpill = allowed;
+    }
+
+    @Override
+    public void checkpointEvery(long millis) {
+        checkpointMillis = millis;
+        var _ = exploration.thenAccept(started -> started.checkpointEvery(checkpointMillis));
     }
 
     @Override

@@ -30,10 +30,12 @@ public final class CheckpointLedger {
     record Log(Mark mark, List<byte[]> entries) {}
 
     private final Catalog.Lead lead;
+    private final CheckpointedTasks tasks;
     private final Map<String, Log> logs = new LinkedHashMap<>();
 
     public CheckpointLedger(Catalog.Lead lead) {
         this.lead = lead;
+        tasks = new CheckpointedTasks(lead);
         lead.scan(PREFIX)
                 .forEach((key, value) -> logs.put(key.substring(PREFIX.length()), Records.read(value, Log.class)));
     }
@@ -41,6 +43,11 @@ public final class CheckpointLedger {
     /** Returns the runs that have entries. */
     public Set<String> runs() {
         return Collections.unmodifiableSet(logs.keySet());
+    }
+
+    /** A task is to be kept there only after its first entry, and is forgotten with the entries. */
+    public CheckpointedTasks tasks() {
+        return tasks;
     }
 
     public List<byte[]> entries(String run) {
@@ -69,6 +76,7 @@ public final class CheckpointLedger {
 
     /** Drops a run's entries. If the write fails, the next leader finds them unclaimed and drops them. */
     public void forget(String run) {
+        tasks.forget(run);
         if (logs.remove(run) != null) {
             var _ = lead.write(Map.of(), Set.of(PREFIX + run));
         }

@@ -63,6 +63,10 @@ public final class JobNotes {
         putIfAbsent(job, run, 0);
     }
 
+    public boolean claims(String job, String run) {
+        return notes.contains(job, run);
+    }
+
     public void withdraw(String job, String run) {
         if (notes.remove(job, run) != null) {
             var _ = lead.write(Map.of(), Set.of(keyOf(job, run)));

@@ -77,6 +77,9 @@ public sealed interface LeaderOrder extends SessionMessage {
         }
     }
 
+    /** Changes the time between checkpoints that the options of an attempt ask for. */
+    record CheckpointEvery(long attempt, long millis) implements OnWork {}
+
     /** End an attempt at a checkpoint. */
     record Suspend(long attempt) implements OnWork {}
 

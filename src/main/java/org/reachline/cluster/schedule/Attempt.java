@@ -46,6 +46,8 @@ final class Attempt {
     /** What it was last told about going to disk. */
     boolean maySpill;
 
+    /** What it was last told about the time between checkpoints, or -1 if an earlier leader told it. */
+    long checkpointMillis;
     /** In a local check: until when another attempt may be what fills the memory. */
     long accompaniedUntilMillis = Long.MIN_VALUE;
 
@@ -65,6 +67,7 @@ final class Attempt {
 
     private List<AttemptSeat> seats = List.of();
     private int cores;
+
     private Optional<Occupancy> beforeTracing = Optional.empty();
     private OptionalLong suspendedMillis = OptionalLong.empty();
 
@@ -83,6 +86,7 @@ final class Attempt {
         this.coordinator = coordinator;
         this.startedMillis = startedMillis;
         unsavedSinceMillis = startedMillis;
+        checkpointMillis = run.task.spec.options().checkpointMillis();
         waitedMillis = run.history.stateMillis(startedMillis);
     }
 
@@ -168,6 +172,18 @@ final class Attempt {
         holdCores(-1);
         run.history.suspend();
         coordinator().send(new LeaderOrder.Suspend(number));
+    }
+
+    /** A search saves as often as the most careful of the jobs that now wait for it asks. */
+    void reviewCheckpointTime() {
+        long wantedMillis = Long.MAX_VALUE;
+        for (ScheduledJob job : run.task.waiters) {
+            wantedMillis = Math.min(wantedMillis, job.entry.job().options().checkpointMillis());
+        }
+        if (wantedMillis != checkpointMillis && !run.composes()) {
+            checkpointMillis = wantedMillis;
+            coordinator.send(new LeaderOrder.CheckpointEvery(number, wantedMillis));
+        }
     }
 
     void tellVerdicts(Sightings others) {

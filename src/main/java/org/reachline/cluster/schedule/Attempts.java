@@ -136,6 +136,7 @@ final class Attempts {
                 attempt.unsavedSinceMillis = nowMillis;
             }
             attempt.crowded |= attempt.run.retries.maySpill() && attempt.lacksMemoryToOthers();
+            attempt.reviewCheckpointTime();
             attempt.run.suspicion.survived(nowMillis - attempt.startedMillis);
             if (nowMillis - attempt.suspendedMillis().orElse(nowMillis) > SUSPENSION_MILLIS) {
                 stop(attempt, "stopped");
@@ -165,7 +166,9 @@ final class Attempts {
         }
         Run run = runs.await(payer, spec.task(), nowMillis).run(lane, nowMillis);
         run.entitlement = Entitlement.DUE;
-        seat(run, spec.number(), payer, seats, false).unheard = true;
+        Attempt attempt = seat(run, spec.number(), payer, seats, false);
+        attempt.unheard = true;
+        attempt.checkpointMillis = -1;
         return true;
     }
 
@@ -254,9 +257,12 @@ final class Attempts {
     /** Restarts, on the other nodes, all that runs on a node whose disk hangs. */
     void relieve(WorkerHost host) {
         String cause = "the disk of node " + host.peer().name() + " does not answer";
-        for (Attempt attempt : List.copyOf(host.attempts.keySet())) {
-            fail(attempt, FailureBudget.Failure.INTERRUPTED, cause, new TaskEnding.Interrupted(cause));
-        }
+        List.copyOf(host.attempts.keySet()).forEach(attempt -> interrupt(attempt, cause));
+    }
+
+    /** Ends an attempt as failed. The next starts from the last checkpoint, on nodes that are well. */
+    void interrupt(Attempt attempt, String cause) {
+        fail(attempt, FailureBudget.Failure.INTERRUPTED, cause, new TaskEnding.Interrupted(cause));
     }
 
     /** Ends an attempt at once, on all its members. Its run waits for another, which starts from the last checkpoint. */

@@ -8,6 +8,7 @@ import org.slf4j.LoggerFactory;
 /**
  * Finds the nodes that are slow, and moves the work off them and off those that are being stopped. Such nodes still answer, so a
  * search loses nothing: it hands its states over in place, or goes on elsewhere from a checkpoint that it takes now. Only a node that barely runs is not waited for.
+ * Searches also leave a node whose disk is full, if others have room.
  */
 final class Evacuation {
     private static final Logger LOG = LoggerFactory.getLogger(Evacuation.class);
@@ -47,6 +48,10 @@ final class Evacuation {
                             .forEach(attempt -> attempt.loseLeaver(host));
                 }
                 List.copyOf(host.attempts.keySet()).forEach(attempt -> moveOff(host, attempt, nowMillis));
+            } else if (host.diskIsFull()
+                    && !host.attempts.isEmpty()
+                    && !fleet.withDisk().contains(host)) {
+                List.copyOf(host.attempts.keySet()).forEach(attempt -> moveOffFullDisk(host, attempt, nowMillis));
             }
         }
     }
@@ -107,11 +112,7 @@ final class Evacuation {
         Progress.Phase phase = attempt.progress.phase();
         boolean statesCanMove = phase != Progress.Phase.COUNTING && phase != Progress.Phase.JUDGING;
         if (!host.equals(attempt.coordinator()) && statesCanMove && run.spread() == 0) {
-            List<AttemptSeat> others = attempt.seats().stream()
-                    .filter(seat -> !seat.host().equals(host))
-                    .toList();
-            List<WorkerHost> allowed = run.allowedAmong(fleet.usable(nowMillis), fleet, nowMillis);
-            attempts.resize(attempt, Placement.grown(run, others, attempt.cores(), allowed));
+            replace(host, attempt, nowMillis);
         } else if (phase == Progress.Phase.SEARCHING && !attempt.guest) {
             restart(attempt, true);
         } else if (host.leaving() || (!run.leftASlowNode && worthLeaving(host, attempt, nowMillis))) {
@@ -125,6 +126,27 @@ final class Evacuation {
                             && attempt.progress.states() > 0
                             && phase != Progress.Phase.TRACING);
         }
+    }
+
+    /** A checkpoint needs the files of every member, so one full disk would leave a search without any. Other work saves none. */
+    private void moveOffFullDisk(WorkerHost host, Attempt attempt, long nowMillis) {
+        if (attempt.guest || attempt.suspended() || attempt.progress.phase() != Progress.Phase.SEARCHING) {
+            return;
+        }
+        if (!host.equals(attempt.coordinator()) && attempt.run.spread() == 0) {
+            replace(host, attempt, nowMillis);
+        } else if (nowMillis - Math.max(attempt.startedMillis, attempt.savedMillis) >= attempt.checkpointMillis) {
+            attempts.interrupt(attempt, "the disk of node " + host.peer().name() + " is full");
+        }
+    }
+
+    /** Has a member hand its states over in place, to free nodes if there are any. */
+    private void replace(WorkerHost host, Attempt attempt, long nowMillis) {
+        List<AttemptSeat> others = attempt.seats().stream()
+                .filter(seat -> !seat.host().equals(host))
+                .toList();
+        List<WorkerHost> allowed = attempt.run.allowedAmong(fleet.usable(nowMillis), fleet, nowMillis);
+        attempts.resize(attempt, Placement.grown(attempt.run, others, attempt.cores(), allowed));
     }
 
     /** Most slow spells pass within seconds. So work is given up only once the spell has cost a good part of what doing it again would. */

@@ -6,6 +6,7 @@ import org.reachline.cluster.policy.MemoryRemedies;
 /** What has gone wrong with a run, and what that means for its next attempt. */
 final class RetryPolicy {
     private static final int BREAKS_WITHOUT_LINKS = 20;
+    private static final int BREAKS_ON_ALL_NODES = 3;
     private static final long LONGEST_PAUSE_MILLIS = 8_000;
     private static final long NARROWED_MILLIS = 30_000;
 
@@ -47,9 +48,14 @@ final class RetryPolicy {
         }
     }
 
-    /** Whether so many attempts in a row have broken that even a run with a fixed group should try without links. */
+    /** Whether so many attempts in a row have broken that even a run that needs the memory of its group should try without links. */
     boolean keepsBreaking() {
         return sinceCheckpoint >= BREAKS_WITHOUT_LINKS;
+    }
+
+    /** Returns how many of the nodes that the user asked for the next attempt has. Once breaks repeat, each halves them. */
+    int mostNodes(int spread) {
+        return Math.max(1, spread >> Math.clamp(sinceCheckpoint - BREAKS_ON_ALL_NODES, 0, Integer.SIZE - 1));
     }
 
     void forgetBreaks() {
@@ -68,9 +74,9 @@ final class RetryPolicy {
 
     /** Records a checkpoint, and tells whether it holds more than any before it. */
     boolean checkpointed(long states) {
-        sinceCheckpoint = 0;
         boolean further = states > mostSavedStates;
         if (further) {
+            sinceCheckpoint = 0;
             mostSavedStates = states;
             budget.renew();
         }

@@ -16,8 +16,10 @@ import org.reachline.check.plan.Planner;
 import org.reachline.cluster.jobs.CheckpointLedger;
 import org.reachline.cluster.jobs.JobNotes;
 import org.reachline.cluster.protocol.LeaderOrder;
+import org.reachline.cluster.protocol.Packed;
 import org.reachline.cluster.protocol.TaskEnding;
 import org.reachline.cluster.protocol.TaskSpec;
+import org.reachline.model.canonical.TaskQuestions;
 
 /** The tasks that jobs wait for, and their runs. Jobs that ask for the same task share it, and it lives as long as one of them waits. */
 final class Runs {
@@ -101,7 +103,14 @@ final class Runs {
     CompletableFuture<Void> commit(Run run, CheckpointLedger.Mark mark, byte[] entry) {
         run.task.waiters.forEach(job -> notes.claim(job.id(), run.task.name()));
         run.history.checkpointed();
-        return checkpoints.commit(run.task.name(), mark, entry);
+        CompletableFuture<Void> durable = checkpoints.commit(run.task.name(), mark, entry);
+        checkpoints.tasks().keep(run.task.spec);
+        return durable;
+    }
+
+    /** Returns the task of a run that answers some of these questions, and whose checkpoints an earlier driver of the job has waited for. */
+    Optional<Packed> resumable(ScheduledJob job, TaskQuestions questions) {
+        return checkpoints.tasks().serving(questions, run -> notes.claims(job.id(), run));
     }
 
     /** Ends a job's wait, and tells whether no other job waits. */

@@ -1,6 +1,7 @@
 package org.reachline.cluster.schedule;
 
 import com.google.common.collect.Sets;
+import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -374,16 +375,15 @@ public final class Scheduler {
 
     /** Refers a patient request to a run that answers some of its questions, unless work on the very task may have begun. */
     private Optional<LeaderOrder.Reply> overlap(ScheduledJob job, TaskSpec task) {
-        if (!task.patient()
-                || (takingOver && !job.ofThisLead)
-                || runs.needsFiles(task.run())
-                || orphans.has(task.run())) {
+        if (!task.patient() || runs.needsFiles(task.run()) || orphans.has(task.run())) {
             return Optional.empty();
         }
-        return task.questions()
-                .bestServedBy(runs.tasks(), other -> other.spec.questions())
-                .map(other -> new LeaderOrder.Reply(
-                        job.id(), task.run(), new TaskEnding.Overlapped(other.spec.task()), true));
+        Collection<AwaitedTask> underWay = takingOver && !job.ofThisLead ? List.of() : runs.tasks();
+        return runs.resumable(job, task.questions())
+                .or(() -> task.questions()
+                        .bestServedBy(underWay, other -> other.spec.questions())
+                        .map(other -> other.spec.task()))
+                .map(other -> new LeaderOrder.Reply(job.id(), task.run(), new TaskEnding.Overlapped(other), true));
     }
 
     private void await(ScheduledJob job, TaskSpec task) {

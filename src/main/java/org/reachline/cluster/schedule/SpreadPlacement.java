@@ -108,7 +108,7 @@ final class SpreadPlacement {
                 .filter(tooSmall.negate())
                 .count();
         int nodes = Math.min(
-                run.retries.keepsBreaking() ? 1 : run.spread(),
+                run.retries.mostNodes(run.spread()),
                 run.retries.any() && plainNodes > 0 ? plainNodes : fleet.all().size() - hanging.size());
         boolean needsAll = run.hasLackedMemory()
                 && !run.retries.keepsBreaking()

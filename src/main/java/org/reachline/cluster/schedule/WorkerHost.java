@@ -144,6 +144,10 @@ final class WorkerHost {
         return vitals.freeDiskBytes() >= LEAST_DISK_BYTES;
     }
 
+    boolean diskIsFull() {
+        return vitals.freeDiskBytes() >= 0 && !hasDisk();
+    }
+
     boolean diskHangs() {
         return vitals.freeDiskBytes() == Vitals.DISK_HANGS;
     }

@@ -7,7 +7,7 @@
  *
  * <p>{@code Drivers} gives each job to a node. What a job has asked for outlives its driver, so a job that only waits
  * can give its seat to another ({@code WaitingJobs}). Jobs that ask for the same task share one {@code AwaitedTask},
- * unless their options forbid reuse or force a method. The first job's time between checkpoints then holds for all.
+ * unless their options forbid reuse or force a method. The shortest of their times between checkpoints then holds.
  *
  * <p>A slow member holds its group up. So jobs are read on nodes that are in no group, groups are formed of nodes of
  * about one speed ({@code Placement}), and {@code Evacuation} empties slow nodes. {@code ExpressLane} starts the tasks

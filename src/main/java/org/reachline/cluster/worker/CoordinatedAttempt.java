@@ -118,6 +118,10 @@ final class CoordinatedAttempt implements CheckpointLog {
         return spec.role().composes() && environment.nowMillis() - startedMillis < TRIAL_MILLIS;
     }
 
+    void checkpointEvery(long millis) {
+        coordinator.ifPresent(running -> running.checkpointEvery(millis));
+    }
+
     void suspend() {
         coordinator.ifPresent(Engine.Coordinator::suspend);
     }

@@ -63,6 +63,9 @@ public interface Engine extends TaskEngine {
 
         default void allowSpilling(boolean allowed) {}
 
+        /** See {@link LeaderOrder.CheckpointEvery}. */
+        default void checkpointEvery(long millis) {}
+
         void suspend();
 
         void cancel();

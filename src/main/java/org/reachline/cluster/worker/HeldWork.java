@@ -74,6 +74,8 @@ public final class HeldWork {
                 attempt(number).ifPresent(attempt -> attempt.allowSpilling(allowed));
             case LeaderOrder.Settled(long number, Packed interim) ->
                 attempt(number).ifPresent(attempt -> attempt.takeVerdicts(interim));
+            case LeaderOrder.CheckpointEvery(long number, long millis) ->
+                attempt(number).ifPresent(attempt -> attempt.checkpointEvery(millis));
             case LeaderOrder.Suspend(long number) -> attempt(number).ifPresent(CoordinatedAttempt::suspend);
             case LeaderOrder.Committed(long number, int index) ->
                 attempt(number).ifPresent(attempt -> attempt.committed(index));

@@ -46,11 +46,6 @@ public record CheckOptions(
         this(reuse, method, spread, maxStates, failFast, checkpointMillis, 0, false);
     }
 
-    /** The limit is the job's, so jobs that differ in it still share their tasks. */
-    public CheckOptions forTasks() {
-        return new CheckOptions(reuse, method, spread, maxStates, failFast, checkpointMillis, 0, keepGraph);
-    }
-
     public CheckOptions passingOver(List<Goal> goals) {
         return new CheckOptions(
                 reuse, method, spread, maxStates, failFast, checkpointMillis, timeLimitMillis, keepGraph, goals);
@@ -63,7 +58,7 @@ public record CheckOptions(
 
     /** For the tasks that follow a job's count, whose graphs no query reads. */
     public CheckOptions forFollowUps() {
-        return new CheckOptions(reuse, method, spread, maxStates, false, checkpointMillis);
+        return new CheckOptions(reuse, method, spread, maxStates, false, checkpointMillis, timeLimitMillis, false);
     }
 
     /** For a check that must give all its findings, such as that of an old model that serves for comparison. */

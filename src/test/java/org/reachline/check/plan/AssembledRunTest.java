@@ -14,6 +14,7 @@ import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.reachline.check.Answer;
 import org.reachline.check.ScriptedRunner;
@@ -101,6 +102,29 @@ final class AssembledRunTest {
         assertThat(engine.ready(_ -> true)).isEmpty();
     }
 
+    @ParameterizedTest
+    @CsvSource({"9, 0", "40, 1", "200, 5"})
+    void anotherRunIsWaitedForAtMostATwentiethOfTheTimeLimit(int limitSeconds, int reviewsOfTwoSeconds) {
+        start(LIVE + QUICK);
+        CheckOptions limited = new CheckOptions(
+                true,
+                CheckOptions.Method.AUTO,
+                0,
+                CheckOptions.DEFAULT.maxStates(),
+                false,
+                5_000,
+                limitSeconds * 1_000L,
+                false);
+        TaskRun child = start(task(LIVE), shared, limited);
+        child.confirm();
+
+        review(reviewsOfTwoSeconds);
+        engine.answerAll(
+                run -> run.task().claims().size() == 1 && run.confirmed().get());
+
+        assertThat(child.answer()).isCompleted();
+    }
+
     @Test
     void tasksWithOverlappingClaimsAndBoundsGetRightVerdictsThoughOthersAreCancelled() {
         int asked = 0;
@@ -162,9 +186,13 @@ final class AssembledRunTest {
     }
 
     private TaskRun start(Task task, SharingRunner runs) {
+        return start(task, runs, CheckOptions.DEFAULT);
+    }
+
+    private TaskRun start(Task task, SharingRunner runs, CheckOptions options) {
         byte[] bytes = CanonicalTask.withClaimsApart(task).bytes();
         return new AssembledRun(runs::join, Runnable::run, reviews::add)
-                .begin(() -> Remainder.allOf(bytes), () -> SplitTask.of(bytes, CheckOptions.DEFAULT, List.of()));
+                .begin(() -> Remainder.allOf(bytes), () -> SplitTask.of(bytes, options, List.of()));
     }
 
     private static Task task(String properties) {

@@ -85,6 +85,21 @@ final class ClusterRunnerTest {
         assertThat(run.answer()).isCompleted();
     }
 
+    @Test
+    void theAnswerOfTheJoinedRunStandsWhateverBecomesOfTheSecond() {
+        TaskRun run = start(5_000, true);
+        reply(true, false);
+        Answer shared = run.interim().orElseThrow();
+
+        replies.getLast()
+                .complete(new LeaderOrder.Reply(
+                        "job", runs.getLast(), new TaskEnding.Interrupted("a link broke"), false));
+
+        assertThat(run.answer().join().outcome().shares())
+                .isEqualTo(shared.outcome().shares())
+                .isNotEmpty();
+    }
+
     /** The old model's task keeps its graph, and the same task as a follow-up of the new model does not. */
     @ParameterizedTest
     @ValueSource(booleans = {true, false})

@@ -35,7 +35,7 @@ class DiskWatchTest {
                 asked.join();
                 assertThat(disk.freeBytes()).isPositive();
                 nanos.set(TimeUnit.SECONDS.toNanos(11));
-                assertThat(disk.freeBytes()).isZero();
+                assertThat(disk.freeBytes()).isEqualTo(Vitals.DISK_IS_LATE);
                 nanos.set(TimeUnit.SECONDS.toNanos(31));
                 assertThat(disk.freeBytes()).isEqualTo(Vitals.DISK_HANGS);
             } finally {

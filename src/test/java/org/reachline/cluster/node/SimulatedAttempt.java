@@ -67,6 +67,7 @@ final class SimulatedAttempt implements Engine.Coordinator {
     private OwnerTime time = OwnerTime.NONE;
     private long stepMillis;
     private long checkpointedMillis;
+    private long checkpointMillis;
     private boolean traced;
     private boolean full;
     private boolean committing;
@@ -84,6 +85,7 @@ final class SimulatedAttempt implements Engine.Coordinator {
         composeMillis = raced && !spec.role().composes() ? 0 : task.composeMillis();
         startedMillis = simulation.time.nowMillis();
         checkpointedMillis = startedMillis;
+        checkpointMillis = spec.task().options().checkpointMillis();
         Count resumed = log.entries().isEmpty()
                 ? new Count(0, 0, 0)
                 : Cbor.read(log.entries().getFirst(), Count.class);
@@ -169,6 +171,11 @@ final class SimulatedAttempt implements Engine.Coordinator {
     }
 
     @Override
+    public void checkpointEvery(long millis) {
+        checkpointMillis = millis;
+    }
+
+    @Override
     public void suspend() {
         suspending = true;
     }
@@ -217,8 +224,12 @@ final class SimulatedAttempt implements Engine.Coordinator {
         }
         Set<SimulatedNode.Life> members = traced ? Set.of(coordinator) : group.members();
         if (members.stream()
-                .anyMatch(member -> simulation.isCut(coordinator.node(), member.node())
-                        || simulation.isCut(member.node(), coordinator.node()))) {
+                        .anyMatch(member -> simulation.isCut(coordinator.node(), member.node())
+                                || simulation.isCut(member.node(), coordinator.node()))
+                || (simulation.breaksAtAnyCutLink
+                        && simulation.cuts.stream()
+                                .anyMatch(link -> members.contains(link.from().life())
+                                        && members.contains(link.to().life())))) {
             ending.complete(new TaskEnding.Interrupted("a link broke"));
         } else if (members.stream().anyMatch(member -> !member.alive()) && simulation.time.chance(0.3)) {
             ending.complete(new TaskEnding.Interrupted("a member is gone"));
@@ -263,10 +274,7 @@ final class SimulatedAttempt implements Engine.Coordinator {
             prelude.put(Phase.TRACING, Math.min(MOST_TRACING_MILLIS, task.cpuMillis() / 100.0));
         } else if (suspending && !simulation.handingOver) {
             ending.complete(new TaskEnding.Interrupted("suspended"));
-        } else if (!committing
-                && (suspending
-                        || nowMillis - checkpointedMillis
-                                >= spec.task().options().checkpointMillis())) {
+        } else if (!committing && (suspending || nowMillis - checkpointedMillis >= checkpointMillis)) {
             checkpointedMillis = nowMillis;
             checkpoint(suspending);
         }
@@ -285,6 +293,10 @@ final class SimulatedAttempt implements Engine.Coordinator {
     private void checkpoint(boolean last) {
         if (group.members().stream().anyMatch(member -> member.node().diskFull)) {
             ending.complete(new TaskEnding.NoVerdict(NoVerdictException.Reason.DISK_FULL, "the disk is full"));
+            return;
+        }
+        if (group.members().stream().anyMatch(member -> member.node().freeDiskBytes == 0)) {
+            // A search in memory goes on without the checkpoint.
             return;
         }
         group.members()

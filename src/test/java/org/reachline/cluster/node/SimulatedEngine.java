@@ -21,6 +21,7 @@ import org.reachline.cluster.protocol.Vitals;
 import org.reachline.cluster.worker.Engine;
 import org.reachline.explore.CheckpointLog;
 import org.reachline.explore.coordinator.Coordinator;
+import org.reachline.model.canonical.TaskQuestions;
 import org.reachline.platform.store.Cbor;
 import org.reachline.platform.transport.Peer;
 
@@ -116,7 +117,8 @@ final class SimulatedEngine implements Engine {
                             && job.options().reuse()
                     ? plain.raced(new RaceTerms(false, 3, null))
                     : plain;
-            CompletableFuture<LeaderOrder.Reply> reply = requests.ask(spec, task.entered());
+            CompletableFuture<LeaderOrder.Reply> reply =
+                    simulation.borrowing ? borrow(task, job, requests, true) : requests.ask(spec, task.entered());
             if (task.entered()) {
                 replies.add(reply);
             } else {
@@ -126,6 +128,16 @@ final class SimulatedEngine implements Engine {
         return CompletableFuture.allOf(replies.toArray(CompletableFuture<?>[]::new))
                 .thenApply(_ -> JobEnding.of(result(
                         job, replies.stream().map(CompletableFuture::join).toList())));
+    }
+
+    private static CompletableFuture<LeaderOrder.Reply> borrow(
+            SimulatedTask task, JobSpec job, TaskRequests requests, boolean patient) {
+        TaskSpec spec = TaskSpec.of(Cbor.write(task), job.options(), "", task.estimate())
+                .asked(List.of(), new TaskQuestions(task.states(), List.of()), patient);
+        return requests.ask(spec, true)
+                .thenCompose(reply -> reply.ending() instanceof TaskEnding.Overlapped(var other)
+                        ? borrow(other.unpack(SimulatedTask.class), job, requests, false)
+                        : CompletableFuture.completedFuture(reply));
     }
 
     private Result result(JobSpec job, List<LeaderOrder.Reply> replies) {

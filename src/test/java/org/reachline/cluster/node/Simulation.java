@@ -79,6 +79,12 @@ final class Simulation {
     /** Changes each order on its way. */
     UnaryOperator<LeaderOrder> tampering;
 
+    /** Whether tasks with as many states differ only in their claims, so that a job may borrow another's run. */
+    boolean borrowing;
+
+    /** Whether an attempt needs the links between all its members, and not just its coordinator's. */
+    boolean breaksAtAnyCutLink;
+
     boolean fenced = true;
     long packets;
 

@@ -1,0 +1,99 @@
+package org.reachline.cluster.node;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.reachline.check.Status;
+import org.reachline.model.task.CheckOptions;
+
+/** A search keeps saving checkpoints and resumes from them, whatever other jobs, one disk or one link do. */
+class SavedWorkTest {
+    private static final long HOUR_MILLIS = 3_600_000;
+    private static final List<SimulatedTask> LONG = List.of(SimulatedTask.of(0, 1e9));
+
+    private final Simulation cluster = Simulation.settled(5);
+
+    @ParameterizedTest
+    @CsvSource({"true, false", "false, false", "true, true", "false, true"})
+    void aSharedSearchSavesAsOftenAsAnyOfItsJobsAsks(boolean carefulOneFirst, boolean leaderChanges) {
+        cluster.submit("ada", options(0, carefulOneFirst ? 1_000 : HOUR_MILLIS), LONG);
+        cluster.time.pass(5_000);
+        cluster.submit("bob", options(0, carefulOneFirst ? HOUR_MILLIS : 1_000), LONG);
+        if (leaderChanges) {
+            cluster.catalog.elect(cluster.members.getLast());
+        }
+
+        assertResumesAfterAPowerCut();
+        assertResumesAfterAPowerCut();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aBorrowedSearchIsResumed(boolean lenderCancels) {
+        cluster.borrowing = true;
+        SimulatedClient lender = cluster.submit("ada", options(0, 1_000), LONG);
+        cluster.time.pass(5_000);
+        cluster.submit("bob", options(0, 1_000), List.of(SimulatedTask.of(1, 1e9)));
+        cluster.time.pass(5_000);
+        lender.cancelling = lenderCancels;
+
+        assertResumesAfterAPowerCut();
+        cluster.finish(HOUR_MILLIS);
+        cluster.time.pass(5_000);
+
+        assertThat(cluster.attempts).allMatch(attempt -> attempt.task.id() == 0);
+        assertThat(cluster.catalog.durable.keySet()).noneMatch(key -> key.startsWith("checkpoint"));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0, true", "0, false", "5, true", "5, false"})
+    void aSearchLeavesANodeWhoseDiskIsFull(int spread, boolean coordinator) {
+        cluster.submit("ada", options(spread, 1_000), LONG);
+        cluster.time.pass(20_000);
+        SimulatedAttempt attempt = cluster.attempts.getLast();
+        cluster.nodes.stream()
+                .filter(node -> attempt.group.members().contains(node.life()))
+                .filter(node ->
+                        node.peer.equals(attempt.spec.members().getFirst().peer()) == coordinator)
+                .findFirst()
+                .orElseThrow()
+                .freeDiskBytes = 0;
+
+        assertResumesAfterAPowerCut();
+    }
+
+    @Test
+    void aSpreadSearchSoonDoesWithoutALinkThatIsCut() {
+        cluster.cuts.add(new Simulation.Link(cluster.nodes.get(3), cluster.nodes.get(4)));
+        cluster.breaksAtAnyCutLink = true;
+        SimulatedClient client = cluster.submit("ada", options(5, 1_000), List.of(SimulatedTask.of(0, 1e7)));
+
+        cluster.finish(HOUR_MILLIS);
+
+        assertThat(client.result().status()).isEqualTo(Status.COMPLETE);
+        assertThat(cluster.attempts).hasSizeBetween(2, 6);
+    }
+
+    private void assertResumesAfterAPowerCut() {
+        cluster.time.pass(30_000);
+        long states = cluster.attempts.getLast().progress().states();
+        cluster.time.pass(5_000);
+        int before = cluster.attempts.size();
+
+        cluster.nodes.forEach(SimulatedNode::restart);
+
+        assertThat(cluster.time.runUntil(() -> cluster.attempts.size() > before, HOUR_MILLIS))
+                .isTrue();
+        assertThat(cluster.attempts.getLast().resumedStates)
+                .isGreaterThanOrEqualTo(states)
+                .isPositive();
+    }
+
+    private static CheckOptions options(int spread, long checkpointMillis) {
+        return new CheckOptions(true, CheckOptions.Method.AUTO, spread, Long.MAX_VALUE, false, checkpointMillis);
+    }
+}

@@ -146,6 +146,13 @@ final class AuditedNode {
         return !member || logSinceStart().contains("has caught up");
     }
 
+    List<String> defects() throws IOException {
+        return Files.readAllLines(log, StandardCharsets.ISO_8859_1).stream()
+                .filter(line -> line.contains("Internal error"))
+                .map(line -> log + ": " + line)
+                .toList();
+    }
+
     String logSinceStart() throws IOException {
         byte[] bytes = Files.readAllBytes(log);
         return new String(bytes, logStart, bytes.length - logStart, StandardCharsets.UTF_8);

@@ -26,7 +26,9 @@ record Breach(Promise promise, String evidence) {
         /** A valid request gets success, 429, 503 or no reply. A command succeeds unless the cluster is unreachable or its catalog full. */
         DOCUMENTED_REPLIES,
         /** Within 90 s all nodes have joined, members have caught up and slowed nodes are taken back. TERM ends a node. */
-        CLUSTER_RECOVERS
+        CLUSTER_RECOVERS,
+        /** No node logs an internal error, even one that a fallback covers for. */
+        NO_DEFECT
     }
 
     static Breach of(Promise promise, Exchange exchange, String problem) {

@@ -51,8 +51,12 @@ final class Nemesis {
     }
 
     /** Returns the rounds from which the cluster did not recover by itself. */
-    List<Breach> breaches() {
-        return List.copyOf(breaches);
+    List<Breach> breaches() throws IOException {
+        var all = new ArrayList<>(breaches);
+        for (AuditedNode node : cluster.nodes()) {
+            node.defects().forEach(line -> all.add(new Breach(Breach.Promise.NO_DEFECT, line)));
+        }
+        return all;
     }
 
     void inject(List<Fault> kinds, int faults) throws IOException, InterruptedException {

@@ -9,6 +9,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.reachline.check.Status;
 import org.reachline.model.task.CheckOptions;
+import org.reachline.testing.KnownIssue;
 
 /** A search keeps saving checkpoints and resumes from them, whatever other jobs, one disk or one link do. */
 class SavedWorkTest {
@@ -76,6 +77,26 @@ class SavedWorkTest {
 
         assertThat(client.result().status()).isEqualTo(Status.COMPLETE);
         assertThat(cluster.attempts).hasSizeBetween(2, 6);
+    }
+
+    @Test
+    @KnownIssue(because = "only an attempt's coordinator mends a checkpoint", failsWith = "the mended checkpoint")
+    void theCheckpointOfAWaitingTaskIsMendedToo() {
+        cluster.submit("ada", options(5, 1_000), LONG);
+        cluster.time.pass(20_000);
+        SimulatedAttempt first = cluster.attempts.getLast();
+        for (int job = 1; job <= 8; job++) {
+            cluster.submit("owner-" + job, options(5, 1_000), List.of(SimulatedTask.of(job, 1e9)));
+        }
+        assertThat(cluster.time.runUntil(() -> !first.running(), HOUR_MILLIS)).isTrue();
+        cluster.time.pass(1_000);
+        String key = "checkpoints/" + first.spec.task().run();
+        byte[] before = cluster.catalog.durable.get(key);
+
+        cluster.nodes.getLast().kill();
+        cluster.time.pass(15_000);
+
+        assertThat(cluster.catalog.durable.get(key)).as("the mended checkpoint").isNotEqualTo(before);
     }
 
     private void assertResumesAfterAPowerCut() {
